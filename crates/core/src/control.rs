@@ -1,0 +1,265 @@
+//! What a node and its run's coordinator say to each other, through the node's agent.
+//!
+//! The agent starts the program with [`CONTROL_FD`] and [`LISTENER_FD`] open and [`NODE_ENV`] set, and sends a
+//! [`Launch`] and then [`Order`]s. The node answers with [`Report`]s, and exits at once when the socket closes.
+//! Every order and report is safe to repeat.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::Ack;
+use crate::{Incarnation, NodeId, Position, SaveId, TileId};
+
+/// Set in the environment of a program that is to be a node.
+pub const NODE_ENV: &str = "LEDGERLINE_NODE";
+/// The descriptor of a node's Unix stream socket to its agent.
+pub const CONTROL_FD: i32 = 3;
+/// The descriptor of the TCP listener that the agent has bound for the node.
+pub const LISTENER_FD: i32 = 4;
+/// In a node's folder: if a kernel kills the process, one line with the task's number, a space and the kernel's name.
+pub const CRASH_FILE: &str = "crash";
+/// In a node's folder: its part of the results, whole once it reports [`Report::Delivered`].
+pub const PART_FILE: &str = "part";
+
+/// How a run's nodes work. None of it changes the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Kernel threads.
+    pub workers: u32,
+    /// The bound on bytes that a node has asked for and no task has used yet.
+    pub receive_buffer: u64,
+    /// The bound on all the tile data that a node holds in memory.
+    pub memory: u64,
+    /// The bound on overwritten versions that a node keeps so that a lost reader can replay. 0 keeps none.
+    pub replay_budget: u64,
+    /// The share of kernel time to spend on rerunning tasks to check that they are deterministic. 1 reruns them all.
+    pub audit: f64,
+    /// Whether every final tile is also exported, as `data/<tile number>.bin`.
+    pub dump: bool,
+    /// Whether to record a timeline of tasks and transfers.
+    pub trace: bool,
+}
+
+/// The first message to a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Peers must prove that they hold this.
+    pub secret: [u8; 32],
+    /// See [`SaveId::epoch`]. Peers of another epoch are refused.
+    pub epoch: u64,
+    /// This node.
+    pub node: NodeId,
+    /// How many nodes the run has.
+    pub nodes: NodeId,
+    /// This start of the node.
+    pub incarnation: Incarnation,
+    /// The node's disk. The agent has made it, and no older incarnation is alive in it.
+    pub dir: PathBuf,
+    /// A folder that all nodes share, into which exported bytes go straight. Without one they go into the part file.
+    pub staging: Option<PathBuf>,
+    /// Whether the machine has a core for every worker, so that an idle one may poll for a moment before it sleeps.
+    pub spin: bool,
+    /// Extra workers, for a restarted node to use until the next save commits.
+    pub borrowed_workers: u32,
+    /// How to work.
+    pub settings: Settings,
+}
+
+/// Where a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// The node.
+    pub node: NodeId,
+    /// Its newest incarnation. Older ones are refused.
+    pub incarnation: Incarnation,
+    /// Where that one listens.
+    pub address: SocketAddr,
+}
+
+/// Where a node begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// The save to restart from, or `None` for the start of the list.
+    pub save: Option<SaveId>,
+    /// The other nodes whose disks may hold this node's part of `save`.
+    pub holders: Vec<NodeId>,
+    /// How far this node had walked in `save`. If the save is out of reach, it names its tiles up to here.
+    pub walked: Position,
+    /// The highest save number announced so far. The node takes no cut for these.
+    pub announced: u64,
+    /// Whether the node holds its first task until [`Order::Go`].
+    pub wait_for_go: bool,
+}
+
+/// From the coordinator to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// These nodes are new or have moved.
+    Peers(Vec<Peer>),
+    /// Restore and start to walk. Until then the node only answers requests for saved files.
+    Start(Start),
+    /// All nodes are [`Report::Ready`].
+    Go,
+    /// Later saves go to these nodes' disks. Copy the committed save to them now, and report [`Report::Copied`].
+    Backups(Vec<NodeId>),
+    /// Take a cut for this save number, and write it. It supersedes any earlier save still being written.
+    Save(u64),
+    /// This save has committed.
+    Committed(SaveId),
+    /// Report a [`Status`] now, with this number in [`Status::probe`].
+    Probe(u64),
+    /// Report the names of these tiles of yours.
+    Name(Vec<TileId>),
+}
+
+/// A walk's hash at one of the fixed positions at which nodes compare them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The position.
+    pub position: Position,
+    /// The hash of the walk so far, placement included.
+    pub hash: u64,
+    /// What is at the position, for people: `task 12 (gemm, writing tile 7)`.
+    pub what: String,
+}
+
+/// How a walk ended. All nodes must agree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalkEnd {
+    /// The last position.
+    pub position: Position,
+    /// How many tasks the list has.
+    pub tasks: u64,
+    /// How many tiles it has.
+    pub tiles: u32,
+    /// The hash of the list, which is the same on any number of nodes.
+    pub list_hash: u64,
+    /// The hash of the list and its placement.
+    pub walk_hash: u64,
+}
+
+/// One incarnation's counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// This node's finished tasks, those in the restored save included.
+    pub tasks_done: u64,
+    /// Tasks that this incarnation has run.
+    pub tasks_executed: u64,
+    /// Versions written to a connection as inputs.
+    pub transfers: u64,
+    /// Their payload.
+    pub transfer_bytes: u64,
+    /// Payload sent only to save versions.
+    pub backup_bytes: u64,
+    /// The most that was asked for and not yet used.
+    pub peak_receive_bytes: u64,
+    /// The most tile data held in memory.
+    pub peak_memory_bytes: u64,
+    /// Time in kernels, over all workers.
+    pub busy_micros: u64,
+}
+
+/// A node's state. It is reported a few times a second while it changes, and not at all while it doesn't.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The newest [`Order::Probe`] that the node has seen.
+    pub probe: u64,
+    /// Its counters.
+    pub counters: Counters,
+    /// How far it has walked.
+    pub walked: Position,
+    /// The position up to which it has started all of its tasks.
+    pub prefix: Position,
+    /// How far the program says that it has got, in millionths, if it says.
+    pub progress: Option<u32>,
+    /// Whether nothing will happen here until a peer's message arrives.
+    pub idle: bool,
+    /// Messages sent on links that have not broken since.
+    pub sent: u64,
+    /// Messages received on such links. Two probes that find all nodes idle, unchanged, and with equal sums of
+    /// `sent` and `received`, prove a deadlock.
+    pub received: u64,
+    /// The first few tiles that it waits for, with their owners, if it has nothing to run.
+    pub waits_for: Vec<(NodeId, TileId)>,
+    /// Peers that it needs and can't connect to.
+    pub unreachable: Vec<NodeId>,
+    /// Bytes held for replay. Near the budget, a save is due.
+    pub replay_bytes: u64,
+    /// Whether it has dropped versions that a lost reader would need to replay from the committed save.
+    pub replay_broken: bool,
+}
+
+/// From a node to the coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The first report: the whole manifests on the node's disk, its own and others'.
+    Up(Vec<Ack>),
+    /// The save of [`Order::Start`] is whole on the node's own disk, and the walk has begun.
+    Restored,
+    /// Neither its own disk nor any holder that it can reach has all of the save. It keeps trying.
+    Missing {
+        /// The names of its tiles that can't be had.
+        tiles: Vec<String>,
+        /// Whether every holder answered, so that waiting won't help unless a disk comes back.
+        all_answered: bool,
+    },
+    /// After `Missing`, the save is whole on its disk after all. It must be restarted to use it.
+    Found,
+    /// Its tiles declared before the first task are filled, and it waits for [`Order::Go`].
+    Ready,
+    /// See [`Status`].
+    Status(Status),
+    /// The marks that its walk has passed since the last such report.
+    Marks(Vec<Mark>),
+    /// Its walk has ended.
+    Walked(WalkEnd),
+    /// Its part of a save is synced on all of [`Ack::disks`].
+    Saved(Ack),
+    /// Its part of a save could not be written.
+    SaveFailed {
+        /// The save's number.
+        save: u64,
+        /// The node whose disk failed.
+        disk: NodeId,
+        /// Why.
+        error: String,
+    },
+    /// The committed save is whole on these disks, after [`Order::Backups`].
+    Copied {
+        /// The save.
+        save: SaveId,
+        /// The owner, then its backups.
+        disks: Vec<NodeId>,
+    },
+    /// An owner no longer holds a version that this node needs, so replay can't work.
+    Gone {
+        /// The owner.
+        owner: NodeId,
+        /// The tile.
+        tile: TileId,
+    },
+    /// The answer to [`Order::Name`].
+    Names(Vec<(TileId, String)>),
+    /// Its walk has ended and its last task has finished. A final [`Report::Status`] comes just before.
+    Computed,
+    /// Its part of the results is on disk.
+    Delivered,
+    /// A kernel panicked. The node exits. A second time at one task fails the run.
+    Panicked {
+        /// The task's number.
+        task: u64,
+        /// The task, its kernel and the message, for people.
+        error: String,
+    },
+    /// The node can't go on, but a restart may help: a full or damaged disk, say. It exits.
+    Broken(String),
+    /// The run can't succeed.
+    Failed {
+        /// What is wrong, where, and what to do.
+        error: String,
+        /// Whether the cause is bad input or usage, which is exit code 2.
+        bad_input: bool,
+    },
+}

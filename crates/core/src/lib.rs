@@ -1,0 +1,15 @@
+//! A node's side of Ledgerline's protocol, with no sockets, threads, clocks or files.
+//!
+//! The real node and the seeded simulator drive the same code: events go in, and actions come out.
+
+pub mod buffer;
+pub mod control;
+pub mod manifest;
+pub mod names;
+mod pool;
+pub mod rules;
+pub mod stamp;
+
+pub use buffer::Buffer;
+pub use names::{Access, Digest, Incarnation, Mode, Name, NodeId, Position, SaveId, TileId};
+pub use rules::{Rule, Rules};

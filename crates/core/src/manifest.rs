@@ -1,0 +1,91 @@
+//! What one node puts in one save.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Name, NodeId, Position, SaveId};
+
+/// The set of a node's tasks that a save includes: all of its own up to `walked`, except `pending`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// How far the node had walked.
+    pub walked: Position,
+    /// The walk's hash at `walked`, which a restarted walk must meet again.
+    pub walk_hash: u64,
+    /// The node's own positions up to `walked` that had not started, ascending. The window bounds their number.
+    pub pending: Vec<Position>,
+    /// How many tasks are in the set.
+    pub tasks: u64,
+    /// The highest prefix heard from each reader, of any incarnation, ascending by node.
+    pub heard: Vec<(NodeId, Position)>,
+    /// The values that `flow.read` has returned, end to end.
+    pub reads: Vec<u8>,
+}
+
+impl Cut {
+    /// The position up to which the set has no gap.
+    pub fn prefix(&self) -> Position {
+        self.pending.first().map_or(self.walked, |first| first - 1)
+    }
+}
+
+/// A saved version. Version 0 is never saved: the program makes it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Which version.
+    pub name: Name,
+    /// Its stamp.
+    pub stamp: u64,
+    /// Its size.
+    pub bytes: u32,
+    /// The digest of its bytes, or `None` if only the stamp is still needed.
+    pub digest: Option<Digest>,
+}
+
+/// Everything that a node needs to restart from a save, short of the versions' bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The save.
+    pub save: SaveId,
+    /// The owner.
+    pub node: NodeId,
+    /// The nodes whose disks it is written to: the owner, then its backups.
+    pub disks: Vec<NodeId>,
+    /// The tasks.
+    pub cut: Cut,
+    /// The versions.
+    pub entries: Vec<Entry>,
+}
+
+/// What the registry is told of a manifest: enough for the commit test.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The save.
+    pub save: SaveId,
+    /// The owner.
+    pub node: NodeId,
+    /// The nodes whose disks it is written to: the owner, then its backups.
+    pub disks: Vec<NodeId>,
+    /// See [`Cut::prefix`].
+    pub prefix: Position,
+    /// See [`Cut::walked`].
+    pub walked: Position,
+    /// See [`Cut::tasks`].
+    pub tasks: u64,
+    /// See [`Cut::heard`].
+    pub heard: Vec<(NodeId, Position)>,
+}
+
+impl Manifest {
+    /// The acknowledgement of this manifest.
+    pub fn ack(&self) -> Ack {
+        Ack {
+            save: self.save,
+            node: self.node,
+            disks: self.disks.clone(),
+            prefix: self.cut.prefix(),
+            walked: self.cut.walked,
+            tasks: self.cut.tasks,
+            heard: self.cut.heard.clone(),
+        }
+    }
+}
