@@ -1,0 +1,32 @@
+//! The `ledgerline` command. Each subcommand has one file, with its `Args` and a `run` function.
+
+pub mod exit;
+
+use std::ffi::OsString;
+
+use clap::{Parser, Subcommand};
+
+/// Runs one sequential list of tasks across many machines.
+#[derive(Parser)]
+#[command(name = "ledgerline", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print the version.
+    Version,
+}
+
+/// Runs the command that `arguments` give, the program's name first, and returns its exit code.
+pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
+    let result = match Cli::parse_from(arguments).command {
+        Command::Version => {
+            println!("{}", env!("CARGO_PKG_VERSION"));
+            Ok(())
+        }
+    };
+    exit::code(result)
+}
