@@ -1,0 +1,33 @@
+//! What a run leaves. Each node writes a part file with a [`PartWriter`], and whoever collects the run turns the
+//! parts into the output [`Folder`].
+//!
+//! ```
+//! use ledgerline_core::Digest;
+//! use ledgerline_results::{PartWriter, Report, prepare};
+//!
+//! # let scratch = tempfile::tempdir()?;
+//! # let (out, part) = (scratch.path().join("out"), scratch.path().join("part"));
+//! let folder = prepare(&out)?;
+//! let writer = PartWriter::create(&part, 0, Some(folder.staging()))?;
+//! writer.tile(0, "a", 0, 7, Digest::of(b"bytes"))?;
+//! writer.piece("notes.txt", 0, b"hello")?;
+//! writer.finish()?;
+//! folder.assemble(&[part], &Report { nodes: 1, tiles: 1, ..Report::default() })?;
+//! assert_eq!(std::fs::read(out.join("notes.txt"))?, b"hello");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod error;
+mod folder;
+mod gather;
+mod names;
+mod parallel;
+mod part;
+mod report;
+
+pub use error::{Error, Result};
+pub use folder::{Folder, prepare};
+pub use names::{READS_FILE, REPORT_FILE, TILES_FILE, check_file_name, dump_file};
+pub use parallel::in_parallel;
+pub use part::PartWriter;
+pub use report::{Report, Status, TileLine, check_field_name, read_tiles};

@@ -1,0 +1,55 @@
+//! The names of the files in an output folder.
+
+use ledgerline_core::TileId;
+
+use crate::{Error, Result};
+
+/// A line for each tile. It appears last, and only when the run is complete.
+pub const TILES_FILE: &str = "tiles.jsonl";
+/// How the run ended.
+pub const REPORT_FILE: &str = "report.json";
+/// The values that `flow.read` handed to the program, with which `verify` takes the same branches.
+pub const READS_FILE: &str = "reads.bin";
+/// Begins the names of the folder's own bookkeeping.
+const PRIVATE_PREFIX: &str = ".ledgerline";
+
+/// The file to which `--dump` writes a tile.
+pub fn dump_file(tile: TileId) -> String {
+    format!("data/{tile}.bin")
+}
+
+/// Refuses a name for a program's file that would leave the output folder or clash with the runtime's files.
+pub fn check_file_name(name: &str) -> Result<()> {
+    check_piece_name(name)?;
+    if matches!(top(name), READS_FILE | "data") {
+        return Err(refusal(name, TAKEN));
+    }
+    Ok(())
+}
+
+/// Like [`check_file_name`], but allows the files that the runtime itself writes as pieces.
+pub(crate) fn check_piece_name(name: &str) -> Result<()> {
+    if name.split('/').any(|step| matches!(step, "" | "." | "..")) {
+        return Err(refusal(name, "give a path inside the output folder, such as \"maps/depth.tif\""));
+    }
+    if name.contains(char::is_control) {
+        return Err(refusal(name, "it has a control character"));
+    }
+    if name.len() > 1024 || name.split('/').any(|step| step.len() > 255) {
+        return Err(refusal(name, "the limits are 1,024 bytes in all and 255 between slashes"));
+    }
+    if matches!(top(name), TILES_FILE | REPORT_FILE) || name.starts_with(PRIVATE_PREFIX) {
+        return Err(refusal(name, TAKEN));
+    }
+    Ok(())
+}
+
+const TAKEN: &str = "Ledgerline uses that name itself, so choose another";
+
+fn top(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(top, _)| top)
+}
+
+fn refusal(name: &str, why: &'static str) -> Error {
+    Error::Name { name: name.into(), what: "an output file", why }
+}

@@ -1,0 +1,213 @@
+//! A part file: one node's share of the results.
+//!
+//! After [`MAGIC`] come records, from [`Record::Begin`] to [`Record::End`]. Each is a 32-bit length, a 64-bit checksum
+//! and a postcard body. The checksum is seeded with the record's index, so a record that is lost or moved shows too.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use ledgerline_core::{Digest, NodeId, TileId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::error::At;
+use crate::names::check_piece_name;
+use crate::{Error, Result, check_field_name};
+
+/// Its last byte is the format's version.
+const MAGIC: &[u8; 8] = b"LLPART\0\x01";
+/// Longer pieces are split, so that a reader holds no more than this at a time.
+const PIECE_BYTES_MAX: usize = 4 << 20;
+const RECORD_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record {
+    Begin { node: NodeId },
+    Tile { tile: TileId, name: String, version: u64, stamp: u64, digest: Digest },
+    Field { key: String, json: String },
+    /// Unless it is staged, the piece's bytes follow the record.
+    Piece { file: String, span: Span, staged: bool },
+    End,
+}
+
+/// Where a piece lies in its file, and what it holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub offset: u64,
+    pub bytes: u32,
+    pub checksum: u64,
+}
+
+impl Span {
+    pub fn end(self) -> u64 {
+        self.offset.saturating_add(self.bytes.into())
+    }
+}
+
+/// Writes one node's part. Many threads may use it at once.
+pub struct PartWriter {
+    path: PathBuf,
+    staging: Option<PathBuf>,
+    output: Mutex<Output>,
+}
+
+struct Output {
+    file: BufWriter<File>,
+    records: u64,
+}
+
+impl PartWriter {
+    /// Starts the part at `path`, replacing any older one. With a `staging` folder, which all nodes must share,
+    /// pieces go straight into their files there, and the part holds only their checksums.
+    pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
+        let mut file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
+        file.write_all(MAGIC).at(path)?;
+        let output = Mutex::new(Output { file, records: 0 });
+        let writer = Self { path: path.into(), staging: staging.map(Into::into), output };
+        writer.append(&Record::Begin { node }, &[])?;
+        Ok(writer)
+    }
+
+    /// Adds a tile's final version.
+    pub fn tile(&self, tile: TileId, name: &str, version: u64, stamp: u64, digest: Digest) -> Result<()> {
+        self.append(&Record::Tile { tile, name: name.into(), version, stamp, digest }, &[])
+    }
+
+    /// Puts `bytes` at `offset` of the output folder's `file`. Gaps read as zeros. Pieces may not overlap, though
+    /// the very same piece may be given twice.
+    pub fn piece(&self, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        check_piece_name(file)?;
+        if let Some(staging) = &self.staging {
+            place(staging, file, offset, bytes)?;
+        }
+        let staged = self.staging.is_some();
+        // An empty piece still makes its file.
+        for start in (0..bytes.len().max(1)).step_by(PIECE_BYTES_MAX) {
+            let chunk = &bytes[start..bytes.len().min(start + PIECE_BYTES_MAX)];
+            let offset = offset.saturating_add(start as u64);
+            let span = Span { offset, bytes: chunk.len() as u32, checksum: XxHash3_64::oneshot(chunk) };
+            self.append(&Record::Piece { file: file.into(), span, staged }, if staged { &[] } else { chunk })?;
+        }
+        Ok(())
+    }
+
+    /// Adds a field to `report.json`. The last value given for a key holds.
+    pub fn field(&self, key: &str, value: serde_json::Value) -> Result<()> {
+        check_field_name(key)?;
+        self.append(&Record::Field { key: key.into(), json: value.to_string() }, &[])
+    }
+
+    /// Ends the part and syncs it. A staged part is not synced: it is worth nothing without the process that holds
+    /// the staging folder, and that process syncs what it publishes.
+    pub fn finish(&self) -> Result<()> {
+        self.append(&Record::End, &[])?;
+        let file = &mut self.output.lock().file;
+        file.flush().at(&self.path)?;
+        if self.staging.is_none() {
+            file.get_ref().sync_data().at(&self.path)?;
+        }
+        Ok(())
+    }
+
+    fn append(&self, record: &Record, payload: &[u8]) -> Result<()> {
+        let body = postcard::to_stdvec(record).expect("a record has no part that postcard can't encode");
+        if body.len() > RECORD_BYTES_MAX {
+            return Err(Error::Misfit("a tile's name or a field of the report is longer than 64 MiB".into()));
+        }
+        let output = &mut *self.output.lock();
+        let checksum = XxHash3_64::oneshot_with_seed(output.records, &body);
+        output.records += 1;
+        let slices = [&(body.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &body, payload];
+        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)
+    }
+}
+
+/// Writes a piece into its file in the staging folder. Other processes may be writing other pieces of that file.
+fn place(staging: &Path, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+    // The staging folder itself is never made here, so a node that outlives its run leaves nothing behind.
+    for (slash, _) in file.match_indices('/') {
+        let folder = staging.join(&file[..slash]);
+        match fs::create_dir(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => result.at(&folder)?,
+        }
+    }
+    let path = staging.join(file);
+    let opened = File::options().write(true).create(true).truncate(false).open(&path);
+    opened.and_then(|file| file.write_all_at(bytes, offset)).at(&path)
+}
+
+/// Reads a part's records in order, checking each.
+pub(crate) struct PartReader<'a> {
+    path: &'a Path,
+    file: BufReader<File>,
+    records: u64,
+    buffer: Vec<u8>,
+}
+
+impl<'a> PartReader<'a> {
+    pub fn open(path: &'a Path) -> Result<Self> {
+        let mut reader = Self { path, file: BufReader::new(File::open(path).at(path)?), records: 0, buffer: Vec::new() };
+        if reader.take(MAGIC.len())? != MAGIC {
+            return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
+        }
+        Ok(reader)
+    }
+
+    pub fn next(&mut self) -> Result<Record> {
+        let (path, index) = (self.path, self.records);
+        self.records += 1;
+        let length = u32::from_le_bytes(self.array()?) as usize;
+        let checksum = u64::from_le_bytes(self.array()?);
+        let body = self.take(length)?;
+        if XxHash3_64::oneshot_with_seed(index, body) != checksum {
+            return Err(Error::damaged(path, format!("record {index} fails its checksum")));
+        }
+        postcard::from_bytes(body).map_err(|why| Error::damaged(path, why))
+    }
+
+    /// Sees to it that the piece just read is in its file in `staging`, with the bytes that its node hashed.
+    pub fn settle(&mut self, staging: &Path, file: &str, span: Span, staged: bool) -> Result<()> {
+        check_piece_name(file)?;
+        if staged {
+            let path = staging.join(file);
+            let bytes = self.room(span.bytes as usize)?;
+            File::open(&path).and_then(|file| file.read_exact_at(bytes, span.offset)).at(&path)?;
+        } else {
+            self.take(span.bytes as usize)?;
+        }
+        if XxHash3_64::oneshot(&self.buffer) != span.checksum {
+            let piece = format!("bytes {} to {} of {file}", span.offset, span.end());
+            return Err(match staged {
+                true => Error::Misfit(format!("{piece} changed after they were written. Do two exports overlap?")),
+                false => Error::damaged(self.path, format!("{piece} fail their checksum")),
+            });
+        }
+        if staged { Ok(()) } else { place(staging, file, span.offset, &self.buffer) }
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.take(N)?.try_into().expect("take gives as many bytes as it was asked for"))
+    }
+
+    fn room(&mut self, bytes: usize) -> Result<&mut [u8]> {
+        if bytes > RECORD_BYTES_MAX {
+            return Err(Error::damaged(self.path, format!("a record claims {bytes} bytes")));
+        }
+        self.buffer.resize(bytes, 0);
+        Ok(&mut self.buffer)
+    }
+
+    fn take(&mut self, bytes: usize) -> Result<&[u8]> {
+        self.room(bytes)?;
+        match self.file.read_exact(&mut self.buffer) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(Error::damaged(self.path, "it is cut short"))
+            }
+            result => result.map(|()| &self.buffer[..]).at(self.path),
+        }
+    }
+}

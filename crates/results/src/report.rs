@@ -1,0 +1,149 @@
+//! The forms of `report.json` and `tiles.jsonl`.
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use ledgerline_core::NodeId;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::error::At;
+use crate::{Error, REPORT_FILE, Result, TILES_FILE};
+
+/// The version of the output folder's format.
+const FORMAT: u32 = 1;
+
+/// How a run ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    /// Every task ran, and the results are in the folder.
+    Complete,
+    /// It left no results.
+    #[default]
+    Failed,
+}
+
+/// `report.json`. Counters include what lost nodes last reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    /// How the run ended. [`Folder`](crate::Folder) sets it.
+    pub status: Status,
+    /// Why it failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// The names of all tiles that could not be had.
+    pub missing_tiles: Vec<String>,
+    /// How many nodes it had. The sequential reference has one.
+    pub nodes: u32,
+    /// How many tiles the list has.
+    pub tiles: u32,
+    /// How many tasks it has.
+    pub tasks: u64,
+    /// The hash of the whole walk, written as 16 hex digits.
+    #[serde(with = "hex64")]
+    pub list_hash: u64,
+    /// Kernel runs, those redone after a fault included.
+    pub tasks_executed: u64,
+    /// Tile versions sent between nodes as inputs.
+    pub transfers: u64,
+    /// Their payload.
+    pub transfer_bytes: u64,
+    /// Payload sent only to save versions.
+    pub backup_bytes: u64,
+    /// The most that any node had asked for and not yet used.
+    pub peak_receive_bytes: u64,
+    /// The most tile data that any node held in memory.
+    pub peak_memory_bytes: u64,
+    /// Saves committed.
+    pub saves: u64,
+    /// How many times lost work was taken over or restarted.
+    pub recoveries: u64,
+    /// From the moment that all nodes are ready until the last task has ended.
+    pub run_seconds: f64,
+    /// The whole command.
+    pub total_seconds: f64,
+    /// Further fields, such as the program's own.
+    #[serde(flatten)]
+    pub extra: Map<String, Value>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format: u32,
+    #[serde(flatten)]
+    report: T,
+}
+
+impl Report {
+    /// Reads the report in the output folder `out`.
+    pub fn read(out: &Path) -> Result<Self> {
+        let path = out.join(REPORT_FILE);
+        let Versioned { format, report } =
+            serde_json::from_slice(&fs::read(&path).at(&path)?).map_err(|why| Error::damaged(&path, why))?;
+        if format != FORMAT {
+            return Err(Error::damaged(&path, format!("it has format {format}, and this Ledgerline reads {FORMAT}")));
+        }
+        Ok(report)
+    }
+
+    pub(crate) fn to_json(&self) -> String {
+        let json = serde_json::to_string_pretty(&Versioned { format: FORMAT, report: self });
+        json.expect("a report's keys are all strings") + "\n"
+    }
+}
+
+/// Refuses a name for a program's field of the report that one of the runtime's own fields has.
+pub fn check_field_name(name: &str) -> Result<()> {
+    static OURS: LazyLock<Value> = LazyLock::new(|| {
+        let report = Report { error: Some(String::new()), ..Report::default() };
+        serde_json::from_str(&report.to_json()).expect("a report is JSON")
+    });
+    match OURS.get(name) {
+        None => Ok(()),
+        Some(_) => Err(Error::Name {
+            name: name.into(),
+            what: "a field of the report",
+            why: "Ledgerline writes that field itself, so choose another",
+        }),
+    }
+}
+
+/// A line of `tiles.jsonl`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TileLine {
+    /// The tile's name.
+    pub tile: String,
+    /// The number of the task that last wrote it, or 0.
+    pub version: u64,
+    /// That version's stamp, written as 16 hex digits.
+    #[serde(with = "hex64")]
+    pub stamp: u64,
+    /// The XXH3-128 of its bytes, as 32 hex digits.
+    pub xxh3: String,
+    /// Its owner.
+    pub node: NodeId,
+}
+
+/// Reads the tiles in the output folder `out`, in tile order.
+pub fn read_tiles(out: &Path) -> Result<Vec<TileLine>> {
+    let path = out.join(TILES_FILE);
+    let lines = serde_json::Deserializer::from_reader(BufReader::new(File::open(&path).at(&path)?));
+    lines.into_iter().collect::<Result<_, _>>().map_err(|why| Error::damaged(&path, why))
+}
+
+/// Many JSON readers round integers past 2^53, so hashes are written as text.
+mod hex64 {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{value:016x}"))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,152 @@
+//! Parts go in, and an output folder comes out, or a refusal and no result.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledgerline_core::Digest;
+use ledgerline_results::*;
+use tempfile::TempDir;
+
+struct Run {
+    scratch: TempDir,
+    out: PathBuf,
+}
+
+impl Run {
+    fn new() -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        Self { out: scratch.path().join("out"), scratch }
+    }
+
+    fn part(&self, node: u16, staging: Option<&Path>, tiles: &[u32], pieces: &[(&str, u64, &[u8])]) -> PathBuf {
+        let path = self.scratch.path().join(format!("part{node}"));
+        let writer = PartWriter::create(&path, node, staging).unwrap();
+        for &tile in tiles {
+            writer.tile(tile, &format!("t\n\"{tile}"), 3, 0xAB, Digest::of(b"")).unwrap();
+        }
+        for (file, offset, bytes) in pieces {
+            writer.piece(file, *offset, bytes).unwrap();
+        }
+        writer.field("steps", (6000 + node).into()).unwrap();
+        writer.finish().unwrap();
+        path
+    }
+
+    fn listing(&self) -> Vec<String> {
+        let entries = fs::read_dir(&self.out).unwrap();
+        let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+        names.sort();
+        names
+    }
+}
+
+fn report(nodes: u32, tiles: u32) -> Report {
+    Report { nodes, tiles, list_hash: u64::MAX, ..Report::default() }
+}
+
+#[test]
+fn staged_and_shipped_parts_give_the_same_folder() {
+    let long: Vec<u8> = (0..9_000_001u32).map(|i| (i % 251) as u8).collect();
+    for staged in [false, true] {
+        let run = Run::new();
+        let folder = prepare(&run.out).unwrap();
+        let staging = staged.then(|| folder.staging());
+        let parts = [
+            run.part(1, staging, &[1], &[("maps/a", 4, &long), ("same", 0, b"x")]),
+            run.part(0, staging, &[2, 0], &[("maps/a", 0, b"ab"), ("same", 0, b"x"), ("empty", 0, b"")]),
+        ];
+        let written = folder.assemble(&parts, &report(2, 3)).unwrap();
+        assert!(fs::read(run.out.join("maps/a")).unwrap() == [b"ab\0\0", &long[..]].concat());
+        assert_eq!(fs::read(run.out.join("empty")).unwrap(), b"");
+        let read = Report::read(&run.out).unwrap();
+        assert_eq!((read.status, read.list_hash, &read.extra), (Status::Complete, u64::MAX, &written.extra));
+        assert_eq!(read.extra["steps"], 6000);
+        assert_eq!(read_tiles(&run.out).unwrap().iter().map(|line| line.node).collect::<Vec<_>>(), [0, 1, 0]);
+        let first = r#"{"tile":"t\n\"0","version":3,"stamp":"00000000000000ab","xxh3":"99aa06d3014798d86001c324468d497f","node":0}"#;
+        assert_eq!(fs::read_to_string(run.out.join(TILES_FILE)).unwrap().lines().next(), Some(first));
+    }
+}
+
+#[test]
+fn parts_that_do_not_add_up_publish_nothing() {
+    let cases: [(&[u32], u32, u64, &str); 5] = [
+        (&[], 2, 2, "tile 1 was not delivered"),
+        (&[0, 1], 2, 2, "tile 0 was delivered twice"),
+        (&[1, 2], 2, 2, "tile 2 was delivered, but the run has only 2"),
+        (&[1], 3, 2, "the part of node 2 was not delivered"),
+        (&[1], 2, 1, "writes byte 1 of f twice"),
+    ];
+    for (tiles, nodes, offset, message) in cases {
+        let run = Run::new();
+        let parts = [run.part(0, None, &[0], &[("f", 0, b"ab")]), run.part(1, None, tiles, &[("f", offset, b"cd")])];
+        let error = prepare(&run.out).unwrap().assemble(&parts, &report(nodes, 2)).unwrap_err().to_string();
+        assert!(error.contains(message), "{error}");
+        assert_eq!(run.listing(), [""; 0]);
+    }
+}
+
+#[test]
+fn every_flipped_bit_and_every_truncation_is_caught() {
+    let run = Run::new();
+    let folder = prepare(&run.out).unwrap();
+    let part = run.part(0, None, &[0], &[("f", 0, b"bytes")]);
+    let whole = fs::read(&part).unwrap();
+    let flipped = (0..whole.len() * 8).map(|bit| {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    });
+    for bytes in flipped.chain((0..whole.len()).map(|length| whole[..length].to_vec())) {
+        fs::remove_file(&part).unwrap();
+        fs::write(&part, bytes).unwrap();
+        assert!(matches!(folder.assemble(&[&part], &report(1, 1)), Err(Error::Damaged { .. })));
+    }
+    fs::write(&part, whole).unwrap();
+    folder.assemble(&[&part], &report(1, 1)).unwrap();
+}
+
+#[test]
+fn a_staged_file_that_changed_is_caught() {
+    let run = Run::new();
+    let folder = prepare(&run.out).unwrap();
+    let part = run.part(0, Some(folder.staging()), &[], &[("f", 0, b"right")]);
+    fs::write(folder.staging().join("f"), b"wrong").unwrap();
+    assert!(folder.assemble(&[part], &report(1, 0)).unwrap_err().to_string().contains("bytes 0 to 5 of f"));
+}
+
+#[test]
+fn the_next_run_removes_our_files_and_no_others() {
+    let run = Run::new();
+    let part = run.part(0, None, &[0], &[(&dump_file(0), 0, b"a"), ("maps/deep/b", 0, b"b"), ("c", 0, b"c")]);
+    prepare(&run.out).unwrap().assemble(&[part], &report(1, 1)).unwrap();
+    fs::write(run.out.join("maps/mine"), "").unwrap();
+    fs::write(run.out.join("notes"), "").unwrap();
+
+    prepare(&run.out).unwrap().fail(&Report { error: Some("why".into()), ..report(1, 1) }).unwrap();
+    assert_eq!(run.listing(), ["maps", "notes", REPORT_FILE]);
+    assert!(run.out.join("maps/mine").exists() && !run.out.join("maps/deep").exists());
+    assert_eq!(Report::read(&run.out).unwrap().status, Status::Failed);
+}
+
+#[test]
+fn two_runs_can_not_share_a_folder() {
+    let run = Run::new();
+    let first = prepare(&run.out).unwrap();
+    assert!(matches!(prepare(&run.out), Err(Error::Busy(_))));
+    assert!(first.staging().is_dir());
+    drop(first);
+    prepare(&run.out).unwrap();
+}
+
+#[test]
+fn names_stay_inside_the_folder_and_clear_of_ours() {
+    let outside = ["", "/etc/x", "../x", "a/../../x", "a//b", "./a", "a/", "a\nb"];
+    for name in outside.into_iter().chain([TILES_FILE, "report.json/x", READS_FILE, "data/0.bin", ".ledgerline-files"]) {
+        assert!(check_file_name(name).is_err(), "{name:?}");
+    }
+    for name in ["depth.tif", "maps/tiles.jsonl", "a b..c", "données.csv"] {
+        check_file_name(name).unwrap();
+    }
+    assert!(check_field_name("status").is_err() && check_field_name("error").is_err());
+    check_field_name("steps").unwrap();
+}
