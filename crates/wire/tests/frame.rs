@@ -1,0 +1,62 @@
+//! The frame parser, on good frames and on arbitrary and damaged bytes.
+
+use std::io::ErrorKind;
+
+use ledgerline_core::control::{Order, Report};
+use ledgerline_wire::frame;
+use proptest::prelude::*;
+
+type Message = (u64, String, Vec<Option<Vec<u16>>>);
+
+proptest! {
+    #[test]
+    fn frames_come_back_one_at_a_time(messages: Vec<(u64, String)>) {
+        let mut bytes = Vec::new();
+        messages.iter().for_each(|message| frame::write(&mut bytes, message).unwrap());
+        let mut unread = &bytes[..];
+        for message in messages {
+            let before = unread;
+            prop_assert_eq!(&frame::read::<(u64, String)>(&mut unread, 1 << 20).unwrap(), &message);
+            prop_assert_eq!(frame::decode(before, 1 << 20).unwrap(), Some((message, before.len() - unread.len())));
+        }
+        prop_assert!(unread.is_empty());
+    }
+
+    #[test]
+    fn a_cut_frame_is_never_a_message(message: Message, cut: prop::sample::Index) {
+        let bytes = frame::encode(&message).unwrap();
+        let mut cut = &bytes[..cut.index(bytes.len())];
+        prop_assert_eq!(frame::decode::<Message>(cut, 1 << 20).unwrap(), None);
+        prop_assert_eq!(frame::read::<Message>(&mut cut, 1 << 20).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+
+    #[test]
+    fn both_parsers_agree_on_any_body(first in 0u8..20, rest: Vec<u8>) {
+        let bytes = [&[frame::VERSION][..], &(rest.len() as u32 + 1).to_le_bytes(), &[first], &rest].concat();
+        let decoded = frame::decode::<Report>(&bytes, 1 << 20).ok().map(|whole| whole.unwrap().0);
+        prop_assert_eq!(frame::read::<Report>(&mut &bytes[..], 1 << 20).ok(), decoded);
+        let decoded = frame::decode::<Order>(&bytes, 1 << 20).ok().map(|whole| whole.unwrap().0);
+        prop_assert_eq!(frame::read::<Order>(&mut &bytes[..], 1 << 20).ok(), decoded);
+    }
+
+    #[test]
+    fn a_damaged_header_is_never_a_message(message: Message, at in 0..frame::HEADER_BYTES, flip in 1u8..) {
+        let mut bytes = frame::encode(&message).unwrap().repeat(2);
+        bytes[at] ^= flip;
+        prop_assert!(frame::read::<Message>(&mut &bytes[..], usize::MAX).is_err());
+    }
+}
+
+#[test]
+fn an_oversized_frame_is_refused_on_its_header_alone() {
+    let bytes = frame::encode(&[1u8; 32]).unwrap();
+    assert!(frame::read::<[u8; 32]>(&mut &bytes[..], 32).is_ok());
+    let error = frame::read::<[u8; 32]>(&mut &bytes[..frame::HEADER_BYTES], 31).unwrap_err();
+    assert_eq!(error.to_string(), "a frame of 32 bytes is over the limit of 31");
+}
+
+#[test]
+fn a_list_that_claims_to_be_huge_allocates_nothing() {
+    let bytes = frame::encode(&(u64::MAX >> 4)).unwrap();
+    assert_eq!(frame::read::<Vec<u64>>(&mut &bytes[..], 64).unwrap_err().kind(), ErrorKind::InvalidData);
+}
