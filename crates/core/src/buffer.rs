@@ -62,3 +62,9 @@ impl fmt::Debug for Buffer {
         write!(f, "Buffer({} bytes, stamp {:016x})", self.bytes().len(), self.stamp)
     }
 }
+
+impl Clone for Buffer {
+    fn clone(&self) -> Self {
+        Self::copy_of(self.bytes(), self.stamp)
+    }
+}

@@ -4,11 +4,13 @@
 
 pub mod buffer;
 pub mod control;
+pub mod job;
 pub mod manifest;
 pub mod names;
 mod pool;
 pub mod rules;
 pub mod stamp;
+pub mod walk;
 
 pub use buffer::Buffer;
 pub use names::{Access, Digest, Incarnation, Mode, Name, NodeId, Position, SaveId, TileId};

@@ -1,0 +1,443 @@
+//! The walk: every node's pass over the whole task list.
+//!
+//! For each task the walk looks only at the owners of its tiles. If the node owns the outputs it runs the task, if
+//! it owns an input it owes that version to the task's node, and otherwise it just notes the outputs' new version
+//! numbers. What concerns the node goes into a [`Batch`] for its [`Engine`](crate::Engine).
+//!
+//! ```
+//! use ledgerline_core::walk::{Batch, Group, Step, Walk};
+//! use ledgerline_core::{Access, Mode};
+//!
+//! // Three tiles on three nodes, and one task that reads tile 0 to update tile 1.
+//! let accesses = [Access { tile: 0, mode: Mode::Read }, Access { tile: 1, mode: Mode::Update }];
+//! let step = Step { fingerprint: 7, accesses: &accesses };
+//! let skipped = [0, 1, 2].map(|node| {
+//!     let (mut walk, mut batch) = (Walk::new(node, 3, None), Batch::<()>::default());
+//!     for group in 0..3 {
+//!         walk.declare(8, Group::from(group), 0, &mut batch, || None).unwrap();
+//!     }
+//!     walk.skip(step).unwrap()
+//! });
+//! // Node 0 owes tile 0, node 1 runs the task, and node 2 has nothing to do.
+//! assert_eq!(skipped, [false, false, true]);
+//! ```
+
+use std::ops::Range;
+
+use crate::control::WalkEnd;
+use crate::manifest::Cut;
+use crate::names::MAX_TILE_BYTES;
+use crate::stamp::GOLDEN;
+use crate::{Access, Mode, Name, NodeId, Position, TileId};
+
+/// The largest tile that `flow.read` takes. Every value read is sent to all nodes, and kept in every save.
+pub const MAX_READ_BYTES: usize = 1 << 20;
+
+/// The walk stops at least this often, so that the node can say how far it has got.
+const STOP_EVERY: Position = 1 << 16;
+
+/// Tiles of one group always share an owner, and a task's outputs are all in one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Group {
+    id: u64,
+    node: u64,
+}
+
+impl Group {
+    /// Group `id`, placed by hand on `node` (modulo the number of nodes). The id must not depend on the number of
+    /// nodes, and must always be given the same node.
+    pub fn on(id: u64, node: usize) -> Self {
+        Self { id, node: node as u64 }
+    }
+}
+
+/// Group g lives on node g mod N.
+impl From<u64> for Group {
+    fn from(id: u64) -> Self {
+        Self { id, node: id }
+    }
+}
+
+/// A task, as the walk sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Step<'a> {
+    /// The hash of its kernel and arguments.
+    pub fingerprint: u64,
+    /// Its accesses, in declared order.
+    pub accesses: &'a [Access],
+}
+
+/// A call that breaks the model's rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum WalkError {
+    #[error("it has no output; a task must update or write at least one tile")]
+    NoOutput,
+    #[error("tile {0} is an output twice; list it once")]
+    OutputTwice(TileId),
+    #[error("its outputs, tiles {0} and {1}, are in different groups; put them in one group, or split the task")]
+    TwoGroups(TileId, TileId),
+    #[error("tile {0} has not been declared")]
+    Undeclared(TileId),
+    #[error("it has {0} bytes, and a tile has from 1 byte to 1 GiB")]
+    BadSize(usize),
+    #[error("a run has at most 4,294,967,295 tiles")]
+    TooManyTiles,
+    #[error("tile {0} has {1} bytes, and at most 1 MiB can be read; reduce it with a task first, or export it")]
+    ReadTooBig(TileId, usize),
+}
+
+/// A task's use of one version.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Use {
+    pub name: Name,
+    pub bytes: u32,
+    pub owner: NodeId,
+    pub mode: Mode,
+}
+
+/// One thing that the walk has found for this node.
+#[derive(Debug)]
+pub(crate) enum Op<K> {
+    /// The node owns a new tile, which starts as zeros and then what `recipe` writes.
+    Declare { tile: TileId, bytes: u32, recipe: Option<K> },
+    /// The node's own task. It has no kernel if the restored save includes it.
+    Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K> },
+    /// A `flow.read`. It is `logged` if the restored save includes it.
+    Read { position: Position, input: Use, logged: bool },
+    /// Another node reads one of this node's versions.
+    Owe { name: Name, reader: NodeId, position: Position },
+    /// A version of which this node holds a copy is overwritten.
+    Retire(Name),
+}
+
+/// How far a walk has got.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reached {
+    pub position: Position,
+    pub hash: u64,
+    pub tasks: u64,
+    pub tiles: u32,
+    pub ended: bool,
+}
+
+/// What the walk has found and the engine has yet to take in.
+#[derive(Debug)]
+pub struct Batch<K> {
+    pub(crate) ops: Vec<Op<K>>,
+    pub(crate) uses: Vec<Use>,
+    pub(crate) reached: Reached,
+}
+
+impl<K> Default for Batch<K> {
+    fn default() -> Self {
+        Self { ops: Vec::new(), uses: Vec::new(), reached: Reached::default() }
+    }
+}
+
+impl<K> Batch<K> {
+    /// How many things it holds.
+    pub fn len(&self) -> usize {
+        self.ops.len()
+    }
+
+    /// Whether it holds nothing.
+    pub fn is_empty(&self) -> bool {
+        self.ops.is_empty()
+    }
+}
+
+/// All that skipping a task touches for one tile: 16 bytes.
+#[derive(Clone, Copy)]
+struct TileState {
+    version: u64,
+    bytes: u32,
+    owner: NodeId,
+    /// Whether the engine has a record of the current version, as a copy.
+    copied: bool,
+}
+
+/// What the walk found at a stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stop {
+    /// The walk's hash, if nodes compare hashes at this position.
+    pub mark: Option<u64>,
+    /// Whether the restored save was cut here, from a walk with another hash.
+    pub differs_from_save: bool,
+}
+
+/// One node's pass over the list.
+pub struct Walk {
+    me: NodeId,
+    nodes: NodeId,
+    tiles: Vec<TileState>,
+    groups: Vec<u64>,
+    position: Position,
+    tasks: u64,
+    list_hash: u64,
+    placement_hash: u64,
+    next_stop: Position,
+    read_bytes: usize,
+    saved_walked: Position,
+    saved_hash: u64,
+    /// The restored cut's pending positions that the walk has yet to reach, last first.
+    saved_pending: Vec<Position>,
+}
+
+/// Folds a word into a hash. For a given word it loses nothing of the hash, so a difference never washes out.
+#[inline(always)]
+pub fn absorb(hash: u64, word: u64) -> u64 {
+    let mixed = (hash ^ word).wrapping_mul(GOLDEN);
+    mixed ^ mixed >> 29
+}
+
+/// Nodes compare hashes at positions with at most six significant bits: all up to 64, then 32 for each doubling.
+fn next_mark(position: Position) -> Position {
+    let stride = 1 << (Position::BITS - position.leading_zeros()).saturating_sub(6);
+    (position / stride + 1) * stride
+}
+
+impl Walk {
+    /// The walk of node `me` of `nodes`, which skips the tasks in `restored`.
+    pub fn new(me: NodeId, nodes: NodeId, restored: Option<&Cut>) -> Self {
+        Self {
+            me,
+            nodes,
+            tiles: Vec::new(),
+            groups: Vec::new(),
+            position: 0,
+            tasks: 0,
+            list_hash: GOLDEN,
+            placement_hash: 0,
+            next_stop: 1,
+            read_bytes: 0,
+            saved_walked: restored.map_or(0, |cut| cut.walked),
+            saved_hash: restored.map_or(0, |cut| cut.walk_hash),
+            saved_pending: restored.map_or_else(Vec::new, |cut| cut.pending.iter().rev().copied().collect()),
+        }
+    }
+
+    /// A walk that owns nothing and so skips everything. It checks the calls, and tracks versions and hashes.
+    pub fn observer(nodes: NodeId) -> Self {
+        Self::new(NodeId::MAX, nodes, None)
+    }
+
+    /// Declares the next tile. `recipe` is called only on its owner.
+    #[inline]
+    pub fn declare<K>(
+        &mut self,
+        bytes: usize,
+        group: Group,
+        fingerprint: u64,
+        batch: &mut Batch<K>,
+        recipe: impl FnOnce() -> Option<K>,
+    ) -> Result<TileId, WalkError> {
+        if bytes == 0 || bytes > MAX_TILE_BYTES {
+            return Err(WalkError::BadSize(bytes));
+        }
+        let count = TileId::try_from(self.tiles.len() + 1).map_err(|_| WalkError::TooManyTiles)?;
+        let (tile, owner) = (count - 1, self.owner_of(group));
+        self.tiles.push(TileState { version: 0, bytes: bytes as u32, owner, copied: false });
+        self.groups.push(group.id);
+        self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
+        self.placement_hash = absorb(self.placement_hash, owner.into());
+        if owner == self.me {
+            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe() });
+        }
+        batch.reached.tiles = count;
+        Ok(tile)
+    }
+
+    /// Passes a task if it doesn't concern this node, and says whether it did. If not, call [`Walk::task`].
+    #[inline(always)]
+    pub fn skip(&mut self, step: Step) -> Result<bool, WalkError> {
+        let mut concerned = false;
+        for access in step.accesses {
+            let state = self.state(access.tile)?;
+            concerned |= (state.owner == self.me) | (state.copied & access.mode.is_output());
+        }
+        if !concerned {
+            self.advance(step)?;
+        }
+        Ok(!concerned)
+    }
+
+    /// Passes any task. `kernel` is called only if this node has to run it.
+    pub fn task<K>(&mut self, step: Step, batch: &mut Batch<K>, kernel: impl FnOnce() -> K) -> Result<(), WalkError> {
+        let first = batch.uses.len();
+        let checked = step.accesses.iter().try_for_each(|&access| self.used(access).map(|u| batch.uses.push(u)));
+        let runner = checked.and_then(|()| self.advance(step)).inspect_err(|_| batch.uses.truncate(first))?;
+        let position = self.position;
+        if runner == self.me {
+            for used in batch.uses[first..].iter().filter(|used| used.owner != self.me) {
+                self.tiles[used.name.tile as usize].copied = true;
+            }
+            let kernel = (!self.is_saved(position)).then(kernel);
+            batch.ops.push(Op::Task { position, number: self.tasks, uses: first..batch.uses.len(), kernel });
+        } else {
+            for used in batch.uses.drain(first..) {
+                let copied = &mut self.tiles[used.name.tile as usize].copied;
+                if used.owner == self.me {
+                    batch.ops.push(Op::Owe { name: used.name, reader: runner, position });
+                } else if used.mode.is_output() && std::mem::take(copied) {
+                    batch.ops.push(Op::Retire(used.name));
+                }
+            }
+        }
+        self.publish(batch);
+        Ok(())
+    }
+
+    /// Passes a `flow.read`, and returns where its value is, or will be, in the log of reads.
+    pub fn read<K>(&mut self, tile: TileId, batch: &mut Batch<K>) -> Result<Range<usize>, WalkError> {
+        let input = self.used(Access { tile, mode: Mode::Read })?;
+        let bytes = input.bytes as usize;
+        if bytes > MAX_READ_BYTES {
+            return Err(WalkError::ReadTooBig(tile, bytes));
+        }
+        self.position += 1;
+        self.list_hash = absorb(self.list_hash, !u64::from(tile));
+        self.read_bytes += bytes;
+        if self.me < self.nodes {
+            self.tiles[tile as usize].copied = input.owner != self.me;
+            let logged = self.is_saved(self.position);
+            batch.ops.push(Op::Read { position: self.position, input, logged });
+        }
+        self.publish(batch);
+        Ok(self.read_bytes - bytes..self.read_bytes)
+    }
+
+    /// Folds in something else that all nodes must agree on, such as an export.
+    pub fn note(&mut self, fingerprint: u64) {
+        self.list_hash = absorb(self.list_hash, fingerprint);
+    }
+
+    /// Whether [`Walk::stop`] is due. Check after every task and read.
+    #[inline(always)]
+    pub fn at_stop(&self) -> bool {
+        self.position == self.next_stop
+    }
+
+    /// Looks at the hash, and brings `batch` up to date.
+    pub fn stop<K>(&mut self, batch: &mut Batch<K>) -> Stop {
+        self.publish(batch);
+        let (position, hash) = (self.position, self.walk_hash());
+        self.next_stop = next_mark(position).min(position + STOP_EVERY);
+        if self.saved_walked > position {
+            self.next_stop = self.next_stop.min(self.saved_walked);
+        }
+        Stop {
+            mark: (next_mark(position - 1) == position).then_some(hash),
+            differs_from_save: position == self.saved_walked && hash != self.saved_hash,
+        }
+    }
+
+    /// Ends the list. Returns `None` if the restored save was cut from a longer one.
+    pub fn end<K>(&self, batch: &mut Batch<K>) -> Option<WalkEnd> {
+        batch.reached.ended = true;
+        batch.reached.tasks = self.tasks;
+        (self.position >= self.saved_walked).then(|| WalkEnd {
+            position: self.position,
+            tasks: self.tasks,
+            tiles: self.tiles.len() as u32,
+            list_hash: self.list_hash,
+            walk_hash: self.walk_hash(),
+        })
+    }
+
+    /// The position of the last task or read.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The number of the last task.
+    pub fn tasks(&self) -> u64 {
+        self.tasks
+    }
+
+    /// How many tiles have been declared.
+    pub fn tiles(&self) -> TileId {
+        self.tiles.len() as TileId
+    }
+
+    /// The node that owns a group.
+    pub fn owner_of(&self, group: Group) -> NodeId {
+        (group.node % u64::from(self.nodes)) as NodeId
+    }
+
+    /// A declared tile's owner.
+    pub fn owner(&self, tile: TileId) -> NodeId {
+        self.tiles[tile as usize].owner
+    }
+
+    /// A declared tile's size.
+    pub fn bytes(&self, tile: TileId) -> usize {
+        self.tiles[tile as usize].bytes as usize
+    }
+
+    /// A declared tile's current version.
+    pub fn current(&self, tile: TileId) -> Name {
+        Name { tile, version: self.tiles[tile as usize].version }
+    }
+
+    /// Pretends that `count` tasks that concern nobody have gone by, to test large task numbers.
+    #[doc(hidden)]
+    pub fn leap(&mut self, count: u64) {
+        self.position += count;
+        self.tasks += count;
+        self.next_stop = self.position + 1;
+    }
+
+    /// Checks a task, numbers it, and gives its outputs their new version. Returns the node that runs it.
+    #[inline(always)]
+    fn advance(&mut self, step: Step) -> Result<NodeId, WalkError> {
+        let number = self.tasks + 1;
+        // The task's own hash doesn't depend on the running one, so the processor overlaps successive tasks.
+        let mut hash = step.fingerprint;
+        let mut first: Option<(TileId, NodeId)> = None;
+        for &Access { tile, mode } in step.accesses {
+            hash = absorb(hash, u64::from(tile) << 2 | mode as u64);
+            if mode.is_output() {
+                let state = &mut self.tiles[tile as usize];
+                let was = std::mem::replace(&mut state.version, number);
+                let (lead, runner) = *first.get_or_insert((tile, state.owner));
+                if was == number {
+                    return Err(WalkError::OutputTwice(tile));
+                }
+                if lead != tile && (runner != state.owner || self.groups[lead as usize] != self.groups[tile as usize]) {
+                    return Err(WalkError::TwoGroups(lead, tile));
+                }
+            }
+        }
+        let (_, runner) = first.ok_or(WalkError::NoOutput)?;
+        self.list_hash = absorb(self.list_hash, hash);
+        self.position += 1;
+        self.tasks = number;
+        Ok(runner)
+    }
+
+    #[inline(always)]
+    fn state(&self, tile: TileId) -> Result<&TileState, WalkError> {
+        self.tiles.get(tile as usize).ok_or(WalkError::Undeclared(tile))
+    }
+
+    #[inline]
+    fn used(&self, Access { tile, mode }: Access) -> Result<Use, WalkError> {
+        let &TileState { version, bytes, owner, .. } = self.state(tile)?;
+        Ok(Use { name: Name { tile, version }, bytes, owner, mode })
+    }
+
+    /// Whether the restored save includes this node's own `position`. Positions must be asked for in order.
+    fn is_saved(&mut self, position: Position) -> bool {
+        position <= self.saved_walked && self.saved_pending.pop_if(|pending| *pending == position).is_none()
+    }
+
+    fn walk_hash(&self) -> u64 {
+        absorb(self.list_hash, self.placement_hash)
+    }
+
+    fn publish<K>(&self, batch: &mut Batch<K>) {
+        let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
+        batch.reached = Reached { position, hash, tasks, tiles, ended: false };
+    }
+}
