@@ -1,0 +1,22 @@
+//! The one kind of error here: something is wrong with a file that the user gave.
+
+use std::fmt::Display;
+use std::path::Path;
+
+/// What is wrong with an input, where, and what to do about it.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("{0}")]
+pub struct Error(String);
+
+/// A value, or what is wrong with the input.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub(crate) fn in_file(path: &Path, what: impl Display) -> Error {
+        Error(format!("{}: {what}", path.display()))
+    }
+
+    pub(crate) fn on_line(path: &Path, line: usize, what: impl Display) -> Error {
+        Error::in_file(path, format_args!("line {line}: {what}"))
+    }
+}

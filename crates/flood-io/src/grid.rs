@@ -1,0 +1,168 @@
+//! Where cells are: grids, windows on them, and their edges. Row 0 is the northernmost.
+
+use std::ops::Range;
+
+/// A north-up grid of cells in map coordinates.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Grid {
+    /// Cells from north to south.
+    pub rows: usize,
+    /// Cells from west to east.
+    pub cols: usize,
+    /// The x of the outer side of column 0.
+    pub west: f64,
+    /// The y of the outer side of row 0.
+    pub north: f64,
+    /// A cell's extent in x, in map units.
+    pub cell_width: f64,
+    /// A cell's extent in y, in map units. A terrain's cells are square.
+    pub cell_height: f64,
+    /// Metres in one map unit.
+    pub unit_m: f64,
+}
+
+/// One cell of a grid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Cell {
+    /// Counted from the north.
+    pub row: usize,
+    /// Counted from the west.
+    pub col: usize,
+}
+
+/// A rectangle of cells. It may reach past the grid, as a block's rim does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Window {
+    /// The first row.
+    pub row: isize,
+    /// The first column.
+    pub col: isize,
+    /// How many rows.
+    pub rows: usize,
+    /// How many columns.
+    pub cols: usize,
+}
+
+/// One of the four sides of a grid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Edge {
+    /// Row 0.
+    North,
+    /// The last row.
+    South,
+    /// Column 0.
+    West,
+    /// The last column.
+    East,
+}
+
+impl Grid {
+    /// A grid of square cells, in metres, with its south-west corner at (0, 0).
+    pub fn new(rows: usize, cols: usize, cell_m: f64) -> Grid {
+        Grid {
+            rows,
+            cols,
+            west: 0.0,
+            north: rows as f64 * cell_m,
+            cell_width: cell_m,
+            cell_height: cell_m,
+            unit_m: 1.0,
+        }
+    }
+
+    /// The side of a cell in metres.
+    pub fn cell_m(&self) -> f64 {
+        self.cell_width * self.unit_m
+    }
+
+    /// The x of the outer side of the last column.
+    pub fn east(&self) -> f64 {
+        self.west + self.cols as f64 * self.cell_width
+    }
+
+    /// The y of the outer side of the last row.
+    pub fn south(&self) -> f64 {
+        self.north - self.rows as f64 * self.cell_height
+    }
+
+    /// All the cells.
+    pub fn window(&self) -> Window {
+        Window::new(0, 0, self.rows, self.cols)
+    }
+
+    /// The map coordinates of a cell's centre.
+    pub fn centre(&self, cell: Cell) -> (f64, f64) {
+        (self.west + (cell.col as f64 + 0.5) * self.cell_width, self.north - (cell.row as f64 + 0.5) * self.cell_height)
+    }
+
+    /// The cell that holds a point. A point on a line between cells belongs to the cell east or south of it, as in
+    /// GDAL, and a point on the grid's outline belongs to the grid.
+    pub fn cell_at(&self, x: f64, y: f64) -> Option<Cell> {
+        Some(Cell { row: self.row_at(y)?, col: self.col_at(x)? })
+    }
+
+    pub(crate) fn row_at(&self, y: f64) -> Option<usize> {
+        index_at((self.north - y) / self.cell_height, self.rows)
+    }
+
+    pub(crate) fn col_at(&self, x: f64) -> Option<usize> {
+        index_at((x - self.west) / self.cell_width, self.cols)
+    }
+}
+
+fn index_at(position: f64, count: usize) -> Option<usize> {
+    (0.0..=count as f64).contains(&position).then(|| (position as usize).min(count - 1))
+}
+
+impl Window {
+    /// A window whose first cell is on the grid.
+    pub fn new(row: usize, col: usize, rows: usize, cols: usize) -> Window {
+        Window { row: row as isize, col: col as isize, rows, cols }
+    }
+
+    /// How many cells it has.
+    pub fn cells(&self) -> usize {
+        self.rows * self.cols
+    }
+
+    /// The same window with `rim` more cells on every side.
+    pub fn grown(&self, rim: usize) -> Window {
+        let by = rim as isize;
+        Window { row: self.row - by, col: self.col - by, rows: self.rows + 2 * rim, cols: self.cols + 2 * rim }
+    }
+
+    /// Its rows.
+    pub fn row_range(&self) -> Range<isize> {
+        self.row..self.row + self.rows as isize
+    }
+
+    /// Its columns.
+    pub fn col_range(&self) -> Range<isize> {
+        self.col..self.col + self.cols as isize
+    }
+
+    /// The cells that are in both windows, if there are any.
+    pub fn overlap(&self, other: Window) -> Option<Window> {
+        let (row, col) = (self.row.max(other.row), self.col.max(other.col));
+        let rows = self.row_range().end.min(other.row_range().end) - row;
+        let cols = self.col_range().end.min(other.col_range().end) - col;
+        (rows > 0 && cols > 0).then_some(Window { row, col, rows: rows as usize, cols: cols as usize })
+    }
+
+    /// Where a cell is among the window's values, which go row by row.
+    pub fn index_of(&self, cell: Cell) -> Option<usize> {
+        let (row, col) = (cell.row as isize, cell.col as isize);
+        (self.row_range().contains(&row) && self.col_range().contains(&col)).then(|| self.offset(row, col, self.cols))
+    }
+
+    /// For each row of `part`, which lies inside this window, where it is among values with `stride` to a row.
+    pub(crate) fn spans(&self, part: Window, stride: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let first = self.offset(part.row, part.col, stride);
+        (0..part.rows).map(move |row| first + row * stride..first + row * stride + part.cols)
+    }
+
+    fn offset(&self, row: isize, col: isize, stride: usize) -> usize {
+        (row - self.row) as usize * stride + (col - self.col) as usize
+    }
+}

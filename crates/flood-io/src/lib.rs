@@ -1,0 +1,18 @@
+//! The flood solver's way in and out: scenario files, rasters read by windows, and the result files.
+//!
+//! Nothing here knows the numerical scheme, and nothing here ever holds a whole grid. All values that leave this
+//! crate are in metres and seconds.
+
+mod error;
+mod grid;
+mod output;
+mod raster;
+mod scenario;
+mod series;
+
+pub use error::{Error, Result};
+pub use grid::{Cell, Edge, Grid, Window};
+pub use output::{Volume, gauges_csv};
+pub use raster::{Field, Raster};
+pub use scenario::{Edges, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Settings};
+pub use series::Series;

@@ -1,0 +1,52 @@
+//! The small result files: `gauges.csv` and `volume.json`.
+
+use crate::Gauge;
+
+/// The ledger of a run's water, in cubic metres.
+#[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Volume {
+    /// There at time 0.
+    pub initial_m3: f64,
+    /// Fallen as rain.
+    pub rain_m3: f64,
+    /// Come in at inflows and level boundaries.
+    pub inflow_m3: f64,
+    /// Gone over edges and level boundaries.
+    pub outflow_m3: f64,
+    /// Soaked away.
+    pub infiltration_m3: f64,
+    /// There at the end.
+    pub stored_m3: f64,
+}
+
+impl Volume {
+    /// The water that the solver made (positive) or lost (negative).
+    pub fn error_m3(&self) -> f64 {
+        self.stored_m3 + self.outflow_m3 + self.infiltration_m3 - self.initial_m3 - self.rain_m3 - self.inflow_m3
+    }
+
+    /// The bytes of `volume.json`.
+    pub fn to_json(&self) -> Vec<u8> {
+        let mut json = serde_json::to_vec_pretty(self).expect("numbers can be written");
+        json.push(b'\n');
+        json
+    }
+}
+
+/// The bytes of `gauges.csv`. `depth_m(time, gauge)` gives a reading by its places in `times_s` and `gauges`.
+pub fn gauges_csv(gauges: &[Gauge], times_s: &[f64], depth_m: impl Fn(usize, usize) -> f32) -> Vec<u8> {
+    const IN_MEMORY: &str = "writing to memory can't fail";
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    let names = gauges.iter().map(|gauge| as_text(&gauge.name));
+    csv.write_record(["time_s".to_owned()].into_iter().chain(names)).expect(IN_MEMORY);
+    for (time, time_s) in times_s.iter().enumerate() {
+        let depths = (0..gauges.len()).map(|gauge| depth_m(time, gauge).to_string());
+        csv.write_record([time_s.to_string()].into_iter().chain(depths)).expect(IN_MEMORY);
+    }
+    csv.into_inner().expect(IN_MEMORY)
+}
+
+/// Spreadsheets run a cell that starts like a formula, even in quotes. A leading apostrophe marks it as text.
+fn as_text(name: &str) -> String {
+    if name.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{name}") } else { name.to_owned() }
+}

@@ -1,0 +1,172 @@
+//! A scenario: the terrain, the water that enters it, and what to record.
+
+use std::path::{Path, PathBuf};
+
+use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
+
+/// One flood to solve, in metres and seconds, with every point resolved to its cell.
+#[derive(Clone)]
+pub struct Scenario {
+    /// Bed heights.
+    pub terrain: Raster,
+    /// How long to simulate.
+    pub duration_s: f64,
+    /// Manning's n.
+    pub manning: Field,
+    /// What water does at the edges of the grid and of nodata.
+    pub edges: Edges,
+    /// Spells of rain in time order. Each holds until the next. None falls before the first.
+    pub rain: Vec<Rain>,
+    /// The rate at which standing water soaks away.
+    pub infiltration_m_s: f64,
+    /// The water that is there at time 0.
+    pub initial: Initial,
+    /// Point inflows. Several may share a cell.
+    pub inflows: Vec<Inflow>,
+    /// Stretches of edge with a given water level. No two of one edge overlap.
+    pub levels: Vec<LevelBoundary>,
+    /// Cells whose depth is recorded.
+    pub gauges: Vec<Gauge>,
+    /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
+    pub output_every_s: f64,
+    /// When to write a map of depth: increasing, and from 0 to the duration.
+    pub snapshots_s: Vec<f64>,
+    /// The depth at which the flood counts as having arrived.
+    pub arrival_depth_m: f64,
+    /// How to solve it.
+    pub solver: Settings,
+    inputs: Vec<PathBuf>,
+}
+
+/// What water does at the edges of the grid and of nodata.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Edges {
+    /// It flows out.
+    Free,
+    /// It meets a wall.
+    Closed,
+}
+
+/// A spell of rain.
+#[derive(Clone)]
+pub struct Rain {
+    /// When it starts.
+    pub from_s: f64,
+    /// Its rate in metres a second.
+    pub m_s: Field,
+}
+
+/// The water that is there at time 0.
+#[derive(Clone)]
+pub enum Initial {
+    /// None.
+    Dry,
+    /// Every cell below this height is filled to it.
+    Level(f64),
+    /// Depths on the terrain's grid.
+    Depth(Raster),
+}
+
+/// Water that enters at a point.
+#[derive(Debug, Clone)]
+pub struct Inflow {
+    /// Where.
+    pub cell: Cell,
+    /// The discharge, which is never negative.
+    pub m3_s: Series,
+}
+
+/// A stretch of the grid's edge beyond which the water stands at a given level.
+#[derive(Debug, Clone)]
+pub struct LevelBoundary {
+    /// The side of the grid.
+    pub edge: Edge,
+    /// The grid's outermost cells along the stretch: one row or one column.
+    pub cells: Window,
+    /// The water's height, on the terrain's datum.
+    pub level_m: Series,
+}
+
+/// A cell whose depth is recorded.
+#[derive(Debug, Clone)]
+pub struct Gauge {
+    /// Its column's heading, which is unique.
+    pub name: String,
+    /// Where.
+    pub cell: Cell,
+}
+
+/// The `[solver]` table. The solver chooses whatever is left out.
+#[derive(Debug, Clone, Default, PartialEq, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Cells along a block's side.
+    pub block: Option<usize>,
+    /// Time steps in one task.
+    pub steps_per_task: Option<usize>,
+    /// The time step as a fraction of the time that a wave takes to cross a cell.
+    pub alpha: Option<f64>,
+    /// The weight of a face's own discharge against its neighbours': 1 is no damping.
+    pub theta: Option<f64>,
+    /// The longest time step.
+    pub max_dt_s: Option<f64>,
+    /// How blocks are dealt to nodes.
+    pub placement: Option<Placement>,
+}
+
+/// How blocks are dealt to nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Placement {
+    /// One patch of neighbouring blocks for each node: the least traffic.
+    Compact,
+    /// Neighbouring patches go to different nodes, which evens the load when few blocks are wet.
+    Scattered,
+}
+
+impl Scenario {
+    /// A dry scenario with free edges and n = 0.05, for programs that fill in the rest.
+    pub fn new(terrain: Raster, duration_s: f64) -> Scenario {
+        Scenario {
+            terrain,
+            duration_s,
+            manning: Field::Uniform(0.05),
+            edges: Edges::Free,
+            rain: Vec::new(),
+            infiltration_m_s: 0.0,
+            initial: Initial::Dry,
+            inflows: Vec::new(),
+            levels: Vec::new(),
+            gauges: Vec::new(),
+            output_every_s: 600.0,
+            snapshots_s: Vec::new(),
+            arrival_depth_m: 0.05,
+            solver: Settings::default(),
+            inputs: Vec::new(),
+        }
+    }
+
+    /// Reads a scenario file, its series and its rasters' headers. It reads no cell, so every node can afford it.
+    pub fn open(path: &Path) -> Result<Scenario> {
+        Err(Error::on_line(path, 1, "scenario files can't be read yet"))
+    }
+
+    /// Checks what takes cells to check, so that a run is refused before it starts: for the launcher to call once.
+    pub fn check(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Every file that the scenario reads, itself first, with the paths by which they were opened.
+    pub fn inputs(&self) -> &[PathBuf] {
+        &self.inputs
+    }
+
+    /// When the gauges are read: at 0, at each multiple of `output_every_s`, and at the end.
+    pub fn gauge_times_s(&self) -> Vec<f64> {
+        // A multiple that misses the end only by rounding would give a second reading a moment before it.
+        let before_end = |time_s: &f64| *time_s < self.duration_s - 1e-9 * self.output_every_s;
+        let multiples = (0u64..).map(|count| count as f64 * self.output_every_s);
+        multiples.take_while(before_end).chain([self.duration_s]).collect()
+    }
+}
