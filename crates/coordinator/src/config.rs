@@ -1,0 +1,62 @@
+//! What is fixed for a run.
+
+use std::time::Duration;
+
+use ledgerline_core::{NodeId, Rules};
+use serde::{Deserialize, Serialize};
+
+/// When to save.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SaveEvery {
+    /// As often as the measured cost of a save allows.
+    #[default]
+    Auto,
+    /// This long from the start of one save to the start of the next.
+    Fixed(Duration),
+    /// Never. A lost node goes back to the start of the list.
+    Never,
+}
+
+/// How a run is coordinated.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How many nodes the run has.
+    pub nodes: NodeId,
+    /// How many disks hold each save: 2, or 3 for a third copy.
+    pub copies: u8,
+    /// When to save.
+    pub save_every: SaveEvery,
+    /// The nodes' `Settings::replay_budget`. With 0, every loss is a roll-back.
+    pub replay_budget: u64,
+    /// Whether to roll back even where replay would work.
+    pub force_roll_back: bool,
+    /// How long to wait for missing tiles, or for a disk that takes no saves, before the run fails.
+    pub stall_timeout: Duration,
+    /// How long nodes may be unable to reach each other, or to save, before one is moved. A resumed coordinator
+    /// waits twice this long for a machine that it has not heard of.
+    pub patience: Duration,
+    /// How many times one node may fail, while no task gets further, before the run fails.
+    pub restart_limit: u32,
+    /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
+    pub seed: u64,
+    /// [`Rules::ALL`], except in the simulator.
+    pub rules: Rules,
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(nodes: NodeId, replay_budget: u64, seed: u64) -> Self {
+        Self {
+            nodes,
+            copies: 2,
+            save_every: SaveEvery::Auto,
+            replay_budget,
+            force_roll_back: false,
+            stall_timeout: Duration::from_secs(300),
+            patience: Duration::from_secs(5),
+            restart_limit: 9,
+            seed,
+            rules: Rules::ALL,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! What goes into a coordinator, and what comes out.
+
+use std::mem::discriminant;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ledgerline_core::control::{Order, Report};
+use ledgerline_core::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+/// A reading of the driver's monotonic clock, from any origin.
+pub type Time = Duration;
+
+/// A machine's lasting identity.
+pub type MachineId = u64;
+
+/// One start of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Instance {
+    /// The run's epoch at the time.
+    pub epoch: u64,
+    /// The node.
+    pub node: NodeId,
+    /// Which start.
+    pub incarnation: Incarnation,
+}
+
+/// A node's live process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Which start of which node.
+    pub instance: Instance,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// Its process id, for people.
+    pub pid: u32,
+    /// Its disk, for people.
+    pub dir: PathBuf,
+}
+
+/// The latest report of each kind from one process. Its agent keeps them, to bring a new leader up to date.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sticky(pub(crate) Vec<Report>);
+
+impl Sticky {
+    /// Takes note of a report that the process has made.
+    pub fn note(&mut self, report: &Report) {
+        self.0.retain(|old| discriminant(old) != discriminant(report));
+        self.0.push(report.clone());
+    }
+}
+
+/// A machine that the run may use, as its agent sees it now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its identity.
+    pub id: MachineId,
+    /// Its name, for people.
+    pub name: String,
+    /// Its share of the nodes: they are first placed in proportion to this. With 0 it only takes over lost nodes.
+    pub share: u32,
+    /// How many extra workers a restarted node may borrow here while it catches up.
+    pub spare_workers: u32,
+    /// The nodes of this run that have a folder here.
+    pub folders: Vec<NodeId>,
+    /// This run's live processes here, of any epoch or incarnation.
+    pub processes: Vec<(Process, Sticky)>,
+}
+
+/// Something that happened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A machine's agent is connected. Send it again after every reconnection, since orders may have been lost.
+    /// Between two of these, actions must reach the agent in order, and its events must arrive in order.
+    MachineUp(Machine),
+    /// A machine has been silent for too long, or has left. Its nodes restart elsewhere.
+    MachineLost(MachineId),
+    /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
+    MachineDraining(MachineId),
+    /// The answer to [`Action::Spawn`]. It comes before the process's reports.
+    Spawned(MachineId, Process),
+    /// A process ended, could not be spawned, or was killed by its agent for a long silence.
+    Exited {
+        /// The process.
+        instance: Instance,
+        /// Whether a signal ended it, as opposed to its own exit or a failed spawn.
+        signalled: bool,
+        /// How it ended, for people: the signal or exit code, and perhaps its last output.
+        how: String,
+        /// The line in its `CRASH_FILE`. The agent removes that file before each spawn.
+        crash: Option<String>,
+    },
+    /// A process made a report.
+    Report(Instance, Report),
+    /// The record of the last [`Action::Persist`] is durable.
+    Persisted,
+    /// The results are safe, after [`Action::Collect`].
+    Collected,
+    /// A node's part could not be had or was damaged, after [`Action::Collect`]. The node makes it again.
+    CollectFailed(Instance, String),
+    /// Move this node to another machine, as if it were lost.
+    Move(NodeId),
+    /// Stop the run.
+    Cancel,
+}
+
+/// Something for the driver to do, in order. An action for a machine that is not connected is dropped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Make this durable, replacing the last one, and answer [`Event::Persisted`]. One is in flight at a time.
+    /// The coordinator itself holds back whatever must wait for it.
+    Persist(Record),
+    /// Start a node in its folder on this machine. First kill any other process of that node there, and wait for it.
+    Spawn {
+        /// Where.
+        machine: MachineId,
+        /// What.
+        instance: Instance,
+        /// For `Launch::borrowed_workers`.
+        borrowed_workers: u32,
+    },
+    /// Kill this process, if it is alive.
+    Kill(MachineId, Instance),
+    /// Delete this node's folder on this machine, where it no longer runs.
+    Discard(MachineId, NodeId),
+    /// Pass an order to this process, if it is alive.
+    Order(MachineId, Instance, Order),
+    /// Pass an order to every process of this epoch.
+    Broadcast(u64, Order),
+    /// Every node has delivered its part. Gather them, and answer [`Event::Collected`] or [`Event::CollectFailed`].
+    /// If a node is lost meanwhile, it is restarted and this comes again.
+    Collect(Vec<(MachineId, Instance)>),
+    /// A line for the run's log.
+    Log(String),
+    /// The run is over: kill its processes. Nothing follows.
+    End(Outcome),
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The results are safe.
+    Complete,
+    /// It was cancelled.
+    Cancelled,
+    /// It failed.
+    Failed {
+        /// What is wrong, where, and what to do.
+        error: String,
+        /// The kind of failure.
+        cause: Cause,
+        /// The names of the tiles that could not be had.
+        missing_tiles: Vec<String>,
+    },
+}
+
+/// The kinds of failure that have their own exit codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Bad input or usage.
+    BadInput,
+    /// Tiles are missing.
+    MissingTiles,
+    /// Anything else.
+    Other,
+}
+
+impl Outcome {
+    /// The exit code of a command that ends this way.
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Outcome::Complete => 0,
+            Outcome::Failed { cause: Cause::BadInput, .. } => 2,
+            Outcome::Failed { cause: Cause::MissingTiles, .. } => 3,
+            Outcome::Failed { cause: Cause::Other, .. } | Outcome::Cancelled => 1,
+        }
+    }
+}

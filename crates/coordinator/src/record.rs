@@ -1,0 +1,59 @@
+//! What a coordinator needs to carry on under another leader.
+
+use std::time::Duration;
+
+use ledgerline_core::control::Counters;
+use ledgerline_core::{Incarnation, NodeId, Position, SaveId};
+use serde::{Deserialize, Serialize};
+
+use crate::MachineId;
+
+/// A run's durable state: a few dozen bytes a node. The driver stores it without looking inside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub(crate) epoch: u64,
+    /// The highest save number that any node may have heard of.
+    pub(crate) announced: u64,
+    /// The save to restart from. If its epoch is not the run's, it was found on the disks.
+    pub(crate) save: Option<SaveId>,
+    /// The tasks in the newest save that is known to have committed. No smaller save is ever used.
+    pub(crate) tasks_committed: u64,
+    pub(crate) saves: u64,
+    pub(crate) recoveries: u64,
+    pub(crate) roll_backs: u64,
+    /// How long the run has computed, if it has begun.
+    pub(crate) ran_for: Option<Duration>,
+    /// What replaced incarnations last reported.
+    pub(crate) retired: Counters,
+    /// The tasks whose kernels have failed once.
+    pub(crate) suspect_tasks: Vec<u64>,
+    pub(crate) seats: Vec<Seat>,
+}
+
+/// The durable part of one node's state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub machine: Option<MachineId>,
+    pub incarnation: Incarnation,
+    pub backups: Vec<NodeId>,
+    /// The other nodes whose disks may hold its part of the save.
+    pub holders: Vec<NodeId>,
+    /// How far it had walked in the save.
+    pub walked: Position,
+    /// How many of its tasks are in the save.
+    pub tasks: u64,
+    /// What this incarnation last reported.
+    pub counters: Counters,
+}
+
+impl Record {
+    /// The save that lost nodes restart from.
+    pub fn save(&self) -> Option<SaveId> {
+        self.save
+    }
+
+    /// How many tasks are in that save.
+    pub fn tasks_saved(&self) -> u64 {
+        self.seats.iter().map(|seat| seat.tasks).sum()
+    }
+}
