@@ -25,11 +25,26 @@ const RECORD_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
-    Begin { node: NodeId },
-    Tile { tile: TileId, name: String, version: u64, stamp: u64, digest: Digest },
-    Field { key: String, json: String },
+    Begin {
+        node: NodeId,
+    },
+    Tile {
+        tile: TileId,
+        name: String,
+        version: u64,
+        stamp: u64,
+        digest: Digest,
+    },
+    Field {
+        key: String,
+        json: String,
+    },
     /// Unless it is staged, the piece's bytes follow the record.
-    Piece { file: String, span: Span, staged: bool },
+    Piece {
+        file: String,
+        span: Span,
+        staged: bool,
+    },
     End,
 }
 
@@ -150,7 +165,8 @@ pub(crate) struct PartReader<'a> {
 
 impl<'a> PartReader<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
-        let mut reader = Self { path, file: BufReader::new(File::open(path).at(path)?), records: 0, buffer: Vec::new() };
+        let mut reader =
+            Self { path, file: BufReader::new(File::open(path).at(path)?), records: 0, buffer: Vec::new() };
         if reader.take(MAGIC.len())? != MAGIC {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }

@@ -141,7 +141,8 @@ fn two_runs_can_not_share_a_folder() {
 #[test]
 fn names_stay_inside_the_folder_and_clear_of_ours() {
     let outside = ["", "/etc/x", "../x", "a/../../x", "a//b", "./a", "a/", "a\nb"];
-    for name in outside.into_iter().chain([TILES_FILE, "report.json/x", READS_FILE, "data/0.bin", ".ledgerline-files"]) {
+    for name in outside.into_iter().chain([TILES_FILE, "report.json/x", READS_FILE, "data/0.bin", ".ledgerline-files"])
+    {
         assert!(check_file_name(name).is_err(), "{name:?}");
     }
     for name in ["depth.tif", "maps/tiles.jsonl", "a b..c", "données.csv"] {
