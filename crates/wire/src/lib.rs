@@ -2,7 +2,11 @@
 //!
 //! This crate knows nothing of what the messages mean.
 
+#[cfg(feature = "agent")]
+pub mod credentials;
 pub mod frame;
+#[cfg(feature = "agent")]
+pub mod link;
 pub mod node;
 mod socket;
 mod tls;

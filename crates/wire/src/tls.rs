@@ -35,7 +35,7 @@ pub(crate) fn any_server() -> ServerName<'static> {
     ServerName::from(Ipv4Addr::UNSPECIFIED)
 }
 
-pub(crate) fn client<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<Arc<ClientConfig>> {
+pub(crate) fn client<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<ClientConfig> {
     let own: Arc<dyn ResolvesClientCert> = match T::RAW_KEYS {
         true => Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)),
         false => Arc::new(SingleCertAndKey::from(own)),
@@ -47,10 +47,10 @@ pub(crate) fn client<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<A
         .with_custom_certificate_verifier(Arc::new(Verifier(trust)))
         .with_client_cert_resolver(own);
     config.resumption = rustls::client::Resumption::disabled();
-    Ok(Arc::new(config))
+    Ok(config)
 }
 
-pub(crate) fn server<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<Arc<ServerConfig>> {
+pub(crate) fn server<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<ServerConfig> {
     let own: Arc<dyn ResolvesServerCert> = match T::RAW_KEYS {
         true => Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)),
         false => Arc::new(SingleCertAndKey::from(own)),
@@ -61,7 +61,7 @@ pub(crate) fn server<T: Trust>(own: Arc<CertifiedKey>, trust: T) -> io::Result<A
         .with_client_cert_verifier(Arc::new(Verifier(trust)))
         .with_cert_resolver(own);
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config))
+    Ok(config)
 }
 
 /// Adapts a [`Trust`] to rustls, which checks that the other end holds the private half of the key that it showed.

@@ -27,13 +27,13 @@ impl Trust for SameKey {
 
 pub(super) fn connect(seed: &[u8; 32], socket: &mut (impl Read + Write)) -> io::Result<Connection> {
     let (own, trust) = keys(seed)?;
-    let connection = ClientConnection::new(tls::client(own, trust)?, tls::any_server());
+    let connection = ClientConnection::new(tls::client(own, trust)?.into(), tls::any_server());
     handshake(connection.map_err(io::Error::other)?.into(), socket)
 }
 
 pub(super) fn accept(seed: &[u8; 32], socket: &mut (impl Read + Write)) -> io::Result<Connection> {
     let (own, trust) = keys(seed)?;
-    handshake(ServerConnection::new(tls::server(own, trust)?).map_err(io::Error::other)?.into(), socket)
+    handshake(ServerConnection::new(tls::server(own, trust)?.into()).map_err(io::Error::other)?.into(), socket)
 }
 
 fn keys(seed: &[u8; 32]) -> io::Result<(Arc<CertifiedKey>, SameKey)> {

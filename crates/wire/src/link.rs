@@ -1,0 +1,212 @@
+//! Connections to an agent's one port: mutual TLS, then a frame that names the service, then the agent's verdict.
+//!
+//! A peer that doesn't offer Ledgerline's ALPN protocol, such as `curl` with a credentials file, sends no such frame
+//! and gets [`Service::Http`].
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credentials::{Credentials, Role};
+use crate::{frame, socket, tls};
+
+const ALPN: &[u8] = b"ledgerline";
+const OPENING_FRAME_LIMIT: usize = 1024;
+/// How long a peer has to prove who it is.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long [`Dialer::dial`] waits.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// The registry's replication. Machines only.
+    Raft,
+    /// Content-addressed files.
+    Blobs,
+    /// An agent's session with another. Machines only.
+    Agent,
+    /// A user's commands.
+    Client,
+    /// HTTP/1.1.
+    Http,
+}
+
+impl Service {
+    fn admits(self, role: &Role) -> Result<(), String> {
+        match self {
+            Self::Raft | Self::Agent if *role != Role::Machine => {
+                Err(format!("only machines may use the {self:?} service, and these credentials are for {role}"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// An encrypted connection whose other end has proved its [`Role`]. Raw writes need a flush.
+pub struct Link {
+    // rustls reads 4 KiB at a time, so the buffer goes beneath it.
+    stream: Box<TlsStream<BufReader<TcpStream>>>,
+    peer: Role,
+}
+
+impl Link {
+    fn new(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Self> {
+        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer = shown.and_then(Role::named_in).ok_or_else(|| refusal("the peer's certificate names no role"))?;
+        Ok(Self { stream: Box::new(stream), peer })
+    }
+
+    /// Who is at the other end.
+    pub fn peer(&self) -> &Role {
+        &self.peer
+    }
+
+    /// The socket, for its addresses.
+    pub fn socket(&self) -> &TcpStream {
+        self.stream.get_ref().0.get_ref()
+    }
+
+    /// Sends one frame.
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        frame::write_async(self, message).await
+    }
+
+    /// Receives one frame of at most `limit` bytes. Cancelling it spoils the link.
+    pub async fn recv<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<T> {
+        frame::read_async(self, limit).await
+    }
+
+    /// Sends a request and receives its reply. After an error the link must be dropped.
+    pub async fn call<T: DeserializeOwned>(
+        &mut self,
+        request: &impl Serialize,
+        limit: usize,
+        timeout: Duration,
+    ) -> io::Result<T> {
+        within(timeout, async {
+            self.send(request).await?;
+            self.recv(limit).await
+        })
+        .await
+    }
+}
+
+/// Gives `work` a time limit, past which it fails with [`ErrorKind::TimedOut`].
+pub async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let late = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}"));
+    tokio::time::timeout(limit, work).await.map_err(late)?
+}
+
+/// Opens links to agents. It accepts only machines of its own cluster as the other end.
+#[derive(Clone)]
+pub struct Dialer(TlsConnector);
+
+impl Dialer {
+    /// A dialer that shows these credentials.
+    pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        let mut config = credentials.client_config()?;
+        config.alpn_protocols = vec![ALPN.to_vec()];
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Connects, within a few seconds. [`ErrorKind::PermissionDenied`] means that trying again won't help.
+    pub async fn dial(&self, address: SocketAddr, service: Service) -> io::Result<Link> {
+        let dial = async {
+            let socket = buffered(TcpStream::connect(address).await?)?;
+            let mut link = Link::new(self.0.connect(tls::any_server(), socket).await.map_err(explain)?.into())?;
+            link.send(&service).await?;
+            link.recv::<Result<(), String>>(OPENING_FRAME_LIMIT).await?.map_err(|why| refusal(&why))?;
+            Ok(link)
+        };
+        within(DIAL_TIMEOUT, dial).await.map_err(|error| io::Error::new(error.kind(), format!("{address}: {error}")))
+    }
+}
+
+/// Runs `handle` in a task of its own for each connection that is admitted. Dropping the future ends them all.
+///
+/// It returns only if `credentials` are not a machine's. A handler's error just closes its connection.
+pub async fn serve<H, F>(listener: TcpListener, credentials: &Credentials, handle: H) -> io::Result<()>
+where
+    H: Fn(Service, Link) -> F + Send + Sync + 'static,
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    let mut config = credentials.server_config()?;
+    config.alpn_protocols = vec![ALPN.to_vec(), b"http/1.1".to_vec()];
+    let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
+    let mut connections = JoinSet::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            // Descriptors have run out, most likely. Time-outs will free some.
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+        while connections.try_join_next().is_some() {}
+        let shared = shared.clone();
+        connections.spawn(async move {
+            let (acceptor, handle) = &*shared;
+            let (service, link) = within(ACCEPT_TIMEOUT, admit(acceptor, socket)).await?;
+            handle(service, link).await
+        });
+    }
+}
+
+async fn admit(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Service, Link)> {
+    let mut link = Link::new(acceptor.accept(buffered(socket)?).await?.into())?;
+    if link.stream.get_ref().1.alpn_protocol() != Some(ALPN) {
+        return Ok((Service::Http, link));
+    }
+    let service: Service = link.recv(OPENING_FRAME_LIMIT).await?;
+    let verdict = service.admits(&link.peer);
+    link.send(&verdict).await?;
+    verdict.map_err(|why| refusal(&why))?;
+    Ok((service, link))
+}
+
+fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket::tune((&socket).into())?;
+    Ok(BufReader::with_capacity(32 << 10, socket))
+}
+
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            refusal("it is not a machine of the cluster that these credentials are for: check the address and the file")
+        }
+        _ => error,
+    }
+}
+
+fn refusal(why: &str) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, why)
+}
+
+impl AsyncRead for Link {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Link {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
