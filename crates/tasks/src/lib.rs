@@ -1,0 +1,14 @@
+//! Task-list files, Ledgerline's language-neutral face.
+//!
+//! The launcher checks a file once and [`compile`]s it. Every node then maps the compiled [`List`], so that all the
+//! nodes of a machine share one copy, and walks it.
+
+mod compile;
+mod compiled;
+mod error;
+mod line;
+pub mod mix;
+
+pub use compile::compile;
+pub use compiled::{Entries, Entry, List, Tile};
+pub use error::Error;
