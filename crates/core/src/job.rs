@@ -15,6 +15,17 @@ pub enum View<'a> {
     Output(&'a mut [u8]),
 }
 
+impl View<'_> {
+    /// The same view, for a shorter time.
+    #[inline]
+    pub fn reborrow(&mut self) -> View<'_> {
+        match self {
+            View::Input(bytes) => View::Input(bytes),
+            View::Output(bytes) => View::Output(bytes),
+        }
+    }
+}
+
 /// Where the buffer for one access comes from.
 #[derive(Clone, Debug)]
 pub enum Operand {

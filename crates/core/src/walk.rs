@@ -145,6 +145,12 @@ impl<K> Batch<K> {
     pub fn is_empty(&self) -> bool {
         self.ops.is_empty()
     }
+
+    /// Forgets what it holds.
+    pub fn clear(&mut self) {
+        self.ops.clear();
+        self.uses.clear();
+    }
 }
 
 /// All that skipping a task touches for one tile: 16 bytes.

@@ -1,0 +1,50 @@
+//! What a [`Flow`](crate::Flow) hands the calls that concern this process to.
+
+use ledgerline_core::TileId;
+use ledgerline_core::walk::{Group, Step, Walk};
+
+use crate::kernel::Kernel;
+use crate::outputs::Outputs;
+use crate::{Error, Result};
+
+/// A tile's declaration, less its name and recipe.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Its size.
+    pub bytes: usize,
+    /// Its group.
+    pub group: Group,
+    /// A hash of its name, and of whatever its first value depends on.
+    pub fingerprint: u64,
+}
+
+/// One way to carry out a list. Each method moves `walk` past its call.
+pub(crate) trait Backend: Send {
+    /// Declares a tile. `local` gives its name and recipe, and is called only if this process owns it.
+    fn declare(
+        &mut self,
+        walk: &mut Walk,
+        shape: Shape,
+        local: &mut dyn FnMut() -> (String, Option<Kernel>),
+    ) -> Result<TileId>;
+
+    /// Takes a task that the walk can't skip.
+    fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()>;
+
+    /// Returns a tile's current value.
+    fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>>;
+
+    /// The walk is at a stop, just after the call that `what` describes.
+    fn stop(&mut self, _walk: &mut Walk, _what: &dyn Fn() -> String) -> Result<()> {
+        Ok(())
+    }
+
+    /// The program says how far it has got, from 0 to 1.
+    fn progress(&mut self, _share: f64) {}
+
+    /// Ends the list, and delivers the results.
+    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()>;
+
+    /// Ends a run that has failed.
+    fn fail(&mut self, walk: &Walk, error: &Error);
+}

@@ -1,0 +1,16 @@
+//! Errors.
+
+pub use anyhow::{Error, Result};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct BadInput(String);
+
+/// An error that blames the program's input or arguments. It ends the run with exit code 2.
+pub fn bad_input(message: impl std::fmt::Display) -> Error {
+    BadInput(format!("{message:#}")).into()
+}
+
+pub(crate) fn is_bad_input(error: &Error) -> bool {
+    error.is::<BadInput>()
+}

@@ -1,0 +1,194 @@
+//! The list that a program writes.
+
+use anyhow::anyhow;
+use bytemuck::Pod;
+use ledgerline_core::NodeId;
+use ledgerline_core::walk::Walk;
+
+use crate::backend::{Backend, Shape};
+use crate::kernel::{Kernel, Outcome};
+use crate::outputs::Outputs;
+use crate::raw::{Access, View};
+use crate::sequential::Sequential;
+use crate::{Accesses, Arg, Error, Group, Result, Tile};
+
+/// A program's one sequential list of tiles and tasks.
+///
+/// Calls that add to the list return no `Result`. After one fails, later ones do nothing, and the error comes out
+/// of the next [`Flow::read`] or ends the run when the program returns.
+pub struct Flow {
+    pub(crate) walk: Walk,
+    pub(crate) backend: Box<dyn Backend>,
+    pub(crate) outputs: Outputs,
+    nodes: usize,
+    accesses: Vec<Access>,
+    error: Option<Error>,
+}
+
+impl Flow {
+    /// Joins the run that started this process, or else begins a sequential one. [`main`](crate::main) calls this.
+    pub fn open() -> Self {
+        Self::alone(Sequential::from_env())
+    }
+
+    /// Begins a sequential run whatever the environment says, with results in `out` if it is given. For tests.
+    pub fn sequential(out: Option<&std::path::Path>) -> Self {
+        Self::alone(Sequential::new(out))
+    }
+
+    fn alone(mut sequential: Sequential) -> Self {
+        let error = sequential.claim().err();
+        Self { error, ..Self::with(Walk::new(0, 1, None), 0, 1, Box::new(sequential)) }
+    }
+
+    pub(crate) fn with(walk: Walk, node: NodeId, nodes: NodeId, backend: Box<dyn Backend>) -> Self {
+        Self { walk, backend, outputs: Outputs::of(node), nodes: nodes.into(), accesses: Vec::new(), error: None }
+    }
+
+    /// Ends the list with the program's outcome, and delivers the results. On a node it doesn't return: the node
+    /// serves the others until the run ends.
+    pub fn close(mut self, outcome: Result<()>) -> Result<()> {
+        let finished = self.error.take().map_or(outcome, Err);
+        let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.outputs));
+        finished.inspect_err(|error| self.backend.fail(&self.walk, error))
+    }
+
+    /// How many nodes the run has. Use it for placement only: the list must not depend on it.
+    pub fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    /// Declares a tile of `len` zeros. It takes no memory until a task uses it.
+    pub fn tile<T: Pod>(&mut self, name: &str, len: usize, group: impl Into<Group>) -> Tile<T> {
+        self.declare(name.fold(0), len, group.into(), || (name.to_owned(), None))
+    }
+
+    /// Declares a tile whose first value `recipe` writes into a zeroed slice, on the owner: the way to get data in.
+    ///
+    /// The value is never saved. The recipe runs again whenever the value is needed after a restart.
+    pub fn tile_with<T: Pod, R: Outcome>(
+        &mut self,
+        name: &str,
+        len: usize,
+        group: impl Into<Group>,
+        recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
+    ) -> Tile<T> {
+        self.declare(name.fold(1), len, group.into(), || (name.to_owned(), Some(Self::recipe(recipe))))
+    }
+
+    /// Adds a task. It runs on the owner of its outputs, which must all be in one group.
+    ///
+    /// Whatever `kernel` captures must be the same on every node. Use [`Flow::task_with`] to have that checked.
+    #[inline(always)]
+    pub fn task<A: Accesses, R: Outcome>(
+        &mut self,
+        name: &'static str,
+        accesses: A,
+        kernel: impl for<'a> Fn(A::Slices<'a>) -> R + Send + Sync + 'static,
+    ) {
+        self.task_with(name, (), accesses, move |(), slices| kernel(slices));
+    }
+
+    /// Adds a task with an argument, which is part of the list's hash.
+    #[inline(always)]
+    pub fn task_with<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &mut self,
+        name: &'static str,
+        arg: P,
+        accesses: A,
+        kernel: impl for<'a> Fn(P, A::Slices<'a>) -> R + Send + Sync + 'static,
+    ) {
+        if self.error.is_some() {
+            return;
+        }
+        let mut list = std::mem::take(&mut self.accesses);
+        list.clear();
+        accesses.list(&mut |access| list.push(access));
+        let added = self.task_raw(name, arg.fold(name.fold(0)), &list, || {
+            Kernel::new(name, move |views| {
+                kernel(arg.clone(), accesses.slices(&mut views.iter_mut().map(View::reborrow))).into_result()
+            })
+        });
+        self.accesses = list;
+        self.keep(added);
+    }
+
+    /// Returns a small tile's current value, on every node, for loops and branches that depend on data.
+    ///
+    /// It stops the walk until the value is computed, so read every few steps, or a few steps late.
+    pub fn read<T: Pod>(&mut self, tile: Tile<T>) -> Result<Vec<T>> {
+        let bytes = self.read_raw(tile.id())?;
+        Ok(bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect())
+    }
+
+    /// Puts the tile's final value at byte `offset` of the result file `file`. Its owner writes it when the list
+    /// has ended. Exports to one file must not overlap.
+    pub fn export<T: Pod>(&mut self, tile: Tile<T>, file: &str, offset: u64) {
+        let exported = self.export_raw(tile.id(), file, offset);
+        self.keep(exported);
+    }
+
+    /// Writes a small result file that the program itself has made, the same on every node.
+    pub fn write_file(&mut self, file: &str, bytes: impl Into<Vec<u8>>) {
+        self.write_file_at(file, 0, bytes);
+    }
+
+    /// Like [`Flow::write_file`], at an offset: a header for exported tiles, say.
+    pub fn write_file_at(&mut self, file: &str, offset: u64, bytes: impl Into<Vec<u8>>) {
+        let written = self.outputs.write(&mut self.walk, file, offset, bytes.into());
+        self.keep(written);
+    }
+
+    /// Adds a field to `report.json`.
+    pub fn report(&mut self, key: &str, value: impl Into<serde_json::Value>) {
+        let added = self.outputs.field(key, value.into());
+        self.keep(added);
+    }
+
+    /// Says how far the program has got, from 0 to 1, for the progress bar.
+    pub fn progress(&mut self, share: f64) {
+        self.backend.progress(share);
+    }
+
+    /// Fails the run with `error`, unless it has failed already. For helpers that return no `Result`.
+    pub fn refuse(&mut self, error: Error) {
+        self.error.get_or_insert(error);
+    }
+
+    /// Declares a typed tile. `local` gives its name and recipe, on the owner alone.
+    pub(crate) fn declare<T: Pod>(
+        &mut self,
+        fingerprint: u64,
+        len: usize,
+        group: Group,
+        local: impl FnOnce() -> (String, Option<Kernel>),
+    ) -> Tile<T> {
+        let id = self.walk.tiles();
+        if self.error.is_none() {
+            let shape = Shape { bytes: len.saturating_mul(size_of::<T>()), group, fingerprint };
+            let declared = self.declare_raw(shape, local);
+            self.keep(declared.map(drop));
+        }
+        Tile::from_raw(id, len)
+    }
+
+    /// The kernel for a typed recipe.
+    pub(crate) fn recipe<T: Pod, R: Outcome>(recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static) -> Kernel {
+        Kernel::new("first value", move |views| match views {
+            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
+            _ => unreachable!("a recipe is handed one output"),
+        })
+    }
+
+    /// The error of an earlier call, if there was one.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error:#}")))
+    }
+
+    #[inline(always)]
+    fn keep(&mut self, result: Result<()>) {
+        if let Err(error) = result {
+            self.refuse(error);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Kernels, and how a thread runs them: with a known floating-point environment, a catch for panics, and the audit.
+
+use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ledgerline_core::job::{Job, Outputs, View, Writer};
+
+/// What a kernel may return: nothing, or a `Result` whose error fails the run, naming the task.
+pub trait Outcome {
+    /// The error's message, if there is one.
+    fn into_result(self) -> Result<(), String>;
+}
+
+impl Outcome for () {
+    fn into_result(self) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+impl<E: Display> Outcome for Result<(), E> {
+    fn into_result(self) -> Result<(), String> {
+        self.map_err(|error| format!("{error:#}"))
+    }
+}
+
+type Function = dyn Fn(&mut [View]) -> Result<(), String> + Send + Sync;
+
+/// A named function over a task's buffers, with its arguments bound.
+#[derive(Clone)]
+pub struct Kernel {
+    pub(crate) name: &'static str,
+    function: Arc<Function>,
+}
+
+impl Kernel {
+    /// A kernel that gets one view for each access, in declared order. The audit may call it twice.
+    pub fn new(name: &'static str, run: impl Fn(&mut [View]) -> Result<(), String> + Send + Sync + 'static) -> Self {
+        Self { name, function: Arc::new(run) }
+    }
+
+    /// The job and its kernel, for people.
+    pub(crate) fn describe(&self, writer: Writer) -> String {
+        match writer {
+            Writer::Task(number) => format!("task {number} ({})", self.name),
+            Writer::Recipe(tile) => format!("the first value of tile {tile}"),
+        }
+    }
+}
+
+/// Why a job has no outputs. Each message names the task.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    /// The kernel returned an error, or failed the audit. Another try would do the same.
+    #[error("{0}")]
+    Final(String),
+    #[error("{0}")]
+    Panic(String),
+}
+
+/// The share of kernel time that the audit takes, unless the run says otherwise.
+pub(crate) const DEFAULT_AUDIT: f64 = 0.005;
+
+/// The audit's head start, so that short runs of quick kernels are checked too.
+const FIRST_CREDIT: Duration = Duration::from_micros(100);
+
+/// A rerun also allocates, copies and compares the outputs: about this many nanoseconds a byte.
+const AUDIT_NANOS_PER_BYTE: f64 = 0.3;
+
+/// What a thread knows of one kernel.
+struct Record {
+    /// A slowly falling maximum of its recent times.
+    recent: Duration,
+    /// Seconds that its audits may still take. Each kernel earns its own, so a rare one is not crowded out.
+    credit: f64,
+}
+
+/// Runs kernels on the thread that made it.
+pub(crate) struct Runner {
+    audit: f64,
+    records: HashMap<&'static str, Record>,
+}
+
+impl Runner {
+    pub fn new(audit: f64) -> Self {
+        Self { audit, records: HashMap::default() }
+    }
+
+    /// About how long `kernel` takes, if this thread has run it.
+    pub fn estimate(&self, kernel: &Kernel) -> Option<Duration> {
+        self.records.get(kernel.name).map(|record| record.recent)
+    }
+
+    /// Whether the audit can afford to rerun this job.
+    pub fn audit_is_due(&self, kernel: &Kernel, job: &Job) -> bool {
+        let affordable = |record: &Record| {
+            record.credit >= record.recent.as_secs_f64() + job.output_bytes() as f64 * AUDIT_NANOS_PER_BYTE * 1e-9
+        };
+        self.audit >= 1.0 || (self.audit > 0.0 && self.records.get(kernel.name).is_some_and(affordable))
+    }
+
+    /// Runs a job, twice if `audited`, and says how long it took.
+    pub fn run(&mut self, kernel: &Kernel, job: Job, audited: bool) -> Result<(Outputs, Duration), Failure> {
+        let (writer, began) = (job.writer, Instant::now());
+        let function = |views: &mut [View]| {
+            reset_floating_point();
+            (kernel.function)(views)
+        };
+        let run = || if audited { job.audit(function) } else { job.run(function).map(Some) };
+        let what = || kernel.describe(writer);
+        let outputs = match catch_unwind(AssertUnwindSafe(run)) {
+            Ok(Ok(Some(outputs))) => outputs,
+            Ok(Ok(None)) => {
+                return Err(Failure::Final(format!(
+                    "{} is not deterministic: two runs on the same inputs gave different bytes. A kernel must not \
+                     depend on clocks, random seeds, threads or addresses, and must set all of a `fill` output",
+                    what()
+                )));
+            }
+            Ok(Err(message)) => return Err(Failure::Final(format!("{} failed: {message}", what()))),
+            Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
+        };
+        let took = began.elapsed();
+        let first = || Record { recent: Duration::ZERO, credit: FIRST_CREDIT.as_secs_f64() };
+        let record = self.records.entry(kernel.name).or_insert_with(first);
+        if audited {
+            record.credit -= took.saturating_sub(record.recent).max(took / 2).as_secs_f64();
+        } else {
+            record.credit += took.as_secs_f64() * self.audit;
+            record.recent = took.max(record.recent - record.recent / 4);
+        }
+        Ok((outputs, took))
+    }
+}
+
+pub(crate) fn panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message")
+}
+
+/// Rounds to nearest and keeps subnormals, whatever a library or an earlier kernel has set.
+#[inline]
+fn reset_floating_point() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: this is the environment that Rust assumes. The low six bits are flags, which don't affect results.
+    unsafe {
+        const DEFAULT: u32 = 0x1F80;
+        let mut control = 0u32;
+        std::arch::asm!("stmxcsr [{}]", in(reg) &raw mut control, options(nostack));
+        if control & !0x3F != DEFAULT {
+            std::arch::asm!("ldmxcsr [{}]", in(reg) &DEFAULT, options(nostack, readonly));
+        }
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: this is the environment that Rust assumes.
+    unsafe {
+        std::arch::asm!("msr fpcr, xzr", options(nostack, nomem));
+    }
+}

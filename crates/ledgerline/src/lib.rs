@@ -1,0 +1,56 @@
+//! Write one sequential list of tasks over tiles, and run it on one thread or on 1,000 nodes, with the same bits.
+//!
+//! ```
+//! fn main() -> std::process::ExitCode {
+//!     ledgerline::main(|flow| {
+//!         let a = flow.tile_with("a", 4, 0, |a: &mut [f64]| a.fill(1.5));
+//!         let sum = flow.tile::<f64>("sum", 1, 1);
+//!         while flow.read(sum)?[0] < 10.0 {
+//!             flow.task("add", (a.read(), sum.update()), |(a, sum)| sum[0] += a.iter().sum::<f64>());
+//!         }
+//!         assert_eq!(flow.read(sum)?, [12.0]);
+//!         Ok(())
+//!     })
+//! }
+//! ```
+//!
+//! Run alone, the program is the sequential reference. Under `ledgerline run --nodes N` every node runs it, and
+//! each task runs on the owner of what it writes. So the program must make the same calls on every node, and
+//! kernels must be deterministic.
+
+mod access;
+mod arg;
+mod backend;
+mod error;
+mod flow;
+mod kernel;
+mod outputs;
+pub mod raw;
+mod sequential;
+
+use std::process::ExitCode;
+
+pub use access::{Accesses, Read, Tile, Written};
+pub use arg::Arg;
+pub use bytemuck::{Pod, Zeroable};
+pub use error::{Error, Result, bad_input};
+pub use flow::Flow;
+pub use kernel::Outcome;
+pub use ledgerline_core::walk::Group;
+pub use sequential::{AUDIT_ENV, DRY_ENV, DUMP_ENV, OUT_ENV};
+
+/// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.
+///
+/// A sequential run writes its results to the folder in `LEDGERLINE_OUT`. Without that, it writes them to
+/// `ledgerline-out`, if the program exports anything.
+pub fn main(program: impl FnOnce(&mut Flow) -> Result<()>) -> ExitCode {
+    let mut flow = Flow::open();
+    let outcome = program(&mut flow);
+    match flow.close(outcome) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(if error::is_bad_input(&error) { 2 } else { 1 })
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The untyped calls beneath the API, for task lists and for other languages.
+//!
+//! They are methods of [`Flow`]. Each takes a closure for whatever only the owner needs, so a node that the call
+//! doesn't concern allocates nothing. After an error the flow is spent: pass the error to [`Flow::close`].
+
+use anyhow::anyhow;
+pub use ledgerline_core::job::View;
+use ledgerline_core::walk::{Step, WalkError};
+pub use ledgerline_core::{Access, Mode, TileId};
+
+pub use crate::arg::fold_bytes;
+pub use crate::backend::Shape;
+pub use crate::kernel::Kernel;
+use crate::{Error, Flow, Result};
+
+impl Flow {
+    /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
+    /// one zeroed output.
+    pub fn declare_raw(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
+        let number = self.walk.tiles();
+        let declared = self.backend.declare(&mut self.walk, shape, &mut once(local));
+        declared.map_err(|error| misuse(error, || format!("tile {number}")))
+    }
+
+    /// Adds a task. `fingerprint` is a hash of the kernel's name and arguments: see [`Arg`](crate::Arg).
+    #[inline(always)]
+    pub fn task_raw(
+        &mut self,
+        name: &str,
+        fingerprint: u64,
+        accesses: &[Access],
+        kernel: impl FnOnce() -> Kernel,
+    ) -> Result<()> {
+        let step = Step { fingerprint, accesses };
+        match self.walk.skip(step) {
+            Ok(true) if !self.walk.at_stop() => Ok(()),
+            skipped => self.task_slowly(name, step, skipped, &mut once(kernel)),
+        }
+    }
+
+    /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.
+    pub fn read_raw(&mut self, tile: TileId) -> Result<Vec<u8>> {
+        self.check()?;
+        let value = self.backend.read(&mut self.walk, tile).map_err(|error| misuse(error, || "a read".into()))?;
+        if self.walk.at_stop() {
+            let tasks = self.walk.tasks();
+            self.backend.stop(&mut self.walk, &|| format!("the read of tile {tile} after task {tasks}"))?;
+        }
+        Ok(value)
+    }
+
+    /// Puts a tile's final bytes at `offset` of the result file `file`.
+    pub fn export_raw(&mut self, tile: TileId, file: &str, offset: u64) -> Result<()> {
+        self.outputs.export(&mut self.walk, tile, file, offset)
+    }
+
+    #[inline(never)]
+    fn task_slowly(
+        &mut self,
+        name: &str,
+        step: Step,
+        skipped: Result<bool, WalkError>,
+        kernel: &mut dyn FnMut() -> Kernel,
+    ) -> Result<()> {
+        let number = self.walk.tasks() + u64::from(skipped != Ok(true));
+        let passed = match skipped {
+            Ok(true) => Ok(()),
+            Ok(false) => self.backend.task(&mut self.walk, step, kernel),
+            Err(error) => Err(error.into()),
+        };
+        passed.map_err(|error| misuse(error, || format!("task {number} ({name})")))?;
+        if self.walk.at_stop() {
+            let output = step.accesses.iter().find(|access| access.mode.is_output()).map_or(0, |access| access.tile);
+            self.backend.stop(&mut self.walk, &|| format!("task {number} ({name}, writing tile {output})"))?;
+        }
+        Ok(())
+    }
+}
+
+/// Says which call broke the model's rules. Other errors already say where they are.
+fn misuse(error: Error, call: impl FnOnce() -> String) -> Error {
+    if error.is::<WalkError>() { anyhow!("{} is refused: {error}", call()) } else { error }
+}
+
+#[inline(always)]
+fn once<T>(function: impl FnOnce() -> T) -> impl FnMut() -> T {
+    let mut function = Some(function);
+    move || function.take().expect("a backend asks once")()
+}

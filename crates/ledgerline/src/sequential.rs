@@ -1,0 +1,213 @@
+//! The reference: one thread runs each task as the program adds it. It shares nothing with the engine.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use ledgerline_core::job::{Job, Operand, Writer};
+use ledgerline_core::walk::{Batch, Step, Walk};
+use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
+use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
+
+use crate::backend::{Backend, Shape};
+use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
+use crate::outputs::Outputs;
+use crate::{Error, Result};
+
+/// Names the folder for a sequential run's results.
+pub const OUT_ENV: &str = "LEDGERLINE_OUT";
+/// If set, a sequential run also writes every final tile to `data/`.
+pub const DUMP_ENV: &str = "LEDGERLINE_DUMP";
+/// Names the results of an earlier run. A sequential run then takes the values of `flow.read` from there, runs no
+/// kernel, and writes only versions and stamps.
+pub const DRY_ENV: &str = "LEDGERLINE_DRY";
+/// The share of a sequential run's kernel time to spend on the audit.
+pub const AUDIT_ENV: &str = "LEDGERLINE_AUDIT";
+
+const DEFAULT_OUT: &str = "ledgerline-out";
+
+pub(crate) struct Sequential {
+    out: Option<PathBuf>,
+    /// Whether files go to [`DEFAULT_OUT`] when there is no `out`.
+    keep_files: bool,
+    folder: Option<Folder>,
+    dump: bool,
+    names: Vec<String>,
+    values: Values,
+    reads: Vec<u8>,
+    /// The walk needs somewhere to put what an engine would be told.
+    unused: Batch<()>,
+    opened: Instant,
+    first_task: Option<Instant>,
+}
+
+enum Values {
+    /// Every tile's bytes. A tile of zeros has none until it is used.
+    Computed { tiles: Vec<Option<Arc<Buffer>>>, runner: Runner },
+    /// Every tile's stamp, and the folder that has the log of reads.
+    Dry { stamps: Vec<u64>, earlier: PathBuf },
+}
+
+impl Sequential {
+    pub fn new(out: Option<&Path>) -> Self {
+        Self {
+            out: out.map(Path::to_owned),
+            keep_files: false,
+            folder: None,
+            dump: false,
+            names: Vec::new(),
+            values: Values::Computed { tiles: Vec::new(), runner: Runner::new(DEFAULT_AUDIT) },
+            reads: Vec::new(),
+            unused: Batch::default(),
+            opened: Instant::now(),
+            first_task: None,
+        }
+    }
+
+    pub fn from_env() -> Self {
+        let audit = env::var(AUDIT_ENV).ok().and_then(|share| share.parse().ok()).unwrap_or(DEFAULT_AUDIT);
+        let values = match env::var_os(DRY_ENV) {
+            Some(earlier) => Values::Dry { stamps: Vec::new(), earlier: earlier.into() },
+            None => Values::Computed { tiles: Vec::new(), runner: Runner::new(audit) },
+        };
+        let (out, dump) = (env::var_os(OUT_ENV).map(PathBuf::from), env::var_os(DUMP_ENV).is_some());
+        Self { out, keep_files: true, dump, values, ..Self::new(None) }
+    }
+
+    /// Takes hold of the output folder, if there is one, which clears it of earlier results.
+    pub fn claim(&mut self) -> Result<()> {
+        if self.folder.is_none() {
+            self.folder = self.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn summary(&self, walk: &Walk) -> Report {
+        let end = walk.end(&mut Batch::<()>::default()).unwrap_or_default();
+        let computed = matches!(self.values, Values::Computed { .. });
+        Report {
+            nodes: 1,
+            tiles: end.tiles,
+            tasks: end.tasks,
+            list_hash: end.list_hash,
+            tasks_executed: if computed { end.tasks } else { 0 },
+            peak_memory_bytes: (0..end.tiles).map(|tile| walk.bytes(tile) as u64).sum(),
+            run_seconds: self.first_task.map_or(0.0, |began| began.elapsed().as_secs_f64()),
+            ..Report::default()
+        }
+    }
+}
+
+fn run(runner: &mut Runner, kernel: &Kernel, job: Job) -> Result<ledgerline_core::job::Outputs> {
+    let audited = runner.audit_is_due(kernel, &job);
+    Ok(runner.run(kernel, job, audited)?.0)
+}
+
+fn value<'a>(tiles: &'a mut [Option<Arc<Buffer>>], walk: &Walk, tile: TileId) -> &'a Arc<Buffer> {
+    tiles[tile as usize].get_or_insert_with(|| {
+        let mut zeros = Buffer::scratch(walk.bytes(tile), stamp::first(tile));
+        zeros.bytes_mut().fill(0);
+        Arc::new(zeros)
+    })
+}
+
+impl Backend for Sequential {
+    fn declare(
+        &mut self,
+        walk: &mut Walk,
+        shape: Shape,
+        local: &mut dyn FnMut() -> (String, Option<Kernel>),
+    ) -> Result<TileId> {
+        let tile = walk.declare(shape.bytes, shape.group, shape.fingerprint, &mut self.unused, || None)?;
+        self.unused.clear();
+        let (name, recipe) = local();
+        self.names.push(name);
+        match &mut self.values {
+            Values::Dry { stamps, .. } => stamps.push(stamp::first(tile)),
+            Values::Computed { tiles, runner } => {
+                let made = recipe.map(|recipe| run(runner, &recipe, Job::recipe(tile, shape.bytes))).transpose()?;
+                tiles.push(made.and_then(|mut outputs| outputs.pop()));
+            }
+        }
+        Ok(tile)
+    }
+
+    fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()> {
+        self.first_task.get_or_insert_with(Instant::now);
+        walk.task(step, &mut self.unused, || ())?;
+        self.unused.clear();
+        let outputs = step.accesses.iter().filter(|access| access.mode.is_output()).map(|access| access.tile as usize);
+        match &mut self.values {
+            Values::Dry { stamps, .. } => {
+                let before: Vec<u64> = step.accesses.iter().map(|access| stamps[access.tile as usize]).collect();
+                let mut next_stamp = stamp::outputs(walk.tasks(), before);
+                outputs.for_each(|tile| stamps[tile] = next_stamp());
+            }
+            Values::Computed { tiles, runner } => {
+                let operand = |&Access { tile, mode }: &Access| match mode {
+                    Mode::Read => Operand::Read(value(tiles, walk, tile).clone()),
+                    _ => Operand::Reuse(mode, value(tiles, walk, tile).clone()),
+                };
+                let job =
+                    Job { writer: Writer::Task(walk.tasks()), operands: step.accesses.iter().map(operand).collect() };
+                // Letting go of the old versions allows the job to change them in place.
+                outputs.clone().for_each(|tile| tiles[tile] = None);
+                outputs.zip(run(runner, &kernel(), job)?).for_each(|(tile, new)| tiles[tile] = Some(new));
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        let place = walk.read(tile, &mut self.unused)?;
+        self.unused.clear();
+        match &mut self.values {
+            Values::Computed { tiles, .. } => self.reads.extend(value(tiles, walk, tile).bytes()),
+            Values::Dry { earlier, .. } if place.start == 0 => {
+                let log = earlier.join(READS_FILE);
+                self.reads = std::fs::read(&log).with_context(|| format!("can't read {}", log.display()))?;
+            }
+            Values::Dry { .. } => {}
+        }
+        let value =
+            self.reads.get(place).context("the program reads more values than the run that is being checked")?;
+        Ok(value.to_vec())
+    }
+
+    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+        let summary = self.summary(walk);
+        if self.keep_files && outputs.has_files() {
+            self.out.get_or_insert_with(|| DEFAULT_OUT.into());
+        }
+        self.claim()?;
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let path = folder.staging().join(".ledgerline-part");
+        let part = PartWriter::create(&path, 0, Some(folder.staging()))?;
+        for (tile, label) in (0..).zip(&self.names) {
+            let name = walk.current(tile);
+            match &mut self.values {
+                Values::Dry { stamps, .. } => {
+                    part.tile(tile, label, name.version, stamps[tile as usize], Digest([0; 16]))?
+                }
+                Values::Computed { tiles, .. } => {
+                    outputs.deliver_tile(&part, name, label, value(tiles, walk, tile), self.dump)?;
+                    tiles[tile as usize] = None;
+                }
+            }
+        }
+        outputs.deliver_rest(&part, &self.reads)?;
+        part.finish()?;
+        folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
+        Ok(())
+    }
+
+    fn fail(&mut self, walk: &Walk, error: &Error) {
+        let total_seconds = self.opened.elapsed().as_secs_f64();
+        let report = Report { error: Some(format!("{error:#}")), total_seconds, ..self.summary(walk) };
+        if let Some(Err(also)) = self.folder.as_ref().map(|folder| folder.fail(&report)) {
+            eprintln!("warning: the report could not be written: {also}");
+        }
+    }
+}
