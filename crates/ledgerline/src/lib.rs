@@ -23,6 +23,7 @@ mod arg;
 mod backend;
 mod error;
 mod flow;
+pub mod grid;
 mod kernel;
 mod outputs;
 pub mod raw;

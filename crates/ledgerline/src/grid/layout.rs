@@ -1,0 +1,179 @@
+//! How a grid is cut into blocks, and where a block's cells are in its tile.
+
+use std::ops::Range;
+
+use crate::Group;
+
+/// The directions of a block's eight neighbours, in rows and columns. Direction `7 - d` is opposite to `d`.
+pub(super) const DIRECTIONS: [(isize, isize); 8] =
+    [(-1, -1), (-1, 0), (-1, 1), (0, -1), (0, 1), (1, -1), (1, 0), (1, 1)];
+
+/// A grid's size, and how it is cut. Blocks are numbered row by row, and the last of a row or column may be smaller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// Rows and columns of cells in the grid.
+    pub cells: (usize, usize),
+    /// Rows and columns of cells in a block.
+    pub block: (usize, usize),
+    /// How many cells a task can see beyond its block, on every side.
+    pub halo: usize,
+    /// How many values each cell holds.
+    pub layers: usize,
+}
+
+impl Layout {
+    /// A grid of one layer, in blocks of 512 by 512 with a halo of one cell.
+    pub fn new(rows: usize, cols: usize) -> Self {
+        Self { cells: (rows, cols), block: (512, 512), halo: 1, layers: 1 }
+    }
+
+    /// Sets the size of a block.
+    pub fn block(self, rows: usize, cols: usize) -> Self {
+        Self { block: (rows, cols), ..self }
+    }
+
+    /// Sets the width of the halo, which is at most a block's shorter side.
+    pub fn halo(self, halo: usize) -> Self {
+        Self { halo, ..self }
+    }
+
+    /// Sets the number of values in each cell.
+    pub fn layers(self, layers: usize) -> Self {
+        Self { layers, ..self }
+    }
+
+    /// Rows and columns of blocks.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.cells.0.div_ceil(self.block.0), self.cells.1.div_ceil(self.block.1))
+    }
+
+    /// All the blocks, in order.
+    pub fn blocks(&self) -> impl ExactSizeIterator<Item = Block> + use<> {
+        let (layout, (down, across)) = (*self, self.counts());
+        (0..down * across).map(move |index| layout.nth(index))
+    }
+
+    /// The block with this number.
+    pub fn nth(&self, index: usize) -> Block {
+        let across = self.counts().1;
+        let (row, col) = (index / across * self.block.0, index % across * self.block.1);
+        let (rows, cols) = (self.block.0.min(self.cells.0 - row), self.block.1.min(self.cells.1 - col));
+        let stride = (cols + 2 * self.halo).next_multiple_of(16);
+        Block { index, row, col, rows, cols, halo: self.halo, layers: self.layers, stride }
+    }
+
+    /// The block that holds a cell.
+    pub fn holding(&self, row: usize, col: usize) -> Block {
+        self.nth(row / self.block.0 * self.counts().1 + col / self.block.1)
+    }
+
+    /// A block's group in the placement that gives each of `nodes` nodes one compact patch of as many blocks as
+    /// any other, give or take one.
+    pub fn compact(&self, block: &Block, nodes: usize) -> Group {
+        let (down, across) = self.counts();
+        // Blocks are counted down the columns of a band, and band after band. Bands as high as a square patch make
+        // each node's run of blocks about square.
+        let side = (self.cells.0 * self.cells.1 / nodes).isqrt().max(1);
+        let bands = ((self.cells.0 + side / 2) / side).clamp(1, down);
+        let (row, col) = (block.index / across, block.index % across);
+        let band = ((row + 1) * bands - 1) / down;
+        let (top, bottom) = (band * down / bands, (band + 1) * down / bands);
+        let col = if band.is_multiple_of(2) { col } else { across - 1 - col };
+        let place = top * across + col * (bottom - top) + (row - top);
+        Group::on(block.index as u64, place * nodes / (down * across))
+    }
+
+    /// What is wrong with it, if anything.
+    pub(super) fn flaw(&self) -> Option<String> {
+        let Self { cells, block, halo, layers } = *self;
+        if [cells.0, cells.1, block.0, block.1, halo, layers].contains(&0) {
+            return Some(format!("{self:?} has a size of 0; make each at least 1"));
+        }
+        (halo > block.0.min(block.1))
+            .then(|| format!("its halo of {halo} is wider than its blocks of {} by {}; enlarge them", block.0, block.1))
+    }
+
+    /// The block next to `block` in a direction.
+    pub(super) fn neighbour(&self, block: &Block, direction: usize) -> Option<Block> {
+        let ((down, across), (by_rows, by_cols)) = (self.counts(), DIRECTIONS[direction]);
+        let row = (block.index / across).checked_add_signed(by_rows).filter(|&row| row < down)?;
+        let col = (block.index % across).checked_add_signed(by_cols).filter(|&col| col < across)?;
+        Some(self.nth(row * across + col))
+    }
+}
+
+/// One block of a grid, and the shape of its tile.
+///
+/// The tile holds the block with its halo, row by row. Each row has one line of `stride` values for each layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Block {
+    /// Its number.
+    pub index: usize,
+    /// The grid row of its first cell.
+    pub row: usize,
+    /// The grid column of its first cell.
+    pub col: usize,
+    /// Its rows, without the halo.
+    pub rows: usize,
+    /// Its columns, without the halo.
+    pub cols: usize,
+    /// The width of the halo.
+    pub halo: usize,
+    /// The values in each cell.
+    pub layers: usize,
+    /// The length of a line: the columns and both halos, rounded up to a multiple of 16 for vector loops.
+    pub stride: usize,
+}
+
+impl Block {
+    /// The length of its tile.
+    pub fn tile_len(&self) -> usize {
+        (self.rows + 2 * self.halo) * self.pitch()
+    }
+
+    /// The distance in the tile from a value to the one a row below.
+    #[inline]
+    pub fn pitch(&self) -> usize {
+        self.layers * self.stride
+    }
+
+    /// Where a value is in the tile. Rows and columns count from the block's first cell, so the halo starts at `-halo`.
+    #[inline]
+    pub fn at(&self, layer: usize, row: isize, col: isize) -> usize {
+        let line = self.halo.wrapping_add_signed(row) * self.layers + layer;
+        line * self.stride + self.halo.wrapping_add_signed(col)
+    }
+
+    /// The lines of this block's cells that lie in the halo of its neighbour in a direction, as they lie in the tile
+    /// of `within`: this block or that neighbour.
+    pub(super) fn rim(&self, direction: usize, within: &Block) -> impl Iterator<Item = Range<usize>> + use<> {
+        let part = |side: isize, len: usize| match side {
+            -1 => 0..self.halo.min(len),
+            0 => 0..len,
+            _ => len - self.halo..len,
+        };
+        let (rows, cols) = (part(DIRECTIONS[direction].0, self.rows), part(DIRECTIONS[direction].1, self.cols));
+        let row = (self.row + rows.start) as isize - within.row as isize;
+        let first = within.at(0, row, (self.col + cols.start) as isize - within.col as isize);
+        let stride = within.stride;
+        (0..rows.len() * self.layers).map(move |line| first + line * stride..first + line * stride + cols.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compact_placement_is_even() {
+        let layout = Layout::new(1000, 700).block(64, 48);
+        for nodes in [1, 2, 7, 24, 240] {
+            let mut counts = vec![0; nodes];
+            for block in layout.blocks() {
+                let group = layout.compact(&block, nodes);
+                counts[(0..nodes).find(|&node| group == Group::on(block.index as u64, node)).unwrap()] += 1;
+            }
+            assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1, "{counts:?}");
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Two-dimensional grids in blocks, whose tasks find their halos filled.
+//!
+//! ```
+//! use ledgerline::grid::{Grid, Layout};
+//!
+//! # let flow = &mut ledgerline::Flow::sequential(None);
+//! // A cold plate, with the cells above its first row held at 100 degrees.
+//! let layout = Layout::new(100, 100).block(32, 32);
+//! let mut heat = Grid::new(flow, "heat", layout, |row, _col| if row < 0 { 100.0 } else { 0.0 });
+//! for _ in 0..50 {
+//!     heat.stencil(flow, "diffuse", |u| 0.25 * (u[(-1, 0)] + u[(1, 0)] + u[(0, -1)] + u[(0, 1)]));
+//! }
+//! assert!(heat.read(flow)?[50] > 80.0);
+//! # ledgerline::Result::<()>::Ok(())
+//! ```
+//!
+//! A block's tile is updated in place and read by no other block. Each task ends by copying the block's outer cells
+//! into small *rim* tiles, one for each neighbour, and only those cross the network. There are two sets of rims, used
+//! in turn, so that every task of a sweep sees its neighbours as they were before that sweep.
+
+mod layout;
+
+use std::ops::Index;
+
+use anyhow::anyhow;
+use bytemuck::Pod;
+
+use crate::{Accesses, Arg, Flow, Group, Outcome, Result, Tile};
+pub use layout::{Block, Layout};
+
+/// A grid of `T`s in blocks.
+pub struct Grid<T> {
+    name: String,
+    layout: Layout,
+    /// The blocks that have been added, in that order.
+    members: Vec<Member<T>>,
+    /// For each block, its place in `members`.
+    places: Vec<Option<usize>>,
+    /// How many of `members` took part in the last sweep. The others have written no rims yet.
+    swept: usize,
+    sweeps: usize,
+}
+
+type Rims<T> = [Option<Tile<T>>; 8];
+
+struct Member<T> {
+    block: Block,
+    group: Group,
+    tile: Tile<T>,
+    /// What it writes in even and in odd sweeps.
+    own: [Rims<T>; 2],
+    /// What its neighbours write in even and in odd sweeps.
+    theirs: [Rims<T>; 2],
+}
+
+impl<T: Pod> Grid<T> {
+    /// Declares a grid in [compact](Layout::compact) patches. `value(row, col)` gives every layer of a cell its first
+    /// value. It is also asked for the halo's cells beyond the grid, which keep that value: a fixed boundary.
+    pub fn new(
+        flow: &mut Flow,
+        name: &str,
+        layout: Layout,
+        value: impl Fn(isize, isize) -> T + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let mut grid = Self::empty(flow, name, layout);
+        for block in grid.layout.blocks() {
+            let (value, halo) = (value.clone(), block.halo as isize);
+            grid.add(flow, block, grid.layout.compact(&block, flow.nodes()), move |cells: &mut [T]| {
+                for (line, cells) in cells.chunks_mut(block.stride).enumerate() {
+                    let row = (block.row + line / block.layers) as isize - halo;
+                    for (cell, col) in cells[..block.cols + 2 * block.halo].iter_mut().zip(block.col as isize - halo..)
+                    {
+                        *cell = value(row, col);
+                    }
+                }
+            });
+        }
+        grid
+    }
+
+    /// A grid with no blocks yet, for programs that place them by hand or [add](Grid::add) them as work spreads.
+    pub fn empty(flow: &mut Flow, name: &str, mut layout: Layout) -> Self {
+        if let Some(flaw) = layout.flaw() {
+            flow.refuse(anyhow!("grid `{name}` can't be made: {flaw}"));
+            layout = Layout::new(0, 0);
+        }
+        let places = vec![None; layout.blocks().len()];
+        Self { name: name.to_owned(), layout, members: Vec::new(), places, swept: 0, sweeps: 0 }
+    }
+
+    /// Declares a block, which takes part in every later sweep. `recipe` fills its tile, halo included. The part of a
+    /// halo that no block has been added for is left as the recipe or the last kernel left it.
+    pub fn add<R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        block: Block,
+        group: impl Into<Group>,
+        recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
+    ) {
+        let (name, group) = (format!("{} {},{}", self.name, block.row, block.col), group.into());
+        if self.places[block.index].is_some() {
+            return flow.refuse(anyhow!("block `{name}` is added twice; add each block once"));
+        }
+        let tile = flow.tile_with(&name, block.tile_len(), group, recipe);
+        let own = [0, 1].map(|turn| {
+            std::array::from_fn(|direction| {
+                self.layout.neighbour(&block, direction)?;
+                let len = block.rim(direction, &block).map(|line| line.len()).sum();
+                Some(flow.tile(&format!("{name} rim {direction}.{turn}"), len, group))
+            })
+        });
+        self.places[block.index] = Some(self.members.len());
+        self.members.push(Member { block, group, tile, own, theirs: [[None; 8]; 2] });
+    }
+
+    /// How it is cut.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date, and changes
+    /// to its cells reach the neighbours only if they are made in a sweep.
+    pub fn tile(&self, block: &Block) -> Option<(Tile<T>, Group)> {
+        self.places[block.index].map(|place| (self.members[place].tile, self.members[place].group))
+    }
+
+    /// Adds one task for each block. `kernel` gets `arg`, the block, its tile with the halo as the neighbours were
+    /// before this sweep, and slices for whatever else `with(block)` declares. With a halo of n cells, it can take n
+    /// steps of a stencil that reaches one.
+    #[inline]
+    pub fn sweep<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        name: &'static str,
+        arg: P,
+        mut with: impl FnMut(&Block) -> A,
+        kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let (layout, turn) = (self.layout, self.sweeps % 2);
+        // A block that is new needs its older neighbours' rims at once, and they need its rims one sweep later.
+        let new = self.swept..self.members.len();
+        new.clone().for_each(|place| self.link(place, |neighbour| neighbour < new.start));
+        for member in &self.members {
+            let (block, kernel) = (member.block, kernel.clone());
+            let halo = member.theirs[1 - turn].map(|rim| rim.map(Tile::read));
+            let rims = member.own[turn].map(|rim| rim.map(Tile::fill));
+            let accesses = (halo, with(&block), member.tile.update(), rims);
+            flow.task_with(name, arg.clone(), accesses, move |arg, (halo, others, cells, rims)| {
+                fill_halo(&layout, &block, halo, cells);
+                let outcome = kernel(arg, &block, cells, others);
+                fill_rims(&block, cells, rims);
+                outcome
+            });
+        }
+        for place in new {
+            self.link(place, |_| true);
+            self.neighbours(place).into_iter().flatten().for_each(|neighbour| self.link(neighbour, |_| true));
+        }
+        (self.swept, self.sweeps) = (self.members.len(), self.sweeps + 1);
+    }
+
+    /// Replaces every value by `rule` of the values around it in its layer, all at once.
+    pub fn stencil(
+        &mut self,
+        flow: &mut Flow,
+        name: &'static str,
+        rule: impl Fn(Around<'_, T>) -> T + Clone + Send + Sync + 'static,
+    ) {
+        self.sweep(flow, name, (), |_| None::<crate::Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
+    }
+
+    /// The first layer of the whole grid, row by row, on every node: for small grids. Blocks not added read as zeros.
+    pub fn read(&self, flow: &mut Flow) -> Result<Vec<T>> {
+        let (rows, cols) = self.layout.cells;
+        let mut all = vec![T::zeroed(); rows * cols];
+        for Member { block, tile, .. } in &self.members {
+            let cells = flow.read(*tile)?;
+            for row in 0..block.rows {
+                let line = &cells[block.at(0, row as isize, 0)..][..block.cols];
+                all[(block.row + row) * cols + block.col..][..block.cols].copy_from_slice(line);
+            }
+        }
+        Ok(all)
+    }
+
+    fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
+        let block = &self.members[place].block;
+        std::array::from_fn(|direction| self.places[self.layout.neighbour(block, direction)?.index])
+    }
+
+    /// Lets a member read the rims of those neighbours that are `ready`.
+    fn link(&mut self, place: usize, ready: impl Fn(usize) -> bool) {
+        for (direction, neighbour) in self.neighbours(place).into_iter().enumerate() {
+            if let Some(neighbour) = neighbour.filter(|&neighbour| ready(neighbour)) {
+                for turn in 0..2 {
+                    self.members[place].theirs[turn][direction] = self.members[neighbour].own[turn][7 - direction];
+                }
+            }
+        }
+    }
+}
+
+fn fill_halo<T: Pod>(layout: &Layout, block: &Block, rims: [Option<&[T]>; 8], cells: &mut [T]) {
+    for (direction, rim) in rims.into_iter().enumerate() {
+        if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
+            for line in neighbour.rim(7 - direction, block) {
+                let (next, rest) = rim.split_at(line.len());
+                cells[line].copy_from_slice(next);
+                rim = rest;
+            }
+        }
+    }
+}
+
+fn fill_rims<T: Pod>(block: &Block, cells: &[T], rims: [Option<&mut [T]>; 8]) {
+    for (direction, rim) in rims.into_iter().enumerate() {
+        let Some(mut rim) = rim else { continue };
+        for line in block.rim(direction, block) {
+            let (next, rest) = rim.split_at_mut(line.len());
+            next.copy_from_slice(&cells[line]);
+            rim = rest;
+        }
+    }
+}
+
+/// The values around one cell, indexed by (rows down, columns right) from it, as far as the halo reaches.
+#[derive(Clone, Copy)]
+pub struct Around<'a, T> {
+    cells: &'a [T],
+    at: usize,
+    pitch: usize,
+    halo: usize,
+    /// The cell's row in the grid.
+    pub row: usize,
+    /// The cell's column in the grid.
+    pub col: usize,
+}
+
+impl<T> Index<(isize, isize)> for Around<'_, T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, (down, right): (isize, isize)) -> &T {
+        let reach = down.unsigned_abs().max(right.unsigned_abs());
+        assert!(reach <= self.halo, "the stencil reaches past the halo; widen it with Layout::halo");
+        &self.cells[self.at.wrapping_add_signed(down * self.pitch as isize + right)]
+    }
+}
+
+/// Applies a stencil in place. A new row waits in a ring until no later row needs the old one.
+fn apply<T: Pod>(block: &Block, cells: &mut [T], rule: &impl Fn(Around<'_, T>) -> T) {
+    let Block { rows, cols, halo, .. } = *block;
+    let mut ring = vec![T::zeroed(); (halo + 1) * cols];
+    let slot = |row: usize| row % (halo + 1) * cols..(row % (halo + 1) + 1) * cols;
+    for layer in 0..block.layers {
+        for row in 0..rows + halo {
+            if row < rows {
+                let (first, pitch) = (block.at(layer, row as isize, 0), block.pitch());
+                for (col, new) in ring[slot(row)].iter_mut().enumerate() {
+                    *new = rule(Around {
+                        cells,
+                        at: first + col,
+                        pitch,
+                        halo,
+                        row: block.row + row,
+                        col: block.col + col,
+                    });
+                }
+            }
+            if let Some(done) = row.checked_sub(halo) {
+                cells[block.at(layer, done as isize, 0)..][..cols].copy_from_slice(&ring[slot(done)]);
+            }
+        }
+    }
+}
