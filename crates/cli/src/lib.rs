@@ -1,6 +1,9 @@
 //! The `ledgerline` command. Each subcommand has one file, with its `Args` and a `run` function.
 
 pub mod exit;
+pub mod job;
+mod program;
+mod verify;
 
 use std::ffi::OsString;
 
@@ -16,17 +19,17 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Print the version.
-    Version,
+    /// Check a finished run against its program.
+    Verify(verify::Args),
+    #[command(hide = true)]
+    Program(program::Args),
 }
 
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     let result = match Cli::parse_from(arguments).command {
-        Command::Version => {
-            println!("{}", env!("CARGO_PKG_VERSION"));
-            Ok(())
-        }
+        Command::Verify(args) => verify::run(args),
+        Command::Program(args) => program::run(args),
     };
     exit::code(result)
 }

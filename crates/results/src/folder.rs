@@ -42,6 +42,16 @@ pub fn prepare(out: &Path) -> Result<Folder> {
     Ok(folder)
 }
 
+/// The files that the last run published in `out`, apart from the report and the tiles.
+pub fn published_files(out: &Path) -> Result<Vec<String>> {
+    let path = out.join(PUBLISHED);
+    let Some(list) = if_present(fs::read_to_string(&path)).at(&path)? else { return Ok(Vec::new()) };
+    let files = list.strip_prefix(PUBLISHED_HEADER).map(|names| names.lines().map(String::from).collect::<Vec<_>>());
+    files.filter(|files| files.iter().all(|file| check_piece_name(file).is_ok())).ok_or_else(|| {
+        Error::damaged(&path, "it should list an earlier run's files. Empty the folder, or choose another")
+    })
+}
+
 impl Folder {
     /// The absolute path of the staging folder, for [`PartWriter::create`](crate::PartWriter::create).
     pub fn staging(&self) -> &Path {
@@ -88,12 +98,7 @@ impl Folder {
             self.sync()?;
         }
         self.remove(REPORT_FILE)?;
-        let path = self.out.join(PUBLISHED);
-        let Some(list) = if_present(fs::read_to_string(&path)).at(&path)? else { return Ok(()) };
-        let files = list.strip_prefix(PUBLISHED_HEADER).map(|names| names.lines().collect::<Vec<_>>());
-        let files = files.filter(|files| files.iter().all(|file| check_piece_name(file).is_ok())).ok_or_else(|| {
-            Error::damaged(&path, "it should list an earlier run's files. Empty the folder, or choose another")
-        })?;
+        let files = published_files(&self.out)?;
         in_parallel(&files, |file| self.remove(file))?;
         for folder in folders_of(&files).into_iter().rev() {
             // This fails, rightly, for a folder in which someone keeps files of their own.
@@ -151,8 +156,8 @@ impl Drop for Folder {
 }
 
 /// Every folder above the files, each before those inside it.
-fn folders_of<'a>(files: &[&'a str]) -> BTreeSet<&'a str> {
-    files.iter().flat_map(|file| file.match_indices('/').map(|(slash, _)| &file[..slash])).collect()
+fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
+    files.iter().map(AsRef::as_ref).flat_map(|file| file.match_indices('/').map(|(slash, _)| &file[..slash])).collect()
 }
 
 fn sync(path: &Path) -> Result<()> {

@@ -26,7 +26,7 @@ mod part;
 mod report;
 
 pub use error::{Error, Result};
-pub use folder::{Folder, prepare};
+pub use folder::{Folder, prepare, published_files};
 pub use names::{READS_FILE, REPORT_FILE, TILES_FILE, check_file_name, dump_file};
 pub use parallel::in_parallel;
 pub use part::PartWriter;

@@ -8,7 +8,9 @@ mod compiled;
 mod error;
 mod line;
 pub mod mix;
+mod program;
 
 pub use compile::compile;
 pub use compiled::{Entries, Entry, List, Tile};
 pub use error::Error;
+pub use program::program;
