@@ -108,6 +108,13 @@ pub enum Order {
     Save(u64),
     /// This save has committed.
     Committed(SaveId),
+    /// This epoch's saves with `after < number < before` will never commit, so disks may delete them.
+    Abandoned {
+        /// The committed save's number, or 0 if this epoch has none.
+        after: u64,
+        /// The next save's number.
+        before: u64,
+    },
     /// Report a [`Status`] now, with this number in [`Status::probe`].
     Probe(u64),
     /// Report the names of these tiles of yours.

@@ -1,0 +1,224 @@
+//! A save that is being written to one disk.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_core::manifest::{Entry, Manifest};
+use ledgerline_core::{Buffer, Digest, Name, Rule, Rules};
+
+use crate::exchange::Piece;
+use crate::heap::{Blob, CHUNK, Hasher};
+use crate::record::stored_keys;
+use crate::shelf::{Blobs, Kept, Shelf};
+use crate::{Key, Spilled, StoreError};
+
+/// Writes shorter than this are gathered, because a system call costs more than copying them.
+const GATHER_BELOW: usize = 16 << 10;
+/// While bytes arrive from another node, the disk is told to start on them after each this many.
+const WRITE_BACK_EVERY: usize = 8 << 20;
+
+/// A version that goes into a save.
+pub struct Item {
+    /// Which version.
+    pub name: Name,
+    /// Its stamp.
+    pub stamp: u64,
+    /// Its size.
+    pub bytes: u32,
+    /// Where its bytes are.
+    pub content: Content,
+}
+
+/// Where an [`Item`]'s bytes are.
+pub enum Content {
+    /// Nowhere: only the stamp is still needed.
+    StampOnly,
+    /// In memory.
+    Memory(Arc<Buffer>),
+    /// In the spill file.
+    Spilled(Arc<Spilled>),
+    /// In an earlier save on the node's own disk.
+    Saved(Digest),
+}
+
+/// A blob that is arriving in pieces.
+struct Arriving {
+    blob: Blob,
+    filled: u32,
+    hasher: Hasher,
+}
+
+/// The bytes gathered so far for one manifest. Dropping it gives back the room of those that it wrote.
+pub struct Draft {
+    pub(crate) shelf: Arc<Shelf>,
+    rules: Rules,
+    blobs: Blobs,
+    written: BTreeSet<Key>,
+    failed_syncs: u64,
+    /// Once a write has failed, the draft can't be sealed.
+    failure: Option<StoreError>,
+    arriving: Option<Arriving>,
+    gathered: Vec<u8>,
+    gathered_at: u64,
+    since_write_back: usize,
+    scratch: Vec<u8>,
+}
+
+impl Draft {
+    pub(crate) fn new(shelf: Arc<Shelf>, rules: Rules) -> Self {
+        Self {
+            failed_syncs: shelf.failed_syncs(),
+            shelf,
+            rules,
+            blobs: Blobs::new(),
+            written: BTreeSet::new(),
+            failure: None,
+            arriving: None,
+            gathered: Vec::new(),
+            gathered_at: 0,
+            since_write_back: 0,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Writes an item's bytes unless the disk has them, and lets go of them.
+    pub fn put(&mut self, item: Item) -> Result<Entry, StoreError> {
+        let digest = match &item.content {
+            Content::StampOnly => None,
+            Content::Memory(buffer) => Some(buffer.digest()),
+            Content::Spilled(spilled) => Some(spilled.digest()),
+            Content::Saved(digest) => Some(*digest),
+        };
+        let entry = Entry { name: item.name, stamp: item.stamp, bytes: item.bytes, digest };
+        let Some(key) = Key::of(&entry).filter(|key| !self.holds(*key)) else { return Ok(entry) };
+        let blob = self.shelf.heap.allocate(key);
+        let written = match &item.content {
+            Content::Memory(buffer) => self.write(&blob, 0, buffer.bytes()),
+            Content::Spilled(spilled) => {
+                let mut scratch = std::mem::take(&mut self.scratch);
+                let copied = spilled.blob().stream(&mut scratch, |start, chunk| self.write(&blob, start, chunk));
+                self.scratch = scratch;
+                copied
+            }
+            Content::StampOnly | Content::Saved(_) => return Err(StoreError::Damaged),
+        };
+        written.map_err(|error| self.fail(error))?;
+        self.add(blob);
+        Ok(entry)
+    }
+
+    /// Takes in what the disk already has of `manifest`, and returns the rest.
+    pub(crate) fn lacking(&mut self, manifest: &Manifest) -> Vec<Key> {
+        stored_keys(manifest).into_iter().filter(|key| !self.holds(*key)).collect()
+    }
+
+    /// Whether the draft has these bytes. Those of an earlier save are read back before they are relied on, or rot
+    /// in a tile that never changes would outlive every save.
+    pub(crate) fn holds(&mut self, key: Key) -> bool {
+        if self.blobs.contains_key(&key) || key.is_zeros() {
+            return true;
+        }
+        let found = self.shelf.verified(key, &mut self.scratch);
+        found.map(|blob| self.blobs.insert(key, blob)).is_some()
+    }
+
+    /// Writes pieces from another disk, whose bytes are `data` end to end. A blob counts once all of its pieces have
+    /// come in order and match its digest; any other is dropped, and is then still lacking.
+    pub(crate) fn receive(&mut self, pieces: &[Piece], mut data: &[u8]) -> Result<(), StoreError> {
+        self.since_write_back += data.len();
+        for piece in pieces {
+            let bytes = data.split_off(..piece.len as usize).filter(|_| piece.is_sound());
+            self.receive_piece(piece, bytes.ok_or(StoreError::OutOfPlace)?).map_err(|error| self.fail(error))?;
+        }
+        if self.since_write_back >= WRITE_BACK_EVERY {
+            self.since_write_back = 0;
+            self.shelf.heap.fs.write_back(&self.shelf.heap.name);
+        }
+        Ok(())
+    }
+
+    fn receive_piece(&mut self, piece: &Piece, bytes: &[u8]) -> io::Result<()> {
+        let mut arriving = match self.arriving.take() {
+            Some(arriving) if arriving.blob.key == piece.key && arriving.filled == piece.start => arriving,
+            _ if piece.start > 0 || self.blobs.contains_key(&piece.key) => return Ok(()),
+            _ => Arriving { blob: self.shelf.heap.allocate(piece.key), filled: 0, hasher: Hasher::default() },
+        };
+        arriving.hasher.write(bytes);
+        arriving.filled += piece.len;
+        let whole = arriving.filled == piece.key.bytes;
+        if whole && arriving.hasher.digest() != piece.key.digest {
+            return Ok(());
+        }
+        self.write(&arriving.blob, piece.start as usize, bytes)?;
+        if whole {
+            self.add(arriving.blob);
+        } else {
+            // Gathered bytes must never outlive their room, and this blob may yet be dropped.
+            self.flush()?;
+            self.arriving = Some(arriving);
+        }
+        Ok(())
+    }
+
+    /// Whether the disk already has `manifest` on file, with exactly these blobs.
+    pub(crate) fn is_on_file(&self, manifest: &Manifest) -> bool {
+        self.shelf.get(manifest.save).is_some_and(|kept| {
+            let shared = |(key, blob)| kept.blobs.get(key).is_some_and(|other| Arc::ptr_eq(blob, other));
+            self.blobs.iter().all(shared)
+        })
+    }
+
+    /// Syncs the bytes, if they are all that `manifest` names.
+    pub(crate) fn finish(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        self.flush()?;
+        let keys = stored_keys(&manifest);
+        let blobs: Blobs = keys.iter().filter_map(|key| self.blobs.remove_entry(key)).collect();
+        let strict = self.rules.on(Rule::DiskHoldsAll);
+        if strict && blobs.len() < keys.len() {
+            return Err(StoreError::Damaged);
+        }
+        // Even with nothing written, the sync shows that the file that was read back is still there.
+        if !blobs.is_empty() {
+            self.shelf.sync_tiles(self.failed_syncs)?;
+        }
+        Ok(Kept { manifest, blobs, fresh: if strict { BTreeSet::new() } else { self.written } })
+    }
+
+    fn add(&mut self, blob: Blob) {
+        if !self.rules.on(Rule::DiskHoldsAll) {
+            self.written.insert(blob.key);
+        }
+        self.blobs.insert(blob.key, Arc::new(blob));
+    }
+
+    fn fail(&mut self, error: io::Error) -> StoreError {
+        self.gathered.clear();
+        self.failure.insert(error.into()).clone()
+    }
+
+    fn write(&mut self, blob: &Blob, start: usize, bytes: &[u8]) -> io::Result<()> {
+        for (offset, part) in blob.runs(start, bytes.len()) {
+            if part.len() >= GATHER_BELOW {
+                self.shelf.heap.fs.write_at(&self.shelf.heap.name, offset, &bytes[part])?;
+                continue;
+            }
+            if offset != self.gathered_at + self.gathered.len() as u64 || self.gathered.len() + part.len() > CHUNK {
+                self.flush()?;
+                self.gathered_at = offset;
+            }
+            self.gathered.extend_from_slice(&bytes[part]);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if !self.gathered.is_empty() {
+            self.shelf.heap.fs.write_at(&self.shelf.heap.name, self.gathered_at, &self.gathered)?;
+            self.gathered_at += self.gathered.len() as u64;
+            self.gathered.clear();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! What nodes ask of each other's disks.
+//!
+//! Every [`Request`] gets one [`Response`], in order. A few may be on their way at once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline_core::manifest::Manifest;
+use ledgerline_core::names::MAX_TILE_BYTES;
+use ledgerline_core::{Incarnation, NodeId, SaveId};
+use serde::{Deserialize, Serialize};
+
+use crate::heap::CHUNK;
+use crate::shelf::Shelf;
+use crate::{Key, Store, StoreError};
+
+/// How many chunks may be on their way at once: 4 MiB, which fills a 10 Gbit/s link with a 3 ms round trip.
+pub(crate) const WINDOW: usize = 16;
+/// The most pieces in a chunk. A whole window of [`Request::Read`]s then fits in a socket's buffers, so that a
+/// blocking asker is never stuck writing while the answerer is.
+const MAX_PIECES: usize = 128;
+
+/// One start of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// The run's epoch.
+    pub epoch: u64,
+    /// The node.
+    pub node: NodeId,
+    /// Its incarnation.
+    pub incarnation: Incarnation,
+}
+
+/// Part of a version's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The whole.
+    pub key: Key,
+    /// Where the part starts.
+    pub start: u32,
+    /// Its length.
+    pub len: u32,
+}
+
+impl Piece {
+    /// Whether it lies within its whole, and that could be a tile.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.key.bytes as usize <= MAX_TILE_BYTES
+            && u64::from(self.start) + u64::from(self.len) <= self.key.bytes.into()
+    }
+}
+
+/// A question about the caller's own saves. The bytes of a tile are not serialised, but follow the message as they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Begin to take this save. The answer is [`Response::Lacking`].
+    Offer(Arc<Manifest>),
+    /// Write these pieces of it. The answer is [`Response::Done`].
+    Put(Vec<Piece>, #[serde(skip)] Vec<u8>),
+    /// Make it durable, if it is whole. The answer is [`Response::Done`].
+    Seal,
+    /// The answer is [`Response::Manifest`].
+    Manifest(SaveId),
+    /// The answer is [`Response::Data`].
+    Read(Vec<Piece>),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// What the disk does not have, or has damaged.
+    Lacking(Vec<Key>),
+    /// It is done.
+    Done,
+    /// The manifest, if the disk has it.
+    Manifest(Option<Arc<Manifest>>),
+    /// Those of the pieces that the disk could read, and their bytes end to end.
+    Data(Vec<Piece>, #[serde(skip)] Vec<u8>),
+    /// It was not done.
+    Refused(StoreError),
+}
+
+/// What an [`Exchange`] needs next.
+#[derive(Debug)]
+pub enum Step<T> {
+    /// Send this to that node, and poll again.
+    Send(NodeId, Request),
+    /// Pass that node's next response to [`Exchange::answer`].
+    Wait(NodeId),
+    /// It is over. Close its connection, since responses may still be on their way.
+    Done(T),
+}
+
+/// A conversation with other disks, one node at a time, on a connection of its own.
+pub trait Exchange {
+    /// How it ends.
+    type Outcome;
+
+    /// The next thing to do. It may read and write the node's own disk.
+    fn poll(&mut self, store: &Store) -> Step<Self::Outcome>;
+
+    /// Takes the oldest open request's response, or `None` if the connection broke, timed out or could not be made.
+    /// After `None`, nothing more from that connection may be passed in.
+    fn answer(&mut self, store: &Store, response: Option<Response>);
+}
+
+/// Cuts a list of keys into chunks of pieces.
+#[derive(Default)]
+pub(crate) struct Chunks {
+    keys: VecDeque<Key>,
+    /// How much of the first key has gone into earlier chunks.
+    start: u32,
+}
+
+impl Chunks {
+    pub fn new(keys: Vec<Key>) -> Self {
+        Self { keys: keys.into(), start: 0 }
+    }
+}
+
+impl Iterator for Chunks {
+    type Item = Vec<Piece>;
+
+    fn next(&mut self) -> Option<Vec<Piece>> {
+        let (mut pieces, mut room) = (Vec::new(), CHUNK as u32);
+        while let Some(&key) = self.keys.front().filter(|_| room > 0 && pieces.len() < MAX_PIECES) {
+            let len = room.min(key.bytes - self.start);
+            pieces.push(Piece { key, start: self.start, len });
+            room -= len;
+            self.start += len;
+            if self.start == key.bytes {
+                self.keys.pop_front();
+                self.start = 0;
+            }
+        }
+        (!pieces.is_empty()).then_some(pieces)
+    }
+}
+
+/// The length of a chunk's bytes, or `None` if it breaks the limits.
+pub(crate) fn chunk_len(pieces: &[Piece]) -> Option<usize> {
+    let len = pieces.iter().map(|piece| piece.len as usize).sum();
+    (len <= CHUNK && pieces.iter().all(Piece::is_sound)).then_some(len)
+}
+
+/// Reads a chunk, and removes the pieces that can't be read. Whoever receives the bytes checks them.
+pub(crate) fn read_chunk(shelf: &Shelf, pieces: &mut Vec<Piece>) -> Result<Vec<u8>, StoreError> {
+    let mut data = vec![0; chunk_len(pieces).ok_or(StoreError::OutOfPlace)?];
+    let mut filled = 0;
+    pieces.retain(|piece| {
+        let into = &mut data[filled..][..piece.len as usize];
+        let read = shelf.likeliest(piece.key).is_some_and(|blob| blob.read(piece.start as usize, into).is_ok());
+        filled += if read { into.len() } else { 0 };
+        read
+    });
+    data.truncate(filled);
+    Ok(data)
+}

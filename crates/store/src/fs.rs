@@ -1,0 +1,45 @@
+//! The little that the store needs of a file system: one flat folder.
+
+mod memory;
+mod real;
+
+use std::io;
+
+pub use memory::MemFs;
+pub use real::RealFs;
+
+/// A folder of files. A file's bytes survive a power loss only after [`Fs::sync`], and a name that was made, changed
+/// or removed only after [`Fs::sync_folder`].
+pub trait Fs: Send + Sync {
+    /// The files' names, in any order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// A whole file.
+    fn read(&self, name: &str) -> io::Result<Vec<u8>>;
+
+    /// Fills `into`, or fails.
+    fn read_at(&self, name: &str, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, making the file if need be. After a failure, any part of them may have been written.
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes a file's bytes durable. After a failure the writes since the last success may be lost, even if they can
+    /// still be read and a later call succeeds.
+    fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the names durable.
+    fn sync_folder(&self) -> io::Result<()>;
+
+    /// Renames a file atomically, replacing `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if it exists.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Gives back the room from `offset`, for `len` bytes or else to the end. It is only a hint: those bytes are
+    /// then unspecified.
+    fn discard(&self, name: &str, offset: u64, len: Option<u64>);
+
+    /// A hint that a file will be synced soon, so the disk may as well start on it.
+    fn write_back(&self, _name: &str) {}
+}

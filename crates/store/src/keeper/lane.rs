@@ -1,0 +1,32 @@
+//! Threads that start when they are first needed.
+
+use std::sync::OnceLock;
+use std::sync::mpsc::{Sender, channel};
+use std::thread;
+
+type Work = Box<dyn FnOnce() + Send>;
+
+pub(super) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    thread::Builder::new().name(name.to_owned()).spawn(work).expect("the machine should have room for another thread");
+}
+
+/// A thread that does what it is given, in order.
+pub(super) struct Lane {
+    name: &'static str,
+    queue: OnceLock<Sender<Work>>,
+}
+
+impl Lane {
+    pub fn new(name: &'static str) -> Self {
+        Self { name, queue: OnceLock::new() }
+    }
+
+    pub fn push(&self, work: impl FnOnce() + Send + 'static) {
+        let queue = self.queue.get_or_init(|| {
+            let (queue, queued) = channel::<Work>();
+            spawn(self.name, move || queued.into_iter().for_each(|work| work()));
+            queue
+        });
+        queue.send(Box::new(work)).expect("earlier work on this thread should not have panicked");
+    }
+}

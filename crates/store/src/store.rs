@@ -1,0 +1,163 @@
+//! One node's disk: who may write to it, and what may be deleted from it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_core::manifest::{Ack, Entry, Manifest};
+use ledgerline_core::{Buffer, Incarnation, NodeId, Rule, Rules, SaveId};
+use parking_lot::Mutex;
+
+use crate::record::{self, stored_keys};
+use crate::shelf::Shelf;
+use crate::{Caller, Draft, Fs, Key, StoreError};
+
+/// What the coordinator has said about this epoch's saves.
+#[derive(Clone, Copy, Default)]
+struct Verdicts {
+    /// The newest committed save's number, or 0.
+    committed: u64,
+    /// The saves strictly between these numbers will never commit.
+    abandoned: (u64, u64),
+}
+
+/// A node's own saves, and those of the nodes that it backs up. Threads may share it.
+pub struct Store {
+    fs: Arc<dyn Fs>,
+    pub(crate) me: Caller,
+    pub(crate) rules: Rules,
+    shelves: Mutex<BTreeMap<NodeId, Arc<Shelf>>>,
+    incarnations: Mutex<BTreeMap<NodeId, Incarnation>>,
+    verdicts: Mutex<Verdicts>,
+}
+
+impl Store {
+    /// Reads the manifests on a disk, for the node `me`. It writes nothing.
+    pub fn open(fs: Arc<dyn Fs>, me: Caller, rules: Rules) -> io::Result<Self> {
+        let mut names = fs.list()?;
+        names.sort();
+        let mut manifests = BTreeMap::<NodeId, Vec<String>>::new();
+        for name in names {
+            if let Some((owner, is_manifest)) = record::parse_name(&name) {
+                manifests.entry(owner).or_default().extend(is_manifest.then_some(name));
+            }
+        }
+        let (shelves, incarnations, verdicts) = Default::default();
+        let store = Self { fs, me, rules, shelves, incarnations, verdicts };
+        manifests.into_iter().try_for_each(|(owner, files)| store.shelf(owner).adopt(files))?;
+        Ok(store)
+    }
+
+    /// The manifests on the disk, of every owner and epoch. Their bytes are checked only when they are used.
+    pub fn acks(&self) -> Vec<Ack> {
+        let all = self.shelves().into_iter().flat_map(|shelf| shelf.all());
+        all.filter(|kept| kept.blobs.len() == stored_keys(&kept.manifest).len())
+            .map(|kept| kept.manifest.ack())
+            .collect()
+    }
+
+    /// The manifest of `owner`'s part of a save, if the disk has it.
+    pub fn manifest(&self, owner: NodeId, save: SaveId) -> Option<Arc<Manifest>> {
+        Some(self.shelf(owner).get(save)?.manifest.clone())
+    }
+
+    /// Reads and checks a version that one of `owner`'s saves on this disk holds.
+    pub fn load_from(&self, owner: NodeId, entry: &Entry) -> io::Result<Buffer> {
+        let absent = || io::Error::other(format!("tile {} is absent from the saved files", entry.name.tile));
+        let key = Key::of(entry).ok_or_else(absent)?;
+        if key.is_zeros() {
+            let mut zeros = Buffer::scratch(key.bytes as usize, entry.stamp);
+            zeros.bytes_mut().fill(0);
+            return Ok(zeros);
+        }
+        self.shelf(owner).likeliest(key).ok_or_else(absent)?.load(entry.stamp)
+    }
+
+    /// Reads and checks a version that one of the node's own saves holds.
+    pub fn load(&self, entry: &Entry) -> io::Result<Buffer> {
+        self.load_from(self.me.node, entry)
+    }
+
+    /// Begins one of the node's own saves.
+    pub fn draft(&self) -> Draft {
+        Draft::new(self.shelf(self.me.node), self.rules)
+    }
+
+    /// Makes one of the node's own saves durable.
+    pub fn seal(&self, draft: Draft, manifest: Arc<Manifest>) -> Result<(), StoreError> {
+        self.seal_for(self.me, draft, manifest)
+    }
+
+    /// From now on, refuses writes from older incarnations of `node`.
+    pub fn fence(&self, node: NodeId, incarnation: Incarnation) {
+        let mut incarnations = self.incarnations.lock();
+        let newest = incarnations.entry(node).or_default();
+        *newest = incarnation.max(*newest);
+    }
+
+    /// Deletes what came before a committed save. A save of an earlier epoch deletes nothing: until this epoch
+    /// commits its first, any of them may turn out to be the one to restart from.
+    pub fn committed(&self, save: SaveId) {
+        if save.epoch == self.me.epoch {
+            self.judge(|verdicts| verdicts.committed = verdicts.committed.max(save.number));
+        }
+    }
+
+    /// Deletes this epoch's saves with `after < number < before`, which will never commit. A disk can't tell that
+    /// by itself: a save that it has acknowledged may have committed unheard.
+    pub fn abandoned(&self, after: u64, before: u64) {
+        self.judge(|verdicts| verdicts.abandoned = verdicts.abandoned.max((after, before)));
+    }
+
+    pub(crate) fn shelf(&self, owner: NodeId) -> Arc<Shelf> {
+        self.shelves.lock().entry(owner).or_insert_with(|| Arc::new(Shelf::new(self.fs.clone(), owner))).clone()
+    }
+
+    /// Whether `writer` may put its part of `save` on this disk.
+    pub(crate) fn admit(&self, writer: Caller, save: SaveId) -> Result<(), StoreError> {
+        let replaced = self.incarnations.lock().get(&writer.node).is_some_and(|newest| *newest > writer.incarnation);
+        if self.rules.on(Rule::Fencing) && (replaced || writer.epoch != self.me.epoch) {
+            return Err(StoreError::Fenced);
+        }
+        if self.is_obsolete(save) { Err(StoreError::Obsolete) } else { Ok(()) }
+    }
+
+    pub(crate) fn seal_for(&self, writer: Caller, draft: Draft, manifest: Arc<Manifest>) -> Result<(), StoreError> {
+        let (shelf, save) = (draft.shelf.clone(), manifest.save);
+        self.admit(writer, save)?;
+        // The sync takes a while, so the writer is judged again after it.
+        shelf.file(draft.finish(manifest)?, || self.admit(writer, save))
+    }
+
+    pub(crate) fn sync_folder(&self) -> io::Result<()> {
+        self.fs.sync_folder()
+    }
+
+    fn shelves(&self) -> Vec<Arc<Shelf>> {
+        self.shelves.lock().values().cloned().collect()
+    }
+
+    fn is_obsolete(&self, save: SaveId) -> bool {
+        let Verdicts { committed, abandoned: (after, before) } = *self.verdicts.lock();
+        if save.epoch != self.me.epoch {
+            return committed > 0;
+        }
+        save.number < committed || (after < save.number && save.number < before && save.number != committed)
+    }
+
+    fn judge(&self, update: impl FnOnce(&mut Verdicts)) {
+        update(&mut self.verdicts.lock());
+        let committed = self.verdicts.lock().committed;
+        let shelves = self.shelves();
+        let removed: Vec<_> = shelves.iter().flat_map(|shelf| shelf.remove(|save| self.is_obsolete(save))).collect();
+        // A manifest that came back after a power loss, with its room reused, could pass for the newest save. One
+        // from before the committed save can't, so the usual commit needs no sync.
+        let could_pass = |save: SaveId| save.epoch != self.me.epoch || save.number > committed;
+        if removed.iter().any(|kept| could_pass(kept.manifest.save)) {
+            // If this fails too, the checksums still keep such a save from being used.
+            let _ = self.fs.sync_folder();
+        }
+        drop(removed);
+        shelves.iter().for_each(|shelf| shelf.tidy());
+    }
+}
