@@ -1,11 +1,42 @@
-//! One run's coordinator.
+//! One run's coordinator: where its nodes run, when they save, and what happens when one is lost.
+//!
+//! It is a state machine with no sockets, threads, clocks or files. The registry's leader drives it, and so does
+//! the simulator. It never sees a task or a tile's bytes.
+//!
+//! Pass in events with [`Coordinator::handle`]. After each batch of them, and at [`Coordinator::deadline`], carry out
+//! what [`Coordinator::poll`] returns.
+//!
+//! ```
+//! use ledgerline_coordinator::{Action, Config, Coordinator, Event, Machine, Time};
+//!
+//! let mut run = Coordinator::new(Config::new(2, 0, 7), None, Time::ZERO);
+//! run.handle(Time::ZERO, Event::MachineUp(Machine { id: 1, share: 2, ..Machine::default() }));
+//! // Nothing starts until a new leader would know of it.
+//! assert!(matches!(run.poll(Time::ZERO)[..], [Action::Persist(_)]));
+//! run.handle(Time::ZERO, Event::Persisted);
+//! assert!(matches!(run.poll(Time::ZERO)[..], [Action::Spawn { .. }, Action::Spawn { .. }]));
+//! ```
 
 mod config;
+mod coordinator;
+mod deadlock;
+mod hosts;
 mod interface;
+mod nodes;
+mod outbox;
+mod partition;
+mod placement;
 mod record;
+mod recovery;
+mod reports;
+mod saves;
+mod stall;
+mod survey;
 mod view;
+mod walks;
 
 pub use config::{Config, SaveEvery};
+pub use coordinator::Coordinator;
 pub use interface::{Action, Cause, Event, Instance, Machine, MachineId, Outcome, Process, Sticky, Time};
 pub use record::Record;
 pub use view::{NodeView, State, View};

@@ -14,6 +14,8 @@ pub struct Record {
     pub(crate) epoch: u64,
     /// The highest save number that any node may have heard of.
     pub(crate) announced: u64,
+    /// The number of the newest probe.
+    pub(crate) probe: u64,
     /// The save to restart from. If its epoch is not the run's, it was found on the disks.
     pub(crate) save: Option<SaveId>,
     /// The tasks in the newest save that is known to have committed. No smaller save is ever used.

@@ -7,7 +7,9 @@ use ledgerline_core::control::{Counters, WalkEnd};
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::MachineId;
+use crate::nodes::Phase;
+use crate::recovery::add_counters;
+use crate::{Coordinator, MachineId, Outcome, Time};
 
 /// Where a run stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,4 +96,105 @@ pub struct NodeView {
     pub waited_for_by: u32,
     /// Whether the save in progress waits for it.
     pub saving: bool,
+}
+
+impl Coordinator {
+    /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
+    pub fn view(&self, now: Time) -> View {
+        let waited_for_by = self.waited_for_by();
+        let nodes: Vec<NodeView> =
+            self.nodes.ids().zip(&waited_for_by).map(|(node, &by)| self.node_view(node, by)).collect();
+        let mut counters = Counters { tasks_done: self.nodes.tally.tasks_done, ..self.record.retired };
+        nodes.iter().for_each(|node| add_counters(&mut counters, &node.counters));
+        let (state, error) = self.state();
+        let progress = self.nodes.ids().filter_map(|node| self.nodes[node].status.progress).min();
+        let copies_wait = self.nodes.tally.short_of_copies > 0;
+        let mut machines: Vec<MachineId> = self.record.seats.iter().filter_map(|seat| seat.machine).collect();
+        machines.extend(self.history.iter().filter(|_| copies_wait).flat_map(|history| &history.folders));
+        machines.sort_unstable();
+        machines.dedup();
+        View {
+            state,
+            tasks_done: counters.tasks_done.max(self.outbox.tasks_saved),
+            tasks_saved: self.outbox.tasks_saved,
+            missing_tiles: if state == State::Complete { Vec::new() } else { self.missing_tiles() },
+            error,
+            progress: progress.map(|millionths| f64::from(millionths) / 1e6),
+            walk: self.walks.end.map(|(_, end)| end),
+            counters,
+            saves: self.record.saves,
+            save_seconds: self.saves.cost.map(|cost| cost.as_secs_f64()),
+            recoveries: self.record.recoveries,
+            roll_backs: self.record.roll_backs,
+            short_of_copies: self.nodes.tally.short_of_copies as u32,
+            run_seconds: self.ran_for(now).unwrap_or_default().as_secs_f64(),
+            straggler: nodes
+                .iter()
+                .filter(|node| node.waited_for_by > 0)
+                .max_by_key(|node| node.waited_for_by)
+                .map(|node| node.node),
+            machines,
+            nodes,
+        }
+    }
+
+    fn state(&self) -> (State, Option<String>) {
+        let trouble = || self.saves.trouble.as_ref().map(|trouble| trouble.error.clone());
+        match (&self.outcome, self.why_stalled()) {
+            (Some(Outcome::Complete), _) => (State::Complete, None),
+            (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
+            (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
+            (None, Some(why)) => (State::Stalled, Some(why)),
+            (None, None) if self.record.ran_for.is_none() => (State::Starting, None),
+            (None, None) if self.nodes.all_running() => (State::Running, trouble()),
+            (None, None) => (State::Recovering, trouble()),
+        }
+    }
+
+    fn node_view(&self, node: NodeId, waited_for_by: u32) -> NodeView {
+        let (life, seat) = (&self.nodes[node], self.seat(node));
+        let state = match life.phase {
+            _ if self.stall.lacks(node) => State::Stalled,
+            Phase::Running if life.computed => State::Complete,
+            _ if self.record.ran_for.is_none() => State::Starting,
+            Phase::Running => State::Running,
+            _ => State::Recovering,
+        };
+        NodeView {
+            node,
+            pid: life.process.as_ref().map(|process| process.pid),
+            machine: seat.machine.map(|machine| self.name_of(machine)),
+            dir: self.history[usize::from(node)].dir.clone(),
+            address: life.process.as_ref().map(|process| process.address),
+            backups: seat.backups.clone(),
+            incarnation: seat.incarnation,
+            state,
+            counters: life.status.counters,
+            waits_for: life.status.waits_for.clone(),
+            waited_for_by,
+            saving: self.saves.waits_for(node),
+        }
+    }
+
+    /// For each node that waits for nobody, how many nodes' chains of waiting end at it.
+    fn waited_for_by(&self) -> Vec<u32> {
+        let mut waiters = vec![Vec::new(); self.config.nodes.into()];
+        for node in self.nodes.ids() {
+            if let Some(&(owner, _)) = self.nodes[node].status.waits_for.first() {
+                waiters[usize::from(owner)].push(node);
+            }
+        }
+        let count = |root: NodeId| {
+            let (mut open, mut count) = (vec![root], 0);
+            while let Some(node) = open.pop() {
+                open.extend(&waiters[usize::from(node)]);
+                count += waiters[usize::from(node)].len() as u32;
+            }
+            count
+        };
+        self.nodes
+            .ids()
+            .map(|node| if self.nodes[node].status.waits_for.is_empty() { count(node) } else { 0 })
+            .collect()
+    }
 }

@@ -1,0 +1,157 @@
+//! What is known of each node's current incarnation, with running totals so that no event looks at all nodes.
+
+use std::collections::BTreeSet;
+use std::ops::Index;
+use std::path::PathBuf;
+
+use ledgerline_core::NodeId;
+use ledgerline_core::control::Status;
+
+use crate::{MachineId, Process};
+
+/// How far an incarnation has come, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Phase {
+    /// It has no machine yet, or waits out a pause between restarts.
+    #[default]
+    Unplaced,
+    /// It has been spawned, and has not reported.
+    Launching,
+    /// It answers requests for saved files, and waits for its start.
+    Up,
+    /// It gathers its save.
+    Restoring,
+    /// It can't get its save, and will never run a task.
+    Missing,
+    Running,
+}
+
+/// One incarnation.
+#[derive(Default)]
+pub(crate) struct Life {
+    pub phase: Phase,
+    /// Whether an earlier leader spawned it, and so may have started it.
+    pub inherited: bool,
+    pub process: Option<Process>,
+    pub status: Status,
+    pub ready: bool,
+    pub computed: bool,
+    pub delivered: bool,
+    /// Whether a disk that should hold the committed save may lack it.
+    pub short_of_copies: bool,
+}
+
+impl Life {
+    /// Whether peers may have heard from it, so that its loss is a loss of work.
+    pub fn may_have_run(&self) -> bool {
+        match self.phase {
+            Phase::Unplaced | Phase::Missing => false,
+            Phase::Launching | Phase::Up => self.inherited,
+            Phase::Restoring | Phase::Running => true,
+        }
+    }
+}
+
+/// What outlasts a node's incarnations, but not the leader.
+#[derive(Default)]
+pub(crate) struct History {
+    /// The machines that have a folder of this node.
+    pub folders: BTreeSet<MachineId>,
+    pub dir: Option<PathBuf>,
+    /// The most tasks that any incarnation has finished.
+    pub most_done: u64,
+    /// Its failures since the run last got further, which it did at `strikes_as_of`.
+    pub strikes: u32,
+    pub strikes_as_of: u64,
+}
+
+/// Totals over all current incarnations.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    phases: [u64; 6],
+    pub ready: u64,
+    pub computed: u64,
+    pub delivered: u64,
+    pub short_of_copies: u64,
+    pub idle: u64,
+    pub replay_broken: u64,
+    pub near_budget: u64,
+    pub tasks_done: u64,
+    /// Messages sent less messages received, modulo 2^64.
+    pub in_flight: u64,
+}
+
+impl Tally {
+    pub fn of(&self, phase: Phase) -> u64 {
+        self.phases[phase as usize]
+    }
+
+    fn count(&mut self, life: &Life, replay_budget: u64, apply: fn(u64, u64) -> u64) {
+        let status = &life.status;
+        for (total, part) in [
+            (&mut self.phases[life.phase as usize], 1),
+            (&mut self.ready, life.ready.into()),
+            (&mut self.computed, life.computed.into()),
+            (&mut self.delivered, life.delivered.into()),
+            (&mut self.short_of_copies, life.short_of_copies.into()),
+            (&mut self.idle, (status.idle && status.unreachable.is_empty()).into()),
+            (&mut self.replay_broken, status.replay_broken.into()),
+            (&mut self.near_budget, (status.replay_bytes > replay_budget / 2).into()),
+            (&mut self.tasks_done, status.counters.tasks_done),
+            (&mut self.in_flight, status.sent.wrapping_sub(status.received)),
+        ] {
+            *total = apply(*total, part);
+        }
+    }
+}
+
+pub(crate) struct Nodes {
+    lives: Vec<Life>,
+    replay_budget: u64,
+    pub tally: Tally,
+}
+
+impl Nodes {
+    pub fn new(count: NodeId, replay_budget: u64) -> Self {
+        let mut tally = Tally::default();
+        tally.phases[Phase::Unplaced as usize] = count.into();
+        Self { lives: (0..count).map(|_| Life::default()).collect(), replay_budget, tally }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.lives.len() as u64
+    }
+
+    pub fn ids(&self) -> std::ops::Range<NodeId> {
+        0..self.lives.len() as NodeId
+    }
+
+    pub fn all_running(&self) -> bool {
+        self.tally.of(Phase::Running) == self.count()
+    }
+
+    pub fn all_computed(&self) -> bool {
+        self.tally.computed == self.count()
+    }
+
+    /// Whether every node has a process that has reported.
+    pub fn all_up(&self) -> bool {
+        self.tally.of(Phase::Unplaced) + self.tally.of(Phase::Launching) == 0
+    }
+
+    pub fn edit<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Life) -> T) -> T {
+        let life = &mut self.lives[usize::from(node)];
+        self.tally.count(life, self.replay_budget, u64::wrapping_sub);
+        let result = change(life);
+        self.tally.count(life, self.replay_budget, u64::wrapping_add);
+        result
+    }
+}
+
+impl Index<NodeId> for Nodes {
+    type Output = Life;
+
+    fn index(&self, node: NodeId) -> &Life {
+        &self.lives[usize::from(node)]
+    }
+}

@@ -1,0 +1,173 @@
+//! Saved tiles that are out of reach: looking for them, and failing with their names if they don't return.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_core::NodeId;
+
+use crate::coordinator::{doubled, some_of};
+use crate::nodes::Phase;
+use crate::recovery::Destination;
+use crate::{Cause, Coordinator, MachineId, Outcome, Time};
+
+/// The wait before the first new try. It doubles after each one that found no other folder to look in.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+struct Lack {
+    tiles: Vec<String>,
+    all_answered: bool,
+    /// The folders that have been tried since the node began to lack its save.
+    tried: BTreeSet<(NodeId, MachineId)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stall {
+    lacks: BTreeMap<NodeId, Lack>,
+    since: Option<Time>,
+    retry_at: Option<Time>,
+    retries: u32,
+}
+
+impl Stall {
+    pub fn found(&mut self, node: NodeId) {
+        self.lacks.remove(&node);
+    }
+
+    pub fn lacks(&self, node: NodeId) -> bool {
+        self.lacks.contains_key(&node)
+    }
+}
+
+impl Coordinator {
+    pub(crate) fn missing(&mut self, node: NodeId, tiles: Vec<String>, all_answered: bool) {
+        self.nodes.edit(node, |life| life.phase = Phase::Missing);
+        let tried = self.stall.lacks.remove(&node).map(|lack| lack.tried).unwrap_or_default();
+        self.stall.lacks.insert(node, Lack { tiles, all_answered, tried });
+    }
+
+    /// A machine has returned, perhaps with a missing disk.
+    pub(crate) fn retry_stall_now(&mut self) {
+        (self.stall.retry_at, self.stall.retries) = (self.stall.since, 0);
+        self.stall.lacks.values_mut().for_each(|lack| lack.tried.clear());
+        self.survey.unusable.clear();
+    }
+
+    fn has_no_machine(&self) -> bool {
+        self.nodes.tally.of(Phase::Unplaced) > 0
+            && self.recovery.unheard.is_empty()
+            && !self.hosts.values().any(|host| host.connected)
+    }
+
+    pub(crate) fn tend_stall(&mut self) {
+        let homeless = self.has_no_machine();
+        if self.stall.lacks.is_empty() && !homeless && !self.partition.stalled {
+            self.stall = Stall::default();
+            return;
+        }
+        if self.stall.since.is_none() {
+            self.log(format!("stalled: {}", self.why_stalled().unwrap_or_default()));
+        }
+        let since = *self.stall.since.get_or_insert(self.now);
+        let timed_out = self.due(since + self.config.stall_timeout);
+        // Until all nodes have answered, the list of tiles is partial, and some may be on their way back.
+        let tally = &self.nodes.tally;
+        let answered = self.nodes.all_up() && tally.of(Phase::Up) + tally.of(Phase::Restoring) == 0;
+        if !answered && !homeless {
+            return;
+        }
+        if !homeless && self.stall.lacks.values().any(|lack| lack.all_answered) && self.doubt_save() {
+            return;
+        }
+        let retry_at = *self.stall.retry_at.get_or_insert(self.now + doubled(RETRY_AFTER, self.stall.retries.min(6)));
+        if !homeless && (timed_out || self.due(retry_at)) {
+            self.stall.retry_at = None;
+            if self.try_other_folders() {
+                return;
+            }
+            if !timed_out {
+                self.retry_in_place();
+            }
+        }
+        if timed_out {
+            self.give_up();
+        }
+    }
+
+    /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether there was one.
+    fn try_other_folders(&mut self) -> bool {
+        let mut moves = BTreeMap::new();
+        let mut lacks = std::mem::take(&mut self.stall.lacks);
+        for (&node, lack) in &mut lacks {
+            for &disk in self.seat(node).holders.iter().chain([&node]) {
+                lack.tried.extend(self.seat(disk).machine.map(|machine| (disk, machine)));
+                let mut folders = self.history[usize::from(disk)].folders.iter().copied();
+                let untried =
+                    folders.find(|&machine| self.is_connected(machine) && !lack.tried.contains(&(disk, machine)));
+                if let Some(machine) = untried {
+                    moves.entry(disk).or_insert(machine);
+                    // It has to ask the disk again before that counts as tried.
+                    moves.entry(node).or_insert(self.seat(node).machine.unwrap_or(machine));
+                    break;
+                }
+            }
+        }
+        self.stall.lacks = lacks;
+        moves.iter().for_each(|(&node, &machine)| self.restart(node, Destination::At(machine)));
+        !moves.is_empty()
+    }
+
+    /// Restarts the nodes that lack their saves: a folder may have been put back, or another machine may reach a holder.
+    fn retry_in_place(&mut self) {
+        self.stall.retries += 1;
+        let mut lacks = std::mem::take(&mut self.stall.lacks);
+        for (&node, lack) in &mut lacks {
+            lack.tried.clear();
+            let cut_off = !lack.all_answered && self.stall.retries > 1;
+            self.restart(node, if cut_off { Destination::Elsewhere } else { Destination::Here });
+        }
+        self.stall.lacks = lacks;
+    }
+
+    fn give_up(&mut self) {
+        if self.record.tasks_committed == 0 && !self.stall.lacks.is_empty() && !self.survey.unusable.is_empty() {
+            // The save was only found on the disks, and may never have had its second copy.
+            self.log("no save can be restored, and none is known to have committed: starting from zero".into());
+            self.stall = Stall::default();
+            self.record.save = None;
+            for seat in &mut self.record.seats {
+                (seat.holders, seat.walked, seat.tasks) = (Vec::new(), 0, 0);
+            }
+            return self.renew_epoch();
+        }
+        let (why, waited) = (self.why_stalled().unwrap_or_default(), self.config.stall_timeout.as_secs_f64());
+        let error = format!("gave up after {waited} s: {why}");
+        self.end(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: self.missing_tiles() });
+    }
+
+    pub(crate) fn missing_tiles(&self) -> Vec<String> {
+        let saved = self.stall.lacks.values().flat_map(|lack| &lack.tiles);
+        saved.chain(self.partition.tiles()).cloned().collect()
+    }
+
+    /// What the run waits for and what to do about it, if it is stalled.
+    pub(crate) fn why_stalled(&self) -> Option<String> {
+        if self.has_no_machine() {
+            return Some("no machine is left to run the nodes, so all tiles are out of reach. Bring one back".into());
+        }
+        if self.survey.waiting_since.is_some() {
+            return Some("the disks hold only part of a save. Bring back the machines that ran the other nodes".into());
+        }
+        if self.stall.lacks.is_empty() {
+            return self.why_cut_off();
+        }
+        let tiles = some_of(self.stall.lacks.values().flat_map(|lack| &lack.tiles));
+        let disks = some_of(self.stall.lacks.keys().map(|&node| match &self.seat(node).holders[..] {
+            [] => format!("node {node} (no backup)"),
+            holders => format!("node {node} (backed up by node {})", some_of(holders)),
+        }));
+        Some(format!(
+            "tiles {tiles} are missing: no disk within reach holds the saved copy of {disks}. Bring back one of those \
+             nodes' machines or folders and resume, or run again from the start with a new state"
+        ))
+    }
+}

@@ -1,0 +1,151 @@
+//! Choosing a save by what the disks hold, when the record is lost, out of date, or names a save that is gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_core::manifest::Ack;
+use ledgerline_core::{NodeId, Rule, SaveId};
+
+use crate::nodes::Phase;
+use crate::recovery::Destination;
+use crate::saves::overheard;
+use crate::{Coordinator, MachineId, Time};
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// Whether no node has been started under the current epoch, so that any save may still be chosen.
+    pub epoch_unused: bool,
+    /// Whether this coordinator committed the record's save, which is then surely the newest.
+    pub sure: bool,
+    /// The manifests in each folder, when a node last came up in it.
+    manifests: BTreeMap<(NodeId, MachineId), Vec<Ack>>,
+    /// The folders that agents have listed, in which no node has come up yet.
+    unvisited: BTreeSet<(NodeId, MachineId)>,
+    /// The nodes that had a folder before this coordinator made one.
+    had_folder: BTreeSet<NodeId>,
+    /// The saves that a node could not restore.
+    pub unusable: Vec<SaveId>,
+    /// Since when it has waited for machines that may hold the rest of a save.
+    pub waiting_since: Option<Time>,
+}
+
+/// One save's manifests, by owner, each with the disks on which it was found.
+type Found<'a> = BTreeMap<NodeId, (&'a Ack, Vec<NodeId>)>;
+
+impl Survey {
+    pub fn folder_seen(&mut self, node: NodeId, machine: MachineId) {
+        if !self.sure && !self.manifests.contains_key(&(node, machine)) {
+            self.unvisited.insert((node, machine));
+            self.had_folder.insert(node);
+        }
+    }
+
+    pub fn committed(&mut self) {
+        *self = Self { sure: true, ..Self::default() };
+    }
+
+    /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
+    fn whole_saves(&self, nodes: NodeId) -> Vec<Vec<Ack>> {
+        let mut saves: BTreeMap<(u64, u64), Found> = BTreeMap::new();
+        for (&(disk, _), acks) in &self.manifests {
+            for ack in acks.iter().filter(|ack| ack.node < nodes) {
+                let owners = saves.entry((ack.save.number, ack.save.epoch)).or_default();
+                owners.entry(ack.node).or_insert((ack, Vec::new())).1.push(disk);
+            }
+        }
+        let with_holders = |(ack, found_on): (&Ack, Vec<NodeId>)| {
+            let disks: BTreeSet<NodeId> = ack.disks.iter().copied().chain(found_on).collect();
+            Ack { disks: disks.into_iter().collect(), ..ack.clone() }
+        };
+        let whole = saves.into_values().filter(|owners| owners.len() == usize::from(nodes));
+        let whole = whole.map(|owners| owners.into_values().map(with_holders).collect::<Vec<Ack>>());
+        whole.filter(|acks| overheard(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
+    }
+}
+
+fn tasks(acks: &[Ack]) -> u64 {
+    acks.iter().map(|ack| ack.tasks).sum()
+}
+
+impl Coordinator {
+    pub(crate) fn up(&mut self, node: NodeId, acks: Vec<Ack>) {
+        if acks.iter().any(|ack| ack.save.epoch == self.record.epoch && ack.save.number > self.record.announced) {
+            return self.record_is_stale();
+        }
+        if let (Phase::Launching, Some(machine)) = (self.nodes[node].phase, self.seat(node).machine) {
+            self.nodes.edit(node, |life| life.phase = Phase::Up);
+            if !self.survey.sure {
+                self.survey.unvisited.remove(&(node, machine));
+                self.survey.manifests.insert((node, machine), acks);
+            }
+        }
+    }
+
+    /// A node knows of something that the record doesn't, so its numbers could be used twice.
+    pub(crate) fn record_is_stale(&mut self) {
+        if self.config.rules.on(Rule::DisksAreTheTruth) {
+            self.log("the registry's record of the run is out of date; the disks decide where it goes on".into());
+            self.survey.sure = false;
+            self.renew_epoch();
+        }
+    }
+
+    /// Looks at the disks again if the save that a node can't restore may not be the newest. Says whether it does.
+    pub(crate) fn doubt_save(&mut self) -> bool {
+        let doubtful = |save: &SaveId| !self.survey.sure && !self.survey.unusable.contains(save);
+        let Some(save) = self.record.save.filter(doubtful) else { return false };
+        if !self.config.rules.on(Rule::DisksAreTheTruth) {
+            return false;
+        }
+        self.survey.unusable.push(save);
+        self.renew_epoch();
+        true
+    }
+
+    /// Settles which save to start from, while all nodes are up and none is started. Says whether they may start.
+    pub(crate) fn choose_save(&mut self) -> bool {
+        if self.survey.sure || !self.config.rules.on(Rule::DisksAreTheTruth) {
+            return true;
+        }
+        let mut saves = self.survey.whole_saves(self.config.nodes);
+        saves
+            .retain(|acks| tasks(acks) >= self.record.tasks_committed && !self.survey.unusable.contains(&acks[0].save));
+        // With no save on record, this epoch's saves are known not to have committed.
+        saves.retain(|acks| self.record.save.is_some() || acks[0].save.epoch != self.record.epoch);
+        // The record's save had all of its copies, which a newer one may lack.
+        let best = saves.into_iter().max_by_key(|acks| (Some(acks[0].save) == self.record.save, tasks(acks)));
+        let may_start = match best {
+            Some(acks) if Some(acks[0].save) == self.record.save => true,
+            Some(_) if !self.survey.epoch_unused => {
+                self.renew_epoch();
+                false
+            }
+            Some(acks) => {
+                self.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
+                self.use_save(acks[0].save, &acks.iter().collect::<Vec<_>>());
+                true
+            }
+            None => self.record.ran_for.is_some() || !(self.visit_other_folders() || self.wait_for_folders()),
+        };
+        if may_start {
+            self.survey.waiting_since = None;
+        }
+        may_start
+    }
+
+    fn visit_other_folders(&mut self) -> bool {
+        let within_reach = self.survey.unvisited.iter().filter(|&&(_, machine)| self.is_connected(machine));
+        let moves: BTreeMap<NodeId, MachineId> = within_reach.copied().collect();
+        moves.iter().for_each(|(&node, &machine)| self.restart(node, Destination::At(machine)));
+        !moves.is_empty()
+    }
+
+    /// Part of a save is here, and some nodes' folders are not. Starting from zero could throw saved work away.
+    fn wait_for_folders(&mut self) -> bool {
+        let survey = &mut self.survey;
+        if survey.had_folder.len() == usize::from(self.config.nodes) || survey.manifests.values().all(Vec::is_empty) {
+            return false;
+        }
+        let since = *survey.waiting_since.get_or_insert(self.now);
+        !self.due(since + self.config.stall_timeout)
+    }
+}

@@ -1,0 +1,63 @@
+//! Checks that all nodes walk the same list.
+
+use std::collections::BTreeMap;
+
+use ledgerline_core::control::{Mark, WalkEnd};
+use ledgerline_core::{NodeId, Position};
+
+/// The most marks kept. Dropping old ones can only make a difference show later, since each hash covers all before.
+const MARKS_KEPT: usize = 4096;
+
+pub(crate) const ADVICE: &str = "Every node must declare the same tiles and tasks in the same order: don't let them \
+     depend on the order of a hash map or set, a clock, random numbers, or the machine";
+
+#[derive(Default)]
+pub(crate) struct Walks {
+    /// The first report of each mark.
+    marks: BTreeMap<Position, (NodeId, Mark)>,
+    pub end: Option<(NodeId, WalkEnd)>,
+}
+
+impl Walks {
+    pub fn passed(&mut self, node: NodeId, marks: Vec<Mark>) -> Result<(), String> {
+        for mark in marks {
+            match self.marks.get(&mark.position) {
+                Some((other, theirs)) if theirs.hash != mark.hash => {
+                    let what = format!("where node {other} has {} and node {node} has {}", theirs.what, mark.what);
+                    return Err(self.differ(mark.position, &what));
+                }
+                Some(_) => {}
+                None => drop(self.marks.insert(mark.position, (node, mark))),
+            }
+            if self.marks.len() > MARKS_KEPT {
+                self.marks.pop_first();
+            }
+        }
+        self.check_overrun()
+    }
+
+    pub fn ended(&mut self, node: NodeId, end: WalkEnd) -> Result<(), String> {
+        let (other, theirs) = *self.end.get_or_insert((node, end));
+        if theirs != end {
+            let size =
+                |end: WalkEnd| format!("{} tasks and {} tiles (hash {:016x})", end.tasks, end.tiles, end.walk_hash);
+            let what = format!("where node {other} ends with {} and node {node} with {}", size(theirs), size(end));
+            return Err(self.differ(end.position.min(theirs.position), &what));
+        }
+        self.check_overrun()
+    }
+
+    fn check_overrun(&self) -> Result<(), String> {
+        let Some((node, end)) = self.end else { return Ok(()) };
+        let Some((_, (other, mark))) = self.marks.range(end.position + 1..).next() else { return Ok(()) };
+        let what = format!("where node {node} ends and node {other} goes on to {}", mark.what);
+        Err(self.differ(end.position, &what))
+    }
+
+    fn differ(&self, position: Position, what: &str) -> String {
+        let after = self.marks.range(..position).next_back().map_or(0, |(&agreed, _)| agreed);
+        format!(
+            "the nodes walk different lists. They part after position {after} and by position {position}, {what}. {ADVICE}"
+        )
+    }
+}
