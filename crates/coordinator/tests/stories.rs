@@ -1,0 +1,354 @@
+//! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_coordinator::*;
+use ledgerline_core::control::{Counters, Mark, Order, Report, Status, WalkEnd};
+use ledgerline_core::manifest::Ack;
+use ledgerline_core::{NodeId, SaveId};
+
+struct Node {
+    machine: MachineId,
+    process: Process,
+    sticky: Sticky,
+    status: Status,
+}
+
+/// Nodes that come up, start and answer probes by themselves, and otherwise say only what a story tells them to.
+struct Stage {
+    config: Config,
+    run: Coordinator,
+    now: Time,
+    record: Option<Record>,
+    nodes: BTreeMap<NodeId, Node>,
+    /// The nodes that can't restore.
+    doomed: Vec<NodeId>,
+    actions: Vec<Action>,
+}
+
+impl Stage {
+    fn new(nodes: NodeId, machines: u64, change: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(nodes, 1000, 1);
+        config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
+        change(&mut config);
+        let run = Coordinator::new(config.clone(), None, Time::ZERO);
+        let (nodes, doomed, actions) = Default::default();
+        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, actions };
+        stage.connect(machines);
+        stage
+    }
+
+    fn connect(&mut self, machines: u64) {
+        for id in 0..machines {
+            let here = self.nodes.values().filter(|node| node.machine == id);
+            let processes = here.map(|node| (node.process.clone(), node.sticky.clone())).collect();
+            let machine = Machine { id, name: format!("m{id}"), share: 1, processes, ..Machine::default() };
+            self.run.handle(self.now, Event::MachineUp(machine));
+        }
+        self.settle();
+    }
+
+    fn note(&mut self, node: NodeId, report: Report) {
+        let node = self.nodes.get_mut(&node).unwrap();
+        node.sticky.note(&report);
+        self.run.handle(self.now, Event::Report(node.process.instance, report));
+    }
+
+    fn say(&mut self, node: NodeId, report: Report) {
+        self.note(node, report);
+        self.settle();
+    }
+
+    fn set(&mut self, node: NodeId, change: impl FnOnce(&mut Status)) {
+        let status = &mut self.nodes.get_mut(&node).unwrap().status;
+        change(status);
+        let status = status.clone();
+        self.note(node, Report::Status(status));
+    }
+
+    fn happen(&mut self, event: Event) {
+        self.run.handle(self.now, event);
+        self.settle();
+    }
+
+    fn kill(&mut self, node: NodeId, crash: Option<&str>) {
+        let (instance, crash) = (self.nodes[&node].process.instance, crash.map(String::from));
+        self.happen(Event::Exited { instance, signalled: true, how: "signal 9".into(), crash });
+    }
+
+    fn obey(&mut self, node: NodeId, order: &Order) {
+        match order {
+            Order::Start(_) if self.doomed.contains(&node) => {
+                self.note(node, Report::Missing { tiles: vec![format!("depth-{node}")], all_answered: true });
+            }
+            Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
+            Order::Probe(probe) => self.set(node, |status| status.probe = *probe),
+            Order::Name(tiles) => self.note(node, Report::Names(tiles.iter().map(|&t| (t, format!("t{t}"))).collect())),
+            _ => {}
+        }
+    }
+
+    fn settle(&mut self) {
+        while let actions @ [_, ..] = &self.run.poll(self.now)[..] {
+            for action in actions {
+                match action.clone() {
+                    Action::Persist(record) => {
+                        self.record = Some(record);
+                        self.run.handle(self.now, Event::Persisted);
+                    }
+                    Action::Spawn { machine, instance, .. } => {
+                        let process =
+                            Process { instance, address: ([127, 0, 0, 1], 1).into(), pid: 1, dir: "d".into() };
+                        self.run.handle(self.now, Event::Spawned(machine, process.clone()));
+                        let (sticky, status) = Default::default();
+                        self.nodes.insert(instance.node, Node { machine, process, sticky, status });
+                        self.note(instance.node, Report::Up(Vec::new()));
+                    }
+                    Action::Order(_, instance, order) => self.obey(instance.node, &order),
+                    Action::Broadcast(_, order) => (0..self.config.nodes).for_each(|node| self.obey(node, &order)),
+                    _ => {}
+                }
+            }
+            self.actions.extend_from_slice(actions);
+        }
+    }
+
+    /// Lets time pass, waking the coordinator only when it asked to be woken.
+    fn wait(&mut self, seconds: u64) {
+        self.settle();
+        let until = self.now + Duration::from_secs(seconds);
+        while let Some(deadline) = self.run.deadline().filter(|&deadline| deadline <= until) {
+            self.now = deadline.max(self.now);
+            self.settle();
+        }
+        self.now = until;
+    }
+
+    fn announced(&self) -> Option<SaveId> {
+        self.actions.iter().rev().find_map(|action| match *action {
+            Action::Broadcast(epoch, Order::Save(number)) => Some(SaveId { epoch, number }),
+            _ => None,
+        })
+    }
+
+    fn work(&mut self, tasks: u64) {
+        let counters = Counters { tasks_done: tasks, tasks_executed: tasks, ..Counters::default() };
+        (0..self.config.nodes).for_each(|node| self.set(node, |status| status.counters = counters));
+    }
+
+    /// Every node does `tasks` tasks, and saves them.
+    fn save(&mut self, tasks: u64) {
+        self.work(tasks);
+        self.wait(1);
+        let save = self.announced().unwrap();
+        for view in self.view().nodes {
+            let (node, disks) = (view.node, [vec![view.node], view.backups].concat());
+            self.say(
+                node,
+                Report::Saved(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] }),
+            );
+        }
+    }
+
+    fn view(&self) -> View {
+        self.run.view(self.now)
+    }
+
+    fn incarnations(&self) -> Vec<u32> {
+        self.view().nodes.iter().map(|node| node.incarnation).collect()
+    }
+
+    #[track_caller]
+    fn assert_failed(&self, code: u8, words: &[&str]) {
+        let Some(Action::End(outcome @ Outcome::Failed { error, .. })) = self.actions.last() else {
+            panic!("it has not failed: {:?}", self.view());
+        };
+        assert_eq!(outcome.exit_code(), code);
+        assert!(words.iter().all(|word| error.contains(word)), "{error}");
+    }
+}
+
+#[test]
+fn a_save_of_a_thousand_nodes_takes_a_handful_of_actions() {
+    let mut stage = Stage::new(1000, 20, |_| {});
+    assert!(stage.actions.len() < 3 * 1000 + 10);
+    stage.actions.clear();
+    stage.save(5);
+    assert_eq!(stage.view().tasks_saved, 5000);
+    assert!(stage.actions.len() <= 6, "{}", stage.actions.len());
+}
+
+#[test]
+fn replay_restarts_one_node_and_keeps_its_counters() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    stage.work(8);
+    stage.kill(1, None);
+    let view = stage.view();
+    assert_eq!(stage.incarnations(), [0, 1, 0]);
+    assert_eq!((view.tasks_done, view.tasks_saved, view.counters.tasks_executed), (21, 15, 24));
+    assert_eq!((view.recoveries, view.roll_backs), (1, 0));
+}
+
+#[test]
+fn a_gone_version_or_a_broken_replay_or_the_switch_rolls_all_back() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.say(0, Report::Gone { owner: 1, tile: 4 });
+    assert_eq!(stage.incarnations(), [1, 1, 1]);
+    stage.set(2, |status| status.replay_broken = true);
+    stage.kill(0, None);
+    assert_eq!(stage.incarnations(), [2, 2, 2]);
+    let mut stage = Stage::new(3, 3, |config| config.force_roll_back = true);
+    stage.kill(0, None);
+    assert_eq!(stage.incarnations(), [1, 1, 1]);
+}
+
+#[test]
+fn a_lost_machines_nodes_spread_out_and_keep_off_their_backups_machines() {
+    let mut stage = Stage::new(24, 6, |_| {});
+    stage.happen(Event::MachineLost(0));
+    let nodes = stage.view().nodes;
+    let mut homes: Vec<_> = nodes[..4].iter().map(|node| node.machine.clone()).collect();
+    homes.sort();
+    homes.dedup();
+    assert_eq!(homes.len(), 4);
+    assert!(nodes.iter().all(|node| nodes[usize::from(node.backups[0])].machine != node.machine));
+}
+
+#[test]
+fn a_new_leader_disturbs_no_healthy_node() {
+    let mut stage = Stage::new(4, 2, |_| {});
+    stage.save(5);
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    assert_eq!(stage.view().tasks_saved, 20);
+    stage.connect(2);
+    stage.save(6);
+    assert_eq!((stage.incarnations(), stage.view().tasks_saved, stage.view().recoveries), (vec![0; 4], 24, 0));
+}
+
+#[test]
+fn a_task_that_kills_its_node_twice_is_named() {
+    let mut stage = Stage::new(2, 1, |_| {});
+    stage.kill(0, Some("41 gemm\n"));
+    assert_eq!(stage.view().state, State::Running);
+    stage.kill(0, Some("41 gemm\n"));
+    stage.assert_failed(1, &["task 41", "gemm", "twice"]);
+}
+
+#[test]
+fn restarts_fail_the_run_only_if_no_task_gets_further() {
+    let mut stage = Stage::new(2, 1, |config| config.save_every = SaveEvery::Never);
+    for tasks in 1..30 {
+        stage.work(tasks);
+        stage.kill(0, None);
+    }
+    for _ in 0..8 {
+        assert_eq!(stage.view().state, State::Running);
+        stage.kill(0, None);
+        stage.wait(10);
+    }
+    stage.assert_failed(1, &["node 0", "no task got further", "signal 9"]);
+}
+
+#[test]
+fn a_double_loss_stalls_and_goes_on_if_a_disk_returns_and_otherwise_names_the_tiles() {
+    for returns in [true, false] {
+        let mut stage = Stage::new(4, 2, |config| config.stall_timeout = Duration::from_secs(60));
+        stage.save(5);
+        stage.doomed = vec![0];
+        stage.kill(0, None);
+        stage.wait(20);
+        assert_eq!((stage.view().state, stage.view().missing_tiles), (State::Stalled, vec!["depth-0".into()]));
+        stage.doomed.retain(|_| !returns);
+        stage.wait(41);
+        if returns {
+            assert_eq!((stage.view().state, stage.view().recoveries), (State::Running, 1));
+        } else {
+            stage.assert_failed(3, &["depth-0", "node 0 (backed up by node 2)", "Bring back"]);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_moved_or_else_its_tiles_are_named() {
+    for machines in [1, 3] {
+        let mut stage = Stage::new(3, machines, |_| {});
+        stage.set(0, |status| (status.unreachable, status.waits_for) = (vec![2], vec![(2, 7)]));
+        stage.wait(6);
+        if machines == 3 {
+            assert_eq!(stage.incarnations(), [0, 0, 1]);
+            assert_ne!(stage.view().nodes[2].machine.as_deref(), Some("m2"));
+        } else {
+            assert_eq!((stage.view().state, stage.view().missing_tiles), (State::Stalled, vec!["t7".into()]));
+            stage.wait(300);
+            stage.assert_failed(3, &["t7", "node 0 on m0 can't reach node 2"]);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_stays_full_loses_its_node_or_else_stops_the_run() {
+    for machines in [1, 3] {
+        let mut stage = Stage::new(3, machines, |config| config.stall_timeout = Duration::from_secs(30));
+        stage.work(1);
+        while stage.incarnations() == [0, 0, 0] && stage.view().state != State::Failed {
+            stage.wait(2);
+            stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk: 1, error: "full".into() });
+        }
+        if machines == 3 {
+            assert_eq!(stage.incarnations(), [0, 1, 0]);
+        } else {
+            stage.assert_failed(1, &["node 1", "full", "Free some space"]);
+        }
+    }
+}
+
+#[test]
+fn walks_that_differ_say_where() {
+    let mark = |position, hash, what: &str| Mark { position, hash, what: what.into() };
+    let mut stage = Stage::new(2, 1, |_| {});
+    stage.say(0, Report::Marks(vec![mark(6, 1, "task 6"), mark(7, 2, "task 7 (gemm)")]));
+    stage.say(1, Report::Marks(vec![mark(6, 1, "task 6"), mark(7, 3, "task 7 (trsm)")]));
+    stage.assert_failed(1, &["after position 6 and by position 7", "gemm", "trsm"]);
+    let mut stage = Stage::new(2, 1, |_| {});
+    stage.say(0, Report::Walked(WalkEnd { position: 6, ..WalkEnd::default() }));
+    stage.say(1, Report::Marks(vec![mark(7, 3, "task 7")]));
+    stage.assert_failed(1, &["node 0 ends and node 1 goes on to task 7"]);
+}
+
+#[test]
+fn only_idle_nodes_with_nothing_in_flight_are_a_deadlock() {
+    let mut stage = Stage::new(2, 1, |_| {});
+    stage.set(0, |status| (status.idle, status.sent) = (true, 1));
+    stage.set(1, |status| status.idle = true);
+    stage.wait(3600);
+    assert_eq!(stage.incarnations(), [0, 0]);
+    for _ in 0..2 {
+        (0..2).for_each(|node| stage.set(node, |status| *status = Status { idle: true, ..Status::default() }));
+        stage.wait(2);
+    }
+    stage.assert_failed(1, &["idle with nothing in flight", "node 0 waits"]);
+}
+
+#[test]
+fn the_straggler_is_where_the_chains_of_waiting_end() {
+    let mut stage = Stage::new(4, 1, |_| {});
+    stage.set(0, |status| status.waits_for = vec![(1, 0)]);
+    stage.set(1, |status| status.waits_for = vec![(3, 0)]);
+    assert_eq!((stage.view().straggler, stage.view().nodes[3].waited_for_by), (Some(3), 2));
+}
+
+#[test]
+fn run_seconds_end_with_the_last_task() {
+    let mut stage = Stage::new(2, 1, |_| {});
+    for node in 0..2 {
+        stage.wait(2);
+        stage.say(node, Report::Computed);
+    }
+    stage.wait(9);
+    (0..2).for_each(|node| stage.say(node, Report::Delivered));
+    assert!(matches!(stage.actions.last(), Some(Action::Collect(parts)) if parts.len() == 2));
+    stage.happen(Event::Collected);
+    assert_eq!((stage.view().state, stage.view().run_seconds), (State::Complete, 4.0));
+}
