@@ -4,7 +4,8 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use ledgerline_core::job::View;
+use ledgerline::Arg;
+use ledgerline::raw::View;
 use ledgerline_core::stamp::{GOLDEN, scramble};
 use multiversion::multiversion;
 
@@ -26,6 +27,12 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// What the task adds to the list's hash, apart from its accesses.
+    #[inline(always)]
+    pub fn fingerprint(self) -> u64 {
+        (NAME, self.arg, self.work, self.sleep_us).fold(0)
+    }
+
     /// Runs the task. It reads the first `inputs` views, which are those of its `read` and `update` lists.
     pub fn run(self, inputs: usize, views: &mut [View]) {
         let mut hash = scramble(self.arg);
