@@ -32,6 +32,7 @@ const TILE: u8 = 0;
 const MANY_ACCESSES: u8 = u8::MAX;
 const NUMBER_WIDTHS: [usize; 4] = [0, 2, 4, 8];
 const NUMBER_MASKS: [u64; 4] = [0, u16::MAX as u64, u32::MAX as u64, u64::MAX];
+const MODES: [Mode; 4] = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill];
 
 /// A tile's declaration, with its defaults filled in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,16 +190,13 @@ impl Entries<'_> {
         if self.accesses.len() < count {
             self.accesses.resize(count, Access { tile: 0, mode: Mode::Read });
         }
-        let (rest, accesses) = (self.rest, &mut self.accesses[..count]);
-        // A constant width lets the compiler check the bounds once, and not for each access.
-        match self.access_width {
-            1 => unpack::<1>(rest, accesses),
-            2 => unpack::<2>(rest, accesses),
-            3 => unpack::<3>(rest, accesses),
-            4 => unpack::<4>(rest, accesses),
-            _ => unpack::<5>(rest, accesses),
+        let (rest, width) = (self.rest, self.access_width);
+        let mask = u64::MAX >> (64 - 8 * width);
+        for (index, access) in self.accesses[..count].iter_mut().enumerate() {
+            let packed = word(rest, index * width) & mask;
+            *access = Access { tile: (packed >> 2) as TileId, mode: MODES[packed as usize & 3] };
         }
-        self.rest = &rest[count * self.access_width..];
+        self.rest = &rest[count * width..];
         Some(Entry::Task(mix, &self.accesses[..count]))
     }
 
@@ -222,22 +220,6 @@ impl Entries<'_> {
         let number = word(self.rest, 0) & mask;
         self.rest = &self.rest[width..];
         number
-    }
-}
-
-#[inline(always)]
-fn unpack<const WIDTH: usize>(bytes: &[u8], accesses: &mut [Access]) {
-    for (access, bytes) in accesses.iter_mut().zip(bytes.as_chunks::<WIDTH>().0) {
-        let mut packed = [0; 8];
-        packed[..WIDTH].copy_from_slice(bytes);
-        let packed = u64::from_le_bytes(packed);
-        let mode = match packed & 3 {
-            0 => Mode::Read,
-            1 => Mode::Update,
-            2 => Mode::Write,
-            _ => Mode::Fill,
-        };
-        *access = Access { tile: (packed >> 2) as TileId, mode };
     }
 }
 
