@@ -99,15 +99,13 @@ impl Grid {
     /// The cell that holds a point. A point on a line between cells belongs to the cell east or south of it, as in
     /// GDAL, and a point on the grid's outline belongs to the grid.
     pub fn cell_at(&self, x: f64, y: f64) -> Option<Cell> {
-        Some(Cell { row: self.row_at(y)?, col: self.col_at(x)? })
+        let row = index_at((self.north - y) / self.cell_height, self.rows)?;
+        Some(Cell { row, col: index_at((x - self.west) / self.cell_width, self.cols)? })
     }
 
-    pub(crate) fn row_at(&self, y: f64) -> Option<usize> {
-        index_at((self.north - y) / self.cell_height, self.rows)
-    }
-
-    pub(crate) fn col_at(&self, x: f64) -> Option<usize> {
-        index_at((x - self.west) / self.cell_width, self.cols)
+    /// The outline, for messages.
+    pub(crate) fn extent(&self) -> String {
+        format!("x {:.2} to {:.2}, y {:.2} to {:.2}", self.west, self.east(), self.south(), self.north)
     }
 }
 
@@ -154,6 +152,18 @@ impl Window {
     pub fn index_of(&self, cell: Cell) -> Option<usize> {
         let (row, col) = (cell.row as isize, cell.col as isize);
         (self.row_range().contains(&row) && self.col_range().contains(&col)).then(|| self.offset(row, col, self.cols))
+    }
+
+    /// The cells of a window that lies inside the grid, row by row.
+    pub(crate) fn each_cell(self) -> impl Iterator<Item = Cell> {
+        self.blocks_touched(1, 1).map(|(row, col)| Cell { row, col })
+    }
+
+    /// The (row, column) of each block that this window touches, when the grid is cut into blocks of a size.
+    pub(crate) fn blocks_touched(self, rows: usize, cols: usize) -> impl Iterator<Item = (usize, usize)> {
+        let touched = |cells: Range<isize>, size| cells.start as usize / size..(cells.end as usize).div_ceil(size);
+        let across = touched(self.col_range(), cols);
+        touched(self.row_range(), rows).flat_map(move |row| across.clone().map(move |col| (row, col)))
     }
 
     /// For each row of `part`, which lies inside this window, where it is among values with `stride` to a row.

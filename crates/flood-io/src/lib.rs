@@ -3,12 +3,14 @@
 //! Nothing here knows the numerical scheme, and nothing here ever holds a whole grid. All values that leave this
 //! crate are in metres and seconds.
 
+mod basin;
 mod error;
 mod grid;
 mod output;
 mod raster;
 mod scenario;
 mod series;
+mod text;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};

@@ -1,14 +1,26 @@
 //! Grids of numbers that are read a window at a time, from a file or from a formula.
 
+mod ascii;
+mod crs;
+mod file;
+mod geotiff;
+mod resample;
+
 use std::sync::Arc;
 
+pub(crate) use crs::Crs;
+
 use crate::{Cell, Grid, Result, Window};
+
+/// Gives the values of a window that lies inside the grid.
+type ReadCells = dyn Fn(Window) -> Result<Vec<f64>> + Send + Sync;
 
 /// A grid of numbers. Cheap to clone, and safe to read from many threads.
 #[derive(Clone)]
 pub struct Raster {
     grid: Grid,
-    value: Arc<dyn Fn(Cell) -> f64 + Send + Sync>,
+    crs: Arc<Crs>,
+    read: Arc<ReadCells>,
 }
 
 /// A quantity with a value in every cell of the terrain.
@@ -23,7 +35,15 @@ pub enum Field {
 impl Raster {
     /// A raster whose cells come from a formula. NaN is nodata.
     pub fn from_fn(grid: Grid, value: impl Fn(Cell) -> f64 + Send + Sync + 'static) -> Raster {
-        Raster { grid, value: Arc::new(value) }
+        Raster::new(grid, Arc::default(), move |window| Ok(window.each_cell().map(&value).collect()))
+    }
+
+    pub(crate) fn new(
+        grid: Grid,
+        crs: Arc<Crs>,
+        read: impl Fn(Window) -> Result<Vec<f64>> + Send + Sync + 'static,
+    ) -> Raster {
+        Raster { grid, crs, read: Arc::new(read) }
     }
 
     /// Where its cells are.
@@ -31,17 +51,37 @@ impl Raster {
         &self.grid
     }
 
+    pub(crate) fn crs(&self) -> &Crs {
+        &self.crs
+    }
+
     /// A window's values, row by row. Nodata cells, and cells off the grid, are NaN.
     pub fn read(&self, window: Window) -> Result<Vec<f64>> {
+        let part = window.overlap(self.grid.window());
+        if part == Some(window) {
+            return (self.read)(window);
+        }
         let mut values = vec![f64::NAN; window.cells()];
-        if let Some(part) = window.overlap(self.grid.window()) {
-            for (row, span) in part.row_range().zip(window.spans(part, window.cols)) {
-                for (col, value) in part.col_range().zip(&mut values[span]) {
-                    *value = (self.value)(Cell { row: row as usize, col: col as usize });
-                }
+        if let Some(part) = part {
+            for (row, span) in (self.read)(part)?.chunks(part.cols).zip(window.spans(part, window.cols)) {
+                values[span].copy_from_slice(row);
             }
         }
         Ok(values)
+    }
+
+    /// One cell's value.
+    pub fn at(&self, cell: Cell) -> Result<f64> {
+        Ok(self.read(Window::new(cell.row, cell.col, 1, 1))?[0])
+    }
+
+    /// The same raster, with every window that is read passed through a step that may change or refuse its values.
+    pub(crate) fn then(self, step: impl Fn(Window, &mut [f64]) -> Result<()> + Send + Sync + 'static) -> Raster {
+        Raster::new(self.grid, self.crs, move |window| {
+            let mut values = (self.read)(window)?;
+            step(window, &mut values)?;
+            Ok(values)
+        })
     }
 }
 

@@ -1,8 +1,14 @@
 //! A scenario: the terrain, the water that enters it, and what to record.
 
-use std::path::{Path, PathBuf};
+mod document;
+mod inputs;
+mod load;
+mod numbers;
+mod table;
 
-use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
+use std::path::PathBuf;
+
+use crate::{Cell, Edge, Field, Raster, Series, Window};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -147,16 +153,6 @@ impl Scenario {
         }
     }
 
-    /// Reads a scenario file, its series and its rasters' headers. It reads no cell, so every node can afford it.
-    pub fn open(path: &Path) -> Result<Scenario> {
-        Err(Error::on_line(path, 1, "scenario files can't be read yet"))
-    }
-
-    /// Checks what takes cells to check, so that a run is refused before it starts: for the launcher to call once.
-    pub fn check(&self) -> Result<()> {
-        Ok(())
-    }
-
     /// Every file that the scenario reads, itself first, with the paths by which they were opened.
     pub fn inputs(&self) -> &[PathBuf] {
         &self.inputs
@@ -164,9 +160,11 @@ impl Scenario {
 
     /// When the gauges are read: at 0, at each multiple of `output_every_s`, and at the end.
     pub fn gauge_times_s(&self) -> Vec<f64> {
-        // A multiple that misses the end only by rounding would give a second reading a moment before it.
-        let before_end = |time_s: &f64| *time_s < self.duration_s - 1e-9 * self.output_every_s;
-        let multiples = (0u64..).map(|count| count as f64 * self.output_every_s);
-        multiples.take_while(before_end).chain([self.duration_s]).collect()
+        multiples(self.output_every_s).take_while(|time_s| *time_s < self.duration_s).chain([self.duration_s]).collect()
     }
+}
+
+/// 0 and the multiples of a period, to the nanosecond, so that three times 0.1 s is 0.3 s.
+fn multiples(period_s: f64) -> impl Iterator<Item = f64> {
+    (0u64..).map(move |count| (count as f64 * period_s * 1e9).round() / 1e9)
 }

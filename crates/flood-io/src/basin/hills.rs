@@ -1,0 +1,145 @@
+//! The hills of a generated basin: a coarse lattice of heights in which every point drains to the main valley.
+//!
+//! Streams cut until their slope falls with the area that they drain. Routing the water and then setting each
+//! point's height from its stream's slope, a few times over, gives the branching valleys of a real catchment.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::f64::consts::SQRT_2;
+
+use super::noise::{Noise, ease};
+use super::valley::Valley;
+
+/// Lattice points along the side of a square basin. Every node builds the lattice, so it doesn't grow with the grid.
+const POINTS_ACROSS: f64 = 240.0;
+/// Lattice points beyond each edge, which the bending of the lattice may bring into view.
+const MARGIN: f64 = 4.0;
+const ROUNDS: usize = 6;
+/// The slope of a hillside that drains nothing but itself.
+const STEEPEST: f64 = 0.42;
+
+pub(super) struct Hills {
+    /// Cells between lattice points.
+    pub spacing: f64,
+    cols: usize,
+    heights_m: Vec<f64>,
+    /// Whether a point is on the valley floor, where its height is given.
+    outlet: Vec<bool>,
+    /// A point's slope if it drained nothing else.
+    steepness: Vec<f64>,
+}
+
+impl Hills {
+    pub fn new(noise: Noise, valley: &Valley, rows: usize, cols: usize, cell_m: f64) -> Hills {
+        let (rows, cols) = (rows as f64, cols as f64);
+        let spacing = ((rows * cols).sqrt() / POINTS_ACROSS).max(rows.max(cols) / 8192.0).max(3.0);
+        let [rows, cols] = [rows, cols].map(|cells| (cells / spacing + 2.0 * MARGIN) as usize + 2);
+        let mut hills = Hills { spacing, cols, heights_m: Vec::new(), outlet: Vec::new(), steepness: Vec::new() };
+        let sections: Vec<_> = (0..cols).map(|col| valley.section((col as f64 - MARGIN) * spacing)).collect();
+        for row in 0..rows {
+            let y = (row as f64 - MARGIN) * spacing;
+            let mut waves =
+                [4.0, 11.0, 29.0, 53.0].map(|size| (size, noise.other(size as u64).along(row as f64 / size)));
+            for (col, section) in sections.iter().enumerate() {
+                let [small, medium, large, rock] = waves.each_mut().map(|(size, wave)| wave(col as f64 / *size));
+                let offset = section.offset(y);
+                let outlet = offset < 1.0 || section.offset(y - spacing).min(section.offset(y + spacing)) > offset;
+                let rough = noise.corner(col as u64, row as u64);
+                // Outside the valley these heights only guide the first routing.
+                let guide = 1000.0 + 1.2 * offset + 0.7 * rough + 0.8 * small + 1.0 * medium + 1.4 * large;
+                hills.heights_m.push(section.floor_m(y) + if outlet { 0.0 } else { guide });
+                hills.outlet.push(outlet);
+                let foothills = 0.3 + 0.7 * ease((offset - 1.0) / 2.5);
+                hills.steepness.push(STEEPEST * foothills * (1.0 + 0.35 * rock + 0.2 * medium + 0.15 * rough));
+            }
+        }
+        let mut downstream = hills.flood_from_valley();
+        for _ in 0..ROUNDS {
+            hills.cut(&downstream, spacing * cell_m);
+            downstream = hills.steepest_descent();
+        }
+        hills
+    }
+
+    /// The height at a position in lattice spacings from the grid's north-west corner.
+    ///
+    /// Each square is two flat triangles, folded along its lower diagonal. That is the way that a stream crosses it,
+    /// so no stream meets a rise between two points.
+    pub fn height_m(&self, x: f64, y: f64) -> f64 {
+        let (col, row) = ((x + MARGIN) as u32, (y + MARGIN) as u32);
+        let (east, south) = (x + MARGIN - f64::from(col), y + MARGIN - f64::from(row));
+        let at = row as usize * self.cols + col as usize;
+        let [nw, ne, sw, se] = [0, 1, self.cols, self.cols + 1].map(|corner| self.heights_m[at + corner]);
+        let twist = nw + se - ne - sw;
+        let fold = if twist < 0.0 { east.min(south) } else { (east + south - 1.0).max(0.0) };
+        nw + (ne - nw) * east + (sw - nw) * south + twist * fold
+    }
+
+    /// A point's neighbours, each with its distance in lattice spacings.
+    fn neighbours(&self, point: usize) -> impl Iterator<Item = (usize, f64)> + use<> {
+        const STEPS: [(isize, isize); 8] = [(-1, 0), (0, -1), (0, 1), (1, 0), (-1, -1), (-1, 1), (1, -1), (1, 1)];
+        let (cols, points, col) = (self.cols, self.heights_m.len(), point % self.cols);
+        STEPS.into_iter().filter_map(move |(down, right)| {
+            let other = point.wrapping_add_signed(down * cols as isize + right);
+            let distance = if down * right == 0 { 1.0 } else { SQRT_2 };
+            (col.wrapping_add_signed(right) < cols && other < points).then_some((other, distance))
+        })
+    }
+
+    /// Where each point's water goes, and how far, if water rose from the valley: a routing that has no pit.
+    fn flood_from_valley(&self) -> Vec<(usize, f64)> {
+        let points = 0..self.outlet.len();
+        let mut downstream: Vec<_> = points.clone().map(|point| (point, 0.0)).collect();
+        let mut reached = self.outlet.clone();
+        // Positive floats are in the order of their bits.
+        let entry = |point: usize| Reverse((self.heights_m[point].to_bits(), point));
+        let mut shore: BinaryHeap<_> = points.filter(|&point| reached[point]).map(entry).collect();
+        while let Some(Reverse((_, point))) = shore.pop() {
+            for (other, distance) in self.neighbours(point) {
+                if !std::mem::replace(&mut reached[other], true) {
+                    downstream[other] = (point, distance);
+                    shore.push(entry(other));
+                }
+            }
+        }
+        downstream
+    }
+
+    fn steepest_descent(&self) -> Vec<(usize, f64)> {
+        let from = |point: usize| {
+            let mut best = (0.0, (point, 0.0));
+            for (other, distance) in self.neighbours(point).filter(|_| !self.outlet[point]) {
+                let slope = (self.heights_m[point] - self.heights_m[other]) / distance;
+                if slope > best.0 {
+                    best = (slope, (other, distance));
+                }
+            }
+            best.1
+        };
+        (0..self.outlet.len()).map(from).collect()
+    }
+
+    /// Sets every height from the one downstream, by the slope that suits the area drained.
+    fn cut(&mut self, downstream: &[(usize, f64)], spacing_m: f64) {
+        let mut feeders = vec![0u8; downstream.len()];
+        downstream.iter().for_each(|&(below, _)| feeders[below] += 1);
+        // An outlet feeds itself, so it never joins the order, which goes from the ridges down.
+        let mut order: Vec<usize> = (0..downstream.len()).filter(|&point| feeders[point] == 0).collect();
+        let mut area = vec![1.0f64; downstream.len()];
+        let mut next = 0;
+        while let Some(&point) = order.get(next) {
+            let below = downstream[point].0;
+            area[below] += area[point];
+            feeders[below] -= 1;
+            if feeders[below] == 0 {
+                order.push(below);
+            }
+            next += 1;
+        }
+        for &point in order.iter().rev() {
+            let (below, distance) = downstream[point];
+            let slope = self.steepness[point] / (0.85 + 0.15 * area[point]).sqrt();
+            self.heights_m[point] = self.heights_m[below] + slope * distance * spacing_m;
+        }
+    }
+}

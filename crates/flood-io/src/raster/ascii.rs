@@ -1,0 +1,166 @@
+//! Reading ESRI ASCII grids. The first read passes over the file once and notes where values start; after that a
+//! window costs only its own text.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use super::Crs;
+use super::file::{Header, Reader, is_nodata};
+use crate::{Error, Grid, Result, Window, text};
+
+/// The index notes every so many values, whatever the lines are: rows may be wrapped or run together.
+const INDEX_STEP: usize = 128;
+const HEADER_BYTES_MAX: u64 = 4096;
+const KEYS: [&str; 10] =
+    ["ncols", "nrows", "xllcorner", "yllcorner", "xllcenter", "yllcenter", "cellsize", "dx", "dy", "nodata_value"];
+
+struct AsciiGrid {
+    path: PathBuf,
+    file: File,
+    grid: Grid,
+    nodata: Option<f64>,
+    header_bytes: u64,
+    /// Where value 0, value `INDEX_STEP` and so on start, and last where the file ends.
+    index: OnceLock<Result<Vec<u64>>>,
+}
+
+pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
+    let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
+    let mut start = Vec::new();
+    (&file).take(HEADER_BYTES_MAX).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
+    let (keys, header_bytes) = parse_header(&start).map_err(|what| Error::in_file(path, what))?;
+    if keys.is_empty() {
+        let what = "this is neither a GeoTIFF nor an ESRI ASCII grid (plain text that starts with `ncols`)";
+        return Err(Error::with_command(path, what, "gdal_translate"));
+    }
+    let crs = match ["prj", "PRJ"].iter().map(|ending| path.with_extension(ending)).find(|prj| prj.is_file()) {
+        Some(prj) => Crs::from_prj(&text::read_lossy(&prj)?, prj),
+        None => Crs::default(),
+    };
+    let grid = grid(&keys, crs.unit_m).map_err(|what| Error::in_file(path, what))?;
+    let nodata = keys.get("nodata_value").copied();
+    let reader = AsciiGrid { path: path.to_owned(), file, grid, nodata, header_bytes, index: OnceLock::new() };
+    Ok((Header { grid, crs }, Arc::new(reader)))
+}
+
+/// Spreadsheets part values with tabs or semicolons, and DOS ends a file with a control character.
+fn is_gap(byte: &u8) -> bool {
+    *byte <= b' ' || *byte == b';'
+}
+
+fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(is_gap).filter(|word| !word.is_empty())
+}
+
+/// These grids never group thousands, so a comma is a decimal mark, as ArcGIS writes it in much of Europe.
+fn number(word: &[u8]) -> Option<f64> {
+    let word = str::from_utf8(word).ok()?;
+    word.parse().or_else(|_| word.replacen(',', ".", 1).parse()).ok()
+}
+
+/// The header's values by their keys, and its length.
+fn parse_header(start: &[u8]) -> Result<(HashMap<&'static str, f64>, u64), String> {
+    let mut keys = HashMap::new();
+    let mut length = if start.starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
+    for line in start[length..].split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
+        let mut words = words(line);
+        if let Some(word) = words.next() {
+            let name = String::from_utf8_lossy(word).to_lowercase().replace("centre", "center");
+            let name = if name == "nodata" { "nodata_value" } else { &name };
+            let Some(key) = KEYS.into_iter().find(|key| *key == name) else { break };
+            keys.insert(key, words.next().and_then(number).ok_or(format!("the header's `{key}` needs a number"))?);
+        }
+        length += line.len();
+    }
+    Ok((keys, length as u64))
+}
+
+fn grid(keys: &HashMap<&str, f64>, unit_m: f64) -> Result<Grid, String> {
+    let get = |key: &str| keys.get(key).copied().filter(|value| value.is_finite());
+    let count = |key: &str| {
+        let count = get(key).filter(|count| count.fract() == 0.0 && (1.0..=i32::MAX.into()).contains(count));
+        count.map(|count| count as usize).ok_or(format!("the header needs `{key}`, a whole number above 0"))
+    };
+    let size =
+        |key| get("cellsize").or(get(key)).filter(|size| *size > 0.0).ok_or("the header needs a `cellsize` above 0");
+    let corner = |axis: char, size: f64| {
+        let from_centre = get(&format!("{axis}llcenter")).map(|centre| centre - 0.5 * size);
+        get(&format!("{axis}llcorner")).or(from_centre).ok_or(format!("the header needs `{axis}llcorner`"))
+    };
+    let (rows, cols, cell_width, cell_height) = (count("nrows")?, count("ncols")?, size("dx")?, size("dy")?);
+    let (west, south) = (corner('x', cell_width)?, corner('y', cell_height)?);
+    Ok(Grid { rows, cols, west, north: south + rows as f64 * cell_height, cell_width, cell_height, unit_m })
+}
+
+impl Reader for AsciiGrid {
+    fn read(&self, window: Window) -> Result<Vec<f64>> {
+        let index = self.index.get_or_init(|| self.index()).as_ref().map_err(Error::clone)?;
+        let mut values = Vec::with_capacity(window.cells());
+        let mut text = Vec::new();
+        for span in self.grid.window().spans(window, self.grid.cols) {
+            let (from, to) = (index[span.start / INDEX_STEP], index[span.end.div_ceil(INDEX_STEP)]);
+            text.resize((to - from) as usize, 0);
+            self.file.read_exact_at(&mut text, from).map_err(|error| Error::unreadable(&self.path, error))?;
+            let mut words = words(&text).skip(span.start % INDEX_STEP);
+            for place in span {
+                let word = words.next().unwrap_or_default();
+                let value = number(word).ok_or_else(|| self.not_a_number(word, place))?;
+                values.push(if is_nodata(value, self.nodata) { f64::NAN } else { value });
+            }
+        }
+        Ok(values)
+    }
+}
+
+impl AsciiGrid {
+    fn index(&self) -> Result<Vec<u64>> {
+        let (index, count) = self.scan().map_err(|error| Error::unreadable(&self.path, error))?;
+        let Grid { rows, cols, .. } = self.grid;
+        if count != rows * cols {
+            return Err(Error::in_file(
+                &self.path,
+                format_args!(
+                    "the header promises {rows} rows of {cols}, which is {} values, but {count} follow it. Values are \
+                     parted by spaces, and a missing one is written as the header's NODATA_value",
+                    rows * cols
+                ),
+            ));
+        }
+        Ok(index)
+    }
+
+    /// The index, and how many values there are.
+    fn scan(&self) -> io::Result<(Vec<u64>, usize)> {
+        let mut reader = BufReader::with_capacity(1 << 18, &self.file);
+        io::Seek::seek(&mut reader, io::SeekFrom::Start(self.header_bytes))?;
+        let (mut index, mut count, mut position, mut in_gap) = (Vec::new(), 0, self.header_bytes, true);
+        while let chunk @ [_, ..] = reader.fill_buf()? {
+            for byte in chunk {
+                let starts = in_gap & !is_gap(byte);
+                if starts & (count % INDEX_STEP == 0) {
+                    index.push(position);
+                }
+                count += usize::from(starts);
+                in_gap = is_gap(byte);
+                position += 1;
+            }
+            let length = chunk.len();
+            reader.consume(length);
+        }
+        index.push(position);
+        Ok((index, count))
+    }
+
+    fn not_a_number(&self, word: &[u8], place: usize) -> Error {
+        let (row, col, word) = (place / self.grid.cols, place % self.grid.cols, String::from_utf8_lossy(word));
+        let fix = "Write a missing value as the header's NODATA_value";
+        Error::in_file(
+            &self.path,
+            format_args!("row {row}, column {col} (from 0) is `{word:.40}`, not a number. {fix}"),
+        )
+    }
+}

@@ -1,0 +1,170 @@
+//! The scenario file's keys as they are written, each with its place for messages.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use super::{Edges, Settings};
+use crate::{Edge, Error, Result, text};
+
+pub(super) type Number = Spanned<f64>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Keys {
+    pub version: Option<Spanned<u32>>,
+    pub terrain: Spanned<Value>,
+    pub vertical_unit: Option<VerticalUnit>,
+    pub duration_s: Number,
+    pub manning: Option<Spanned<Value>>,
+    pub edges: Option<Edges>,
+    pub rain_mm_h: Option<Spanned<Value>>,
+    pub infiltration_mm_h: Option<Number>,
+    pub initial_level_m: Option<Number>,
+    pub initial_depth: Option<Spanned<String>>,
+    pub output_every_s: Option<Number>,
+    #[serde(default)]
+    pub snapshots_s: Vec<Number>,
+    pub snapshot_every_s: Option<Number>,
+    pub arrival_depth_m: Option<Number>,
+    #[serde(default)]
+    pub inflow: Vec<InflowKeys>,
+    #[serde(default)]
+    pub level: Vec<LevelKeys>,
+    #[serde(default)]
+    pub gauge: Vec<GaugeKeys>,
+    pub solver: Option<Spanned<Settings>>,
+}
+
+#[derive(Deserialize, Clone, Copy)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum VerticalUnit {
+    M,
+    Ft,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BasinKeys {
+    #[serde(default)]
+    pub seed: u64,
+    pub rows: usize,
+    pub cols: usize,
+    pub cell_m: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct InflowKeys {
+    pub name: Option<String>,
+    pub x: Number,
+    pub y: f64,
+    pub m3_s: Spanned<Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LevelKeys {
+    pub edge: Spanned<Edge>,
+    pub from: Option<f64>,
+    pub to: Option<f64>,
+    pub level_m: Spanned<Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct GaugeKeys {
+    pub name: Spanned<String>,
+    pub x: Number,
+    pub y: f64,
+}
+
+/// A scenario file's text, which turns places into messages and relative paths into usable ones.
+pub(super) struct Document {
+    path: PathBuf,
+    text: String,
+    line_starts: Vec<usize>,
+}
+
+impl Document {
+    pub fn read(path: &Path) -> Result<Document> {
+        let text = text::read_lossy(path)?;
+        let line_starts = [0].into_iter().chain(text.match_indices('\n').map(|(at, _)| at + 1)).collect();
+        Ok(Document { path: path.to_owned(), text, line_starts })
+    }
+
+    pub fn keys(&self) -> Result<Keys> {
+        if let Some(at) = self.text.find(char::REPLACEMENT_CHARACTER) {
+            let what = "this is not UTF-8 text. A scenario is a TOML file, saved as UTF-8";
+            return Err(Error::on_line(&self.path, self.line_at(at), what));
+        }
+        toml::from_str(&self.text).map_err(|error: toml::de::Error| {
+            let Some(span) = error.span().filter(|span| span.end > 0) else {
+                return Error::in_file(&self.path, format_args!("{}, above the first [table]", error.message()));
+            };
+            let line = self.line_at(span.start);
+            let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
+            Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{}", error.message(), hint(text)))
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn line<T>(&self, value: &Spanned<T>) -> usize {
+        self.line_at(value.span().start)
+    }
+
+    fn line_at(&self, byte: usize) -> usize {
+        self.line_starts.partition_point(|start| *start <= byte)
+    }
+
+    pub fn error<T>(&self, at: &Spanned<T>, what: impl Display) -> Error {
+        Error::on_line(&self.path, self.line(at), what)
+    }
+
+    /// A value that must lie in a range.
+    pub fn within<T>(&self, at: &Spanned<T>, key: &str, value: f64, range: RangeInclusive<f64>) -> Result<f64> {
+        match range.contains(&value) {
+            true => Ok(value),
+            false => Err(self
+                .error(at, format_args!("`{key}` is {value}, and must be from {} to {}", range.start(), range.end()))),
+        }
+    }
+
+    /// A key's number, if it is given, which must lie in a range.
+    pub fn optional(&self, key: &str, value: &Option<Number>, range: RangeInclusive<f64>) -> Result<Option<f64>> {
+        value.as_ref().map(|value| self.within(value, key, *value.get_ref(), range)).transpose()
+    }
+
+    /// The file that a key names. A path written on Windows works too.
+    pub fn file<T>(&self, at: &Spanned<T>, key: &str, written: &str) -> Result<PathBuf> {
+        let path = self.path.parent().unwrap_or(Path::new("")).join(written.replace('\\', "/"));
+        if path.is_file() {
+            return Ok(path);
+        }
+        let fix = match written {
+            _ if written.contains(char::is_control) => BACKSLASHES,
+            _ if written.trim().parse::<f64>().is_ok() => "Write a number without quotes",
+            _ => "Paths are relative to the scenario file, and upper and lower case differ",
+        };
+        Err(self.error(at, format_args!("`{key}`: there is no file {path:?}. {fix}")))
+    }
+}
+
+const BACKSLASHES: &str = "A backslash between double quotes starts an escape: write paths with /";
+
+/// What to do about a line that TOML refuses, if the cause is a common one.
+fn hint(line: &str) -> String {
+    let pasted = line.chars().find(|c| !c.is_ascii() && (c.is_whitespace() || "“”‘’−–".contains(*c)));
+    match pasted {
+        Some(c) => format!(". It has the character U+{:04X}: type a plain space, quote or minus instead", c as u32),
+        None if line.contains('\\') => format!(". {BACKSLASHES}"),
+        None if line.starts_with("```") => ". Delete the lines of backticks".to_owned(),
+        None => String::new(),
+    }
+}

@@ -1,0 +1,189 @@
+//! From a scenario file to a [`Scenario`]: defaults, limits, and points resolved to cells.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use toml::Spanned;
+
+use super::document::{Document, Keys, LevelKeys, Number};
+use super::inputs::{DISCHARGE, Inputs, LEVEL, MM_H};
+use super::{Gauge, Inflow, Initial, LevelBoundary, Scenario, Settings};
+use crate::{Cell, Edge, Error, Field, Grid, Result, Window};
+
+const VERSION: u32 = 1;
+const DURATION_MAX_S: f64 = 1e9;
+const READINGS_MAX: f64 = 1e7;
+const SNAPSHOTS_MAX: f64 = 10_000.0;
+/// How many cells [`Scenario::check`] reads: few enough not to delay a run.
+const CHECKED_CELLS_MAX: usize = 4 << 20;
+
+impl Scenario {
+    /// Reads a scenario file, its series and its rasters' headers. It reads no cell, so every node can afford it.
+    ///
+    /// What is wrong with a cell, such as a gauge on nodata, is an error when a window with that cell is read.
+    pub fn open(path: &Path) -> Result<Scenario> {
+        let document = Document::read(path)?;
+        let keys = document.keys()?;
+        if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
+            return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
+        }
+        let mut inputs = Inputs::new(&document);
+        let duration_s =
+            document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
+        let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit)?, duration_s);
+        scenario.read_ground(&document, &keys, &mut inputs)?;
+        scenario.read_points(&document, &keys, &mut inputs)?;
+        scenario.read_levels(&document, &keys.level, &mut inputs)?;
+        scenario.read_outputs(&document, &keys)?;
+        if let Some(solver) = &keys.solver {
+            scenario.solver = settings(&document, solver)?;
+        }
+        scenario.inputs = inputs.paths;
+        Ok(scenario)
+    }
+
+    /// Reads the cells of the gauges and inflows, and small rasters whole, so that a fault in them refuses a run before
+    /// it starts. For the launcher to call once.
+    pub fn check(&self) -> Result<()> {
+        for cell in self.inflows.iter().map(|inflow| inflow.cell).chain(self.gauges.iter().map(|gauge| gauge.cell)) {
+            self.terrain.at(cell)?;
+        }
+        let fields = [&self.manning].into_iter().chain(self.rain.iter().map(|spell| &spell.m_s));
+        let fields = fields.filter_map(|field| if let Field::Raster(raster) = field { Some(raster) } else { None });
+        let initial = if let Initial::Depth(raster) = &self.initial { Some(raster) } else { None };
+        let whole = self.terrain.grid().window();
+        for raster in [&self.terrain].into_iter().chain(initial).chain(fields).take(CHECKED_CELLS_MAX / whole.cells()) {
+            for row in (0..whole.rows).step_by(64) {
+                raster.read(Window::new(row, 0, 64, whole.cols))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The keys that apply to every cell.
+    fn read_ground(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs) -> Result<()> {
+        if let Some(manning) = &keys.manning {
+            self.manning = inputs.manning(manning, &self.terrain)?;
+        }
+        if let Some(rain) = &keys.rain_mm_h {
+            self.rain = inputs.rain(rain, &self.terrain)?;
+        }
+        self.edges = keys.edges.unwrap_or(self.edges);
+        let infiltration = document.optional("infiltration_mm_h", &keys.infiltration_mm_h, 0.0..=100_000.0)?;
+        self.infiltration_m_s = infiltration.unwrap_or(0.0) * MM_H;
+        let level = document.optional("initial_level_m", &keys.initial_level_m, -12_000.0..=12_000.0)?;
+        self.initial = match (level, &keys.initial_depth) {
+            (None, None) => Initial::Dry,
+            (Some(level_m), None) => Initial::Level(level_m),
+            (None, Some(depth)) => Initial::Depth(inputs.initial_depth(depth, &self.terrain)?),
+            (Some(_), Some(depth)) => {
+                return Err(document.error(depth, "give `initial_level_m` or `initial_depth`, not both"));
+            }
+        };
+        Ok(())
+    }
+
+    fn read_points(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs) -> Result<()> {
+        let grid = *self.terrain.grid();
+        let mut if_on_nodata: Vec<(Cell, Error)> = Vec::new();
+        let mut locate = |what: String, x: &Number, y: f64| {
+            let place = format!("{what}, at x = {}, y = {y},", x.get_ref());
+            let cell = grid.cell_at(*x.get_ref(), y).ok_or_else(|| {
+                let fix =
+                    if grid.cell_at(y, *x.get_ref()).is_some() { "Swap x and y" } else { "Use its coordinate system" };
+                document.error(x, format_args!("{place} is outside the terrain, which spans {}. {fix}", grid.extent()))
+            })?;
+            let on_nodata = format!("{place} is on a nodata cell of the terrain. Move it onto one with a height");
+            if_on_nodata.push((cell, document.error(x, on_nodata)));
+            Ok(cell)
+        };
+        for (number, inflow) in (1..).zip(&keys.inflow) {
+            let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
+            let cell = locate(what, &inflow.x, inflow.y)?;
+            self.inflows.push(Inflow { cell, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
+        }
+        let mut headings = HashSet::from(["time_s"]);
+        for gauge in &keys.gauge {
+            let name = gauge.name.get_ref();
+            if name.trim().is_empty() || !headings.insert(name) {
+                let what =
+                    format!("the gauge's name {name:?} is empty or taken. Each needs its own, to head its column");
+                return Err(document.error(&gauge.name, what));
+            }
+            self.gauges.push(Gauge { name: name.clone(), cell: locate(format!("gauge {name:?}"), &gauge.x, gauge.y)? });
+        }
+        self.terrain = self.terrain.clone().then(move |window, heights| {
+            let on_nodata = |cell: Cell| window.index_of(cell).is_some_and(|at| heights[at].is_nan());
+            if_on_nodata.iter().find(|(cell, _)| on_nodata(*cell)).map_or(Ok(()), |(_, error)| Err(error.clone()))
+        });
+        Ok(())
+    }
+
+    fn read_levels(&mut self, document: &Document, levels: &[LevelKeys], inputs: &mut Inputs) -> Result<()> {
+        let grid = self.terrain.grid();
+        for level in levels {
+            let edge = *level.edge.get_ref();
+            let cells = stretch(grid, level).ok_or_else(|| {
+                let along = "`from` and `to` are x on the north and south edges, and y on the others";
+                document.error(
+                    &level.edge,
+                    format_args!("this stretch has no cell. {along}. The terrain spans {}", grid.extent()),
+                )
+            })?;
+            if self.levels.iter().any(|other| other.edge == edge && other.cells.overlap(cells).is_some()) {
+                return Err(
+                    document.error(&level.edge, "this stretch overlaps an earlier one. Part them with `from` and `to`")
+                );
+            }
+            self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
+        }
+        Ok(())
+    }
+
+    fn read_outputs(&mut self, document: &Document, keys: &Keys) -> Result<()> {
+        let shortest_s = self.duration_s * (self.gauges.len() + 1) as f64 / READINGS_MAX;
+        let every_s = document.optional("output_every_s", &keys.output_every_s, shortest_s..=DURATION_MAX_S)?;
+        self.output_every_s = every_s.unwrap_or(self.output_every_s.max(shortest_s));
+        let arrival_m = document.optional("arrival_depth_m", &keys.arrival_depth_m, 0.001..=100.0)?;
+        self.arrival_depth_m = arrival_m.unwrap_or(self.arrival_depth_m);
+        for time_s in &keys.snapshots_s {
+            self.snapshots_s.push(document.within(time_s, "snapshots_s", *time_s.get_ref(), 0.0..=self.duration_s)?);
+        }
+        let range = self.duration_s / SNAPSHOTS_MAX..=self.duration_s;
+        if let Some(every_s) = document.optional("snapshot_every_s", &keys.snapshot_every_s, range)? {
+            self.snapshots_s.extend(super::multiples(every_s).skip(1).take_while(|time_s| *time_s <= self.duration_s));
+        }
+        self.snapshots_s.sort_by(f64::total_cmp);
+        self.snapshots_s.dedup();
+        Ok(())
+    }
+}
+
+/// The outermost cells whose centres lie between `from` and `to`.
+fn stretch(grid: &Grid, level: &LevelKeys) -> Option<Window> {
+    let (from, to) = (level.from.unwrap_or(f64::NEG_INFINITY), level.to.unwrap_or(f64::INFINITY));
+    let inside = |at: f64| (from..=to).contains(&at) || (to..=from).contains(&at);
+    let rows = || (0..grid.rows).filter(|&row| inside(grid.centre(Cell { row, col: 0 }).1));
+    let cols = || (0..grid.cols).filter(|&col| inside(grid.centre(Cell { row: 0, col }).0));
+    Some(match level.edge.get_ref() {
+        Edge::North => Window::new(0, cols().next()?, 1, cols().count()),
+        Edge::South => Window::new(grid.rows - 1, cols().next()?, 1, cols().count()),
+        Edge::West => Window::new(rows().next()?, 0, rows().count(), 1),
+        Edge::East => Window::new(rows().next()?, grid.cols - 1, rows().count(), 1),
+    })
+}
+
+fn settings(document: &Document, table: &Spanned<Settings>) -> Result<Settings> {
+    let settings = table.get_ref();
+    let limits = [
+        ("block", settings.block.map(|cells| cells as f64), 4.0..=4096.0),
+        ("steps_per_task", settings.steps_per_task.map(|steps| steps as f64), 1.0..=256.0),
+        ("alpha", settings.alpha, 0.01..=1.0),
+        ("theta", settings.theta, 0.5..=1.0),
+        ("max_dt_s", settings.max_dt_s, 0.0001..=3600.0),
+    ];
+    for (key, value, range) in limits {
+        value.map(|value| document.within(table, key, value, range)).transpose()?;
+    }
+    Ok(settings.clone())
+}

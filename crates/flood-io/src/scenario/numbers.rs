@@ -1,0 +1,56 @@
+//! Numbers as spreadsheets write them. A file has one decimal mark, so its numbers are read together.
+
+/// A cell that is no number, or could be two.
+pub(super) struct Unreadable {
+    pub index: usize,
+    pub what: String,
+}
+
+/// Reads all cells with a decimal point, or all with a decimal comma: whichever fits. If both fit and disagree, it
+/// refuses, unless nothing suggests commas: neither a cell nor, as `commas_likely`, the file's separator.
+pub(super) fn read(cells: &[&str], commas_likely: bool) -> Result<Vec<f64>, Unreadable> {
+    let all = |decimal, group| -> Result<Vec<f64>, usize> {
+        cells.iter().enumerate().map(|(index, cell)| number(cell, decimal, group).ok_or(index)).collect()
+    };
+    let commas_possible = commas_likely || cells.iter().any(|cell| cell.contains(','));
+    match (all('.', ','), if commas_possible { all(',', '.') } else { Err(0) }) {
+        (Ok(points), Ok(commas)) => match points.iter().zip(&commas).position(|(a, b)| a != b) {
+            None => Ok(points),
+            Some(index) => {
+                let (cell, a, b) = (cells[index], points[index], commas[index]);
+                let what =
+                    format!("`{cell}` could be {a} or {b}. Write it with no thousands mark, and not three decimals");
+                Err(Unreadable { index, what })
+            }
+        },
+        (Ok(numbers), Err(_)) | (Err(_), Ok(numbers)) => Ok(numbers),
+        (Err(a), Err(b)) => {
+            let index = a.max(b);
+            let what = match cells[index] {
+                "" => "the cell is empty. Fill it in, or delete the row".to_owned(),
+                cell if number(cell, '.', ',').or(number(cell, ',', '.')).is_some() => {
+                    format!("`{cell}` has another decimal mark than the numbers above it. Use one throughout")
+                }
+                cell => format!("`{cell:.40}` is not a number. Write digits alone, with times counted from the start"),
+            };
+            Err(Unreadable { index, what })
+        }
+    }
+}
+
+fn number(cell: &str, decimal: char, group: char) -> Option<f64> {
+    let cell = cell.replace('−', "-");
+    let (whole, fraction) = cell.split_once(decimal).unwrap_or((&cell, ""));
+    let groups: Vec<&str> = whole.split([group, ' ', '\u{a0}', '\u{202f}', '\'', '’']).collect();
+    if let [first, rest @ ..] = &groups[..]
+        && !rest.is_empty()
+    {
+        let first = first.trim_start_matches(['-', '+']);
+        let is_three_digits = |group: &&str| group.len() == 3 && group.bytes().all(|byte| byte.is_ascii_digit());
+        if !(1..=3).contains(&first.len()) || first.starts_with('0') || !rest.iter().all(is_three_digits) {
+            return None;
+        }
+    }
+    let point = if fraction.is_empty() { "" } else { "." };
+    format!("{}{point}{fraction}", groups.concat()).parse().ok().filter(|number: &f64| number.is_finite())
+}
