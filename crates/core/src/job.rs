@@ -110,7 +110,13 @@ impl Job {
 
     /// Runs `kernel`, and stamps the outputs from the very buffers that it was handed.
     pub fn run<E>(mut self, kernel: impl FnOnce(&mut [View]) -> Result<(), E>) -> Result<Outputs, E> {
-        kernel(&mut self.operands.iter_mut().map(Operand::view).collect::<SmallVec<[View; 8]>>())?;
+        let outcome = kernel(&mut self.operands.iter_mut().map(Operand::view).collect::<SmallVec<[View; 8]>>());
+        if let Err(error) = outcome {
+            // A Python traceback, or a view that the kernel has kept, may still point into these buffers. The run is
+            // over, so they are never freed or reused.
+            std::mem::forget(self.operands);
+            return Err(error);
+        }
         let (number, first) = match self.writer {
             Writer::Task(number) => (number, None),
             Writer::Recipe(tile) => (0, Some(stamp::first(tile))),

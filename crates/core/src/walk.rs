@@ -376,6 +376,11 @@ impl Walk {
         self.tiles[tile as usize].owner
     }
 
+    /// A tile's group.
+    pub fn group(&self, tile: TileId) -> Result<Group, WalkError> {
+        self.state(tile).map(|state| Group::on(self.groups[tile as usize], state.owner.into()))
+    }
+
     /// A declared tile's size.
     pub fn bytes(&self, tile: TileId) -> usize {
         self.tiles[tile as usize].bytes as usize

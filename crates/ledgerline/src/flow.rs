@@ -58,6 +58,11 @@ impl Flow {
         self.nodes
     }
 
+    /// A tile's group, in which to declare others that must share its owner.
+    pub fn group<T: Pod>(&mut self, tile: Tile<T>) -> Group {
+        self.attempt(|flow| flow.group_raw(tile.id())).unwrap_or(0.into())
+    }
+
     /// Declares a tile of `len` zeros. It takes no memory until a task uses it.
     pub fn tile<T: Pod>(&mut self, name: &str, len: usize, group: impl Into<Group>) -> Tile<T> {
         self.declare(name.fold(0), len, group.into(), || (name.to_owned(), None))
@@ -181,7 +186,7 @@ impl Flow {
     }
 
     /// The error of an earlier call, if there was one.
-    pub(crate) fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error:#}")))
     }
 

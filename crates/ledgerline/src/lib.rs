@@ -20,25 +20,34 @@
 
 mod access;
 mod arg;
+mod array;
 mod backend;
 mod error;
 mod flow;
 pub mod grid;
 mod kernel;
+pub mod npy;
 mod outputs;
+mod placement;
 pub mod raw;
+mod reduce;
 mod sequential;
+mod tiling;
 
 use std::process::ExitCode;
 
 pub use access::{Accesses, Read, Tile, Written};
 pub use arg::Arg;
+pub use array::Array;
 pub use bytemuck::{Pod, Zeroable};
 pub use error::{Error, Result, bad_input};
 pub use flow::Flow;
 pub use kernel::Outcome;
 pub use ledgerline_core::walk::Group;
+pub use placement::Placement;
+pub use reduce::Reduction;
 pub use sequential::{AUDIT_ENV, DRY_ENV, DUMP_ENV, OUT_ENV};
+pub use tiling::{Block, Tiling};
 
 /// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.
 ///

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use foldhash::HashMap;
 use ledgerline_core::walk::Walk;
 use ledgerline_core::{Buffer, Digest, Name, NodeId, TileId};
@@ -12,11 +12,40 @@ use serde_json::Value;
 use crate::arg::fold_bytes;
 use crate::{Arg, Result};
 
+/// Evenly spaced runs of a tile's bytes, and how far apart they lie in a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Rows {
+    /// Where the first begins in the tile.
+    pub start: usize,
+    /// How many there are.
+    pub count: usize,
+    /// The size of each.
+    pub bytes: usize,
+    /// From the start of one to the next, in the tile.
+    pub stride: usize,
+    /// The same, in the file.
+    pub file_stride: usize,
+}
+
+impl Rows {
+    fn whole(start: usize, bytes: usize) -> Self {
+        Self { start, count: 1, bytes, stride: 0, file_stride: 0 }
+    }
+
+    /// Checks that they lie within a tile of `size` bytes, and joins them if there are no gaps.
+    fn within(self, size: usize) -> Option<Self> {
+        let Self { start, count, bytes, stride, file_stride } = self;
+        let end = count.checked_sub(1)?.checked_mul(stride)?.checked_add(start)?.checked_add(bytes)?;
+        (end <= size)
+            .then(|| if stride == bytes && file_stride == bytes { Self::whole(start, end - start) } else { self })
+    }
+}
+
 /// The results that this process is to write: its own tiles' exports and, on node 0, what all nodes know.
 #[derive(Clone, Default)]
 pub(crate) struct Outputs {
     node: NodeId,
-    exports: HashMap<TileId, Vec<(Arc<str>, u64)>>,
+    exports: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
     files: Vec<(String, u64, Vec<u8>)>,
     fields: Vec<(String, Value)>,
 }
@@ -26,12 +55,16 @@ impl Outputs {
         Self { node, ..Self::default() }
     }
 
-    pub fn export(&mut self, walk: &mut Walk, tile: TileId, file: &str, offset: u64) -> Result<()> {
+    pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         check_file_name(file)?;
         ensure!(tile < walk.tiles(), "tile {tile} can't be exported to {file}: it has not been declared");
-        walk.note((tile, file, offset).fold(0));
+        let size = walk.bytes(tile);
+        let rows = rows.unwrap_or(Rows::whole(0, size)).within(size);
+        let rows =
+            rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))?;
+        walk.note((tile, file, offset, rows.start, rows.count, rows.bytes, rows.stride, rows.file_stride).fold(0));
         if walk.owner(tile) == self.node {
-            self.exports.entry(tile).or_default().push((file.into(), offset));
+            self.exports.entry(tile).or_default().push((file.into(), offset, rows));
         }
         Ok(())
     }
@@ -60,8 +93,11 @@ impl Outputs {
     /// Writes one of this process's tiles.
     pub fn deliver_tile(&self, part: &PartWriter, name: Name, label: &str, value: &Buffer, dump: bool) -> Result<()> {
         part.tile(name.tile, label, name.version, value.stamp(), value.digest())?;
-        for (file, offset) in self.exports.get(&name.tile).into_iter().flatten() {
-            part.piece(file, *offset, value.bytes())?;
+        for (file, offset, rows) in self.exports.get(&name.tile).into_iter().flatten() {
+            for row in 0..rows.count {
+                let bytes = &value.bytes()[rows.start + row * rows.stride..][..rows.bytes];
+                part.piece(file, offset.saturating_add(row.saturating_mul(rows.file_stride) as u64), bytes)?;
+            }
         }
         if dump {
             part.piece(&dump_file(name.tile), 0, value.bytes())?;

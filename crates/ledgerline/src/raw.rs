@@ -9,9 +9,12 @@ use ledgerline_core::walk::{Step, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
 
 pub use crate::arg::fold_bytes;
+pub use crate::array::RawArray;
 pub use crate::backend::Shape;
 pub use crate::kernel::Kernel;
-use crate::{Error, Flow, Result};
+pub use crate::outputs::Rows;
+pub use crate::reduce::{Op, RawReduction, folding};
+use crate::{Error, Flow, Group, Result};
 
 impl Flow {
     /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
@@ -51,7 +54,17 @@ impl Flow {
 
     /// Puts a tile's final bytes at `offset` of the result file `file`.
     pub fn export_raw(&mut self, tile: TileId, file: &str, offset: u64) -> Result<()> {
-        self.outputs.export(&mut self.walk, tile, file, offset)
+        self.outputs.export(&mut self.walk, tile, None, file, offset)
+    }
+
+    /// Like [`Flow::export_raw`], for a tile that holds a rectangle of the file. The first row goes at `offset`.
+    pub fn export_rows_raw(&mut self, tile: TileId, rows: Rows, file: &str, offset: u64) -> Result<()> {
+        self.outputs.export(&mut self.walk, tile, Some(rows), file, offset)
+    }
+
+    /// A tile's group.
+    pub fn group_raw(&self, tile: TileId) -> Result<Group> {
+        Ok(self.walk.group(tile)?)
     }
 
     #[inline(never)]

@@ -1,0 +1,188 @@
+//! Reductions: ordinary tasks, in a tree whose shape depends only on the number of parts.
+
+use std::marker::PhantomData;
+use std::ops::{Add, Range};
+
+use anyhow::Context;
+use bytemuck::Pod;
+use smallvec::SmallVec;
+
+use crate::raw::{Access, Kernel, Mode, Shape, TileId, View};
+use crate::{Arg, Flow, Result, Tile, bad_input};
+
+/// How many tiles one task combines. Each level can cost a network hop, and 16 takes 65,536 parts in four. Results
+/// depend on this number.
+const FAN_IN: usize = 16;
+
+/// A small tile beside each of some other tiles, and the tree that combines them. Declare it once, and use it in
+/// every round of a loop.
+///
+/// ```
+/// use ledgerline::{Flow, Placement, Tiling};
+///
+/// let mut flow = Flow::sequential(None);
+/// let x = flow.array_with("x", Tiling::vector(100, 10), &Placement::blocks(), |_, x: &mut [f64]| x.fill(2.0));
+/// let norm = flow.reduction::<f64, _>("norm", 1, x.tiles());
+/// for (x, part) in x.tiles().zip(norm.parts()) {
+///     flow.task("square", (x.read(), part.fill()), |(x, part)| part[0] = x.iter().map(|x| x * x).sum());
+/// }
+/// let total = norm.sum(&mut flow);
+/// assert_eq!(flow.read(total)?, [400.0]);
+/// # Ok::<(), ledgerline::Error>(())
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Reduction<T> {
+    raw: RawReduction,
+    len: usize,
+    item: PhantomData<fn() -> T>,
+}
+
+/// A [`Reduction`] whose items have no type.
+#[derive(Clone, Copy, Debug)]
+pub struct RawReduction {
+    /// Its first part. The other parts follow, and then the tree, level by level.
+    pub first: TileId,
+    /// How many parts it has.
+    pub parts: usize,
+}
+
+impl RawReduction {
+    /// Each tile of the tree with the tiles that it combines, from the bottom up.
+    fn joins(self) -> impl Iterator<Item = (TileId, Range<TileId>)> {
+        let above = |level: &Range<TileId>| level.end..level.end + level.len().div_ceil(FAN_IN) as TileId;
+        let parts = self.first..self.first + self.parts as TileId;
+        let levels = std::iter::successors(Some(parts), move |level| (level.len() > FAN_IN).then(|| above(level)));
+        levels.flat_map(move |level| {
+            let children = level.clone().step_by(FAN_IN);
+            above(&level).zip(children.map(move |first| first..level.end.min(first + FAN_IN as TileId)))
+        })
+    }
+
+    /// Adds the tree's tasks, and returns the tile that gets the total. `kernel` reads some tiles, and fills one more.
+    pub fn combine(self, flow: &mut Flow, kernel: &Kernel) -> Result<TileId> {
+        let (name, fingerprint) = (kernel.name, kernel.name.fold(0));
+        self.joins().try_fold(self.first, |_, (parent, children)| {
+            let reads = children.map(|tile| Access { tile, mode: Mode::Read });
+            let accesses: SmallVec<[Access; FAN_IN + 1]> =
+                reads.chain([Access { tile: parent, mode: Mode::Fill }]).collect();
+            flow.task_raw(name, fingerprint, &accesses, || kernel.clone()).map(|()| parent)
+        })
+    }
+}
+
+/// The kernel for [`RawReduction::combine`] that starts from the first tile and calls `fold(total, next)` for the rest.
+pub fn folding<T: Pod>(name: &'static str, fold: impl Fn(&mut [T], &[T]) + Send + Sync + 'static) -> Kernel {
+    Kernel::new(name, move |views| {
+        let [View::Input(first), rest @ .., View::Output(total)] = views else { unreachable!("a join has a child") };
+        total.copy_from_slice(first);
+        for next in rest {
+            let View::Input(next) = next else { unreachable!("a join reads its children") };
+            fold(bytemuck::cast_slice_mut(total), bytemuck::cast_slice(next));
+        }
+        Ok(())
+    })
+}
+
+/// A way to combine numbers, item by item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// Adds them.
+    Sum,
+    /// Keeps the least, or a NaN if there is one.
+    Min,
+    /// Keeps the greatest, or a NaN if there is one.
+    Max,
+}
+
+impl Op {
+    /// The kernel for [`RawReduction::combine`], on items of type `T`.
+    pub fn kernel<T: Pod + PartialOrd + Add<Output = T>>(self) -> Kernel {
+        fn each<T: Pod>(name: &'static str, op: impl Fn(T, T) -> T + Send + Sync + 'static) -> Kernel {
+            folding(name, move |total: &mut [T], next| total.iter_mut().zip(next).for_each(|(a, b)| *a = op(*a, *b)))
+        }
+        let is_nan = |x: T| x.partial_cmp(&x).is_none();
+        match self {
+            Op::Sum => each("sum", |a: T, b| a + b),
+            Op::Min => each("min", move |a: T, b| if b < a || is_nan(b) { b } else { a }),
+            Op::Max => each("max", move |a: T, b| if b > a || is_nan(b) { b } else { a }),
+        }
+    }
+}
+
+impl<T: Pod> Reduction<T> {
+    /// The part beside tile number `index`. It is in that tile's group, so one task may write both.
+    pub fn part(&self, index: usize) -> Tile<T> {
+        assert!(index < self.raw.parts, "there is no part {index} among {}", self.raw.parts);
+        Tile::from_raw(self.raw.first + index as TileId, self.len)
+    }
+
+    /// Every part, in order.
+    pub fn parts(&self) -> impl ExactSizeIterator<Item = Tile<T>> + use<T> {
+        let reduction = *self;
+        (0..self.raw.parts).map(move |index| reduction.part(index))
+    }
+
+    /// Adds tasks that combine the parts' current values, in order, by `fold(total, next)`. The total lands in the
+    /// same tile each time, and the parts are left as they are.
+    pub fn combine(
+        &self,
+        flow: &mut Flow,
+        name: &'static str,
+        fold: impl Fn(&mut [T], &[T]) + Send + Sync + 'static,
+    ) -> Tile<T> {
+        self.run(flow, &folding(name, fold))
+    }
+
+    fn run(&self, flow: &mut Flow, kernel: &Kernel) -> Tile<T> {
+        Tile::from_raw(flow.attempt(|flow| self.raw.combine(flow, kernel)).unwrap_or(self.raw.first), self.len)
+    }
+}
+
+impl<T: Pod + PartialOrd + Add<Output = T>> Reduction<T> {
+    /// [`Reduction::combine`] with [`Op::Sum`].
+    pub fn sum(&self, flow: &mut Flow) -> Tile<T> {
+        self.run(flow, &Op::Sum.kernel::<T>())
+    }
+
+    /// [`Reduction::combine`] with [`Op::Min`].
+    pub fn min(&self, flow: &mut Flow) -> Tile<T> {
+        self.run(flow, &Op::Min.kernel::<T>())
+    }
+
+    /// [`Reduction::combine`] with [`Op::Max`].
+    pub fn max(&self, flow: &mut Flow) -> Tile<T> {
+        self.run(flow, &Op::Max.kernel::<T>())
+    }
+}
+
+impl Flow {
+    /// Declares a reduction with a part of `len` zeros beside each tile of `beside`.
+    pub fn reduction<T: Pod, U: Pod>(
+        &mut self,
+        name: &str,
+        len: usize,
+        beside: impl IntoIterator<Item = Tile<U>>,
+    ) -> Reduction<T> {
+        let beside: Vec<TileId> = beside.into_iter().map(Tile::id).collect();
+        let raw = self.attempt(|flow| flow.reduction_raw(name, len.saturating_mul(size_of::<T>()), &beside));
+        Reduction { raw: raw.unwrap_or(RawReduction { first: 0, parts: beside.len() }), len, item: PhantomData }
+    }
+
+    /// The untyped form of [`Flow::reduction`].
+    pub fn reduction_raw(&mut self, name: &str, bytes: usize, beside: &[TileId]) -> Result<RawReduction> {
+        if beside.is_empty() {
+            return Err(bad_input(format!("the reduction {name:?} has no parts; give it at least one tile")));
+        }
+        let (reduction, fingerprint) = (RawReduction { first: self.walk.tiles(), parts: beside.len() }, name.fold(2));
+        let neighbours = beside.iter().copied().chain(reduction.joins().map(|(_, children)| children.start));
+        for (index, neighbour) in neighbours.enumerate() {
+            let label = || match index.checked_sub(beside.len()) {
+                None => format!("{name}[{index}]"),
+                Some(join) => format!("{name}.join[{join}]"),
+            };
+            let group = self.group_raw(neighbour).with_context(label)?;
+            self.declare_raw(Shape { bytes, group, fingerprint }, || (label(), None)).with_context(label)?;
+        }
+        Ok(reduction)
+    }
+}
