@@ -4,6 +4,7 @@
 
 pub mod buffer;
 pub mod control;
+pub mod engine;
 pub mod job;
 pub mod manifest;
 pub mod names;
@@ -13,5 +14,6 @@ pub mod stamp;
 pub mod walk;
 
 pub use buffer::Buffer;
+pub use engine::Engine;
 pub use names::{Access, Digest, Incarnation, Mode, Name, NodeId, Position, SaveId, TileId};
 pub use rules::{Rule, Rules};

@@ -1,0 +1,185 @@
+//! Taking this node's cut for a save, and starting again from one.
+
+use std::sync::Arc;
+
+use super::records::{Backing, Key, State, Version};
+use super::{Action, Engine, Pin};
+use crate::manifest::{Cut, Entry};
+use crate::{Buffer, Name, NodeId, Position, Rule};
+
+/// One version of a save.
+#[derive(Debug)]
+pub struct Item<S> {
+    /// Which version.
+    pub name: Name,
+    /// Its stamp.
+    pub stamp: u64,
+    /// Its size.
+    pub bytes: u32,
+    /// Where its bytes are.
+    pub content: Content<S>,
+    /// For bytes in memory. Release it as soon as they are written: a task may be waiting to change them.
+    pub pin: Option<Pin>,
+}
+
+/// Where a saved version's bytes are.
+#[derive(Debug)]
+pub enum Content<S> {
+    /// Only its stamp is still needed.
+    Stamp,
+    /// In memory.
+    Memory(Arc<Buffer>),
+    /// In the spill file.
+    Spilled(S),
+}
+
+/// A cut that waits for its running tasks.
+struct Open {
+    number: u64,
+    cut: Cut,
+    /// Its versions, all pinned, and whether their bytes are needed.
+    versions: Vec<(Key, bool)>,
+    unwritten: usize,
+}
+
+pub(super) struct Cuts {
+    /// The cut that this incarnation started from, less its log of reads.
+    pub restored: Cut,
+    /// The number of the newest cut.
+    pub newest: u64,
+    open: Option<Open>,
+    /// The last few cuts that may yet commit, with the prefixes heard at each.
+    pub uncommitted: Vec<(u64, Vec<(NodeId, Position)>)>,
+}
+
+impl Cuts {
+    pub fn new(restored: Cut, announced: u64) -> Self {
+        Self { restored: Cut { reads: Vec::new(), ..restored }, newest: announced, open: None, uncommitted: Vec::new() }
+    }
+}
+
+/// Whether a task outside the cut, here or on a reader, may need these bytes.
+fn bytes_are_needed<K, S>(version: &Version<K, S>) -> bool {
+    (!version.overwritten || version.needs > 0 || version.owed > 0) && version.has_bytes()
+}
+
+impl<K: Clone, S: Clone> Engine<K, S> {
+    /// Takes in one version of the restored save. Bytes in memory must pass [`Engine::has_room`].
+    pub fn restore(&mut self, entry: &Entry, content: Content<S>) {
+        let key = self.versions.insert(entry.name, entry.bytes, self.config.me, State::Held);
+        self.versions[key].stamp = entry.stamp;
+        self.memory.largest_tile = self.memory.largest_tile.max(entry.bytes.into());
+        match content {
+            Content::Stamp => {}
+            Content::Spilled(place) => self.versions[key].backing = Backing::Spilled(place),
+            Content::Memory(buffer) => {
+                self.memory.charge(entry.bytes.into());
+                self.place(key, buffer);
+            }
+        }
+    }
+
+    /// Takes this node's cut for save `number`, unless it has taken that one or a later one. An [`Action::Save`]
+    /// follows once the tasks now running have finished.
+    pub fn cut(&mut self, number: u64) {
+        if number <= self.cuts.newest {
+            return;
+        }
+        self.cuts.newest = number;
+        for (key, _) in self.cuts.open.take().into_iter().flat_map(|superseded| superseded.versions) {
+            self.versions[key].awaited = false;
+            self.unpin(key);
+        }
+        let cut = self.tasks_of_cut();
+        self.cuts.uncommitted.drain(..self.cuts.uncommitted.len().saturating_sub(1));
+        self.cuts.uncommitted.push((number, cut.heard.clone()));
+        self.keeping.on = self.config.replay_budget > 0;
+
+        let mut keys = self.versions.select(|version| self.is_in_cut(version));
+        keys.sort_by_cached_key(|&key| self.versions[key].successor.map_or(u64::MAX, |task| self.tasks[task].position));
+        let mut open = Open { number, cut, versions: Vec::with_capacity(keys.len()), unwritten: 0 };
+        for key in keys {
+            let version = &mut self.versions[key];
+            version.pins += 1;
+            version.awaited = version.state == State::Writing;
+            open.unwritten += usize::from(version.awaited);
+            open.versions.push((key, bytes_are_needed(version)));
+        }
+        self.cuts.open = Some(open);
+        self.close_cut();
+        self.reserve();
+    }
+
+    /// Save `number` has committed.
+    pub fn committed(&mut self, number: u64) {
+        let done: Vec<_> = self.cuts.uncommitted.extract_if(.., |(cut, _)| *cut <= number).collect();
+        if let Some((_, heard)) = done.last().filter(|(cut, _)| *cut == number) {
+            self.keep_for(number, heard);
+            self.reserve();
+        }
+    }
+
+    /// A task has written this version.
+    pub(super) fn written(&mut self, key: Key) {
+        if std::mem::take(&mut self.versions[key].awaited) {
+            self.cuts.open.as_mut().expect("only an open cut awaits versions").unwritten -= 1;
+            self.close_cut();
+        }
+    }
+
+    fn tasks_of_cut(&self) -> Cut {
+        let (rules, restored) = (self.config.rules, &self.cuts.restored);
+        let mut cut = Cut {
+            walked: self.reached.position,
+            walk_hash: self.reached.hash,
+            pending: self.tasks.unstarted().map(|task| task.position).collect(),
+            tasks: restored.tasks + self.schedule.started,
+            heard: self.keeping.heard(),
+            reads: self.reads.clone(),
+        };
+        // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.
+        if !rules.on(Rule::CutStartedTasks) {
+            cut.pending.extend(self.schedule.running.iter().map(|&task| self.tasks[task].position));
+            cut.pending.sort_unstable();
+            cut.tasks -= self.schedule.running.len() as u64;
+        }
+        // Rule 9: what the walk has yet to reach again stays as the restored save had it.
+        if restored.walked > cut.walked && rules.on(Rule::CutIncludesRestored) {
+            cut.pending.extend(restored.pending.iter().filter(|&&position| position > cut.walked));
+            (cut.walked, cut.walk_hash) = (restored.walked, restored.walk_hash);
+        }
+        cut
+    }
+
+    fn is_in_cut(&self, version: &Version<K, S>) -> bool {
+        let rules = self.config.rules;
+        let exists =
+            version.state == State::Held || (version.state == State::Writing && rules.on(Rule::CutStartedTasks));
+        let reached = version.name.version <= self.reached.tasks || rules.on(Rule::CutIncludesRestored);
+        let stamp_is_needed =
+            !version.overwritten || (version.successor.is_some() && rules.on(Rule::KeepOverwrittenStamp));
+        let own = version.owner == self.config.me && version.name.version > 0;
+        own && exists && reached && (stamp_is_needed || bytes_are_needed(version))
+    }
+
+    fn close_cut(&mut self) {
+        let Some(Open { number, cut, versions, .. }) = self.cuts.open.take_if(|open| open.unwritten == 0) else {
+            return;
+        };
+        let items = versions.into_iter().map(|(key, with_bytes)| self.item(key, with_bytes)).collect();
+        self.actions.push_back(Action::Save { number, cut, items });
+    }
+
+    fn item(&mut self, key: Key, with_bytes: bool) -> Item<S> {
+        let version = &self.versions[key];
+        let (name, stamp, bytes) = (version.name, version.stamp, version.bytes);
+        let content = match (&version.data, &version.backing) {
+            (Some(buffer), _) if with_bytes => Content::Memory(buffer.clone()),
+            (None, Backing::Spilled(place)) if with_bytes => Content::Spilled(place.clone()),
+            _ => Content::Stamp,
+        };
+        let pin = matches!(content, Content::Memory(_)).then(|| self.lend(key));
+        self.unpin(key);
+        Item { name, stamp, bytes, content, pin }
+    }
+}

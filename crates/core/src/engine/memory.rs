@@ -1,0 +1,163 @@
+//! The memory bound: what is in memory, and how room is made by spilling.
+
+use std::sync::Arc;
+
+use super::records::{Backing, Key, Version};
+use super::{Action, Engine, Pin};
+use crate::Buffer;
+
+/// How many versions are compared to choose one to evict.
+const SAMPLE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Memory {
+    /// Bytes in buffers, those being loaded or written by a task included.
+    pub held: u64,
+    /// Bytes asked for that have not arrived. This room can't be spilled.
+    pub in_flight: u64,
+    /// Bytes on their way to the spill file.
+    spilling: u64,
+    /// Bytes of overwritten versions that others still need, and whose successors have buffers of their own.
+    pub leftovers: u64,
+    pub peak: u64,
+    pub largest_task: u64,
+    /// The largest of this node's own tiles.
+    pub largest_tile: u64,
+    resident: Vec<Key>,
+    hand: usize,
+}
+
+impl Memory {
+    pub fn charge(&mut self, bytes: u64) {
+        self.held += bytes;
+        self.peak = self.peak.max(self.held);
+    }
+}
+
+/// Lower is better to evict: what no known task needs, then what is needed latest, and what needs no write.
+fn eviction_cost<K, S>(version: &Version<K, S>) -> impl Ord + use<K, S> {
+    let dirty = matches!(version.backing, Backing::None);
+    (version.unused, version.needs > 0, dirty, std::cmp::Reverse(version.last_read))
+}
+
+impl<K: Clone, S: Clone> Engine<K, S> {
+    /// Whether `bytes` more would fit in memory as it is.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.memory.held + self.memory.in_flight + bytes <= self.config.memory
+    }
+
+    /// Sets `bytes` aside for the driver's own use, such as an audit, if they are free.
+    pub fn borrow(&mut self, bytes: u64) -> bool {
+        let free = self.schedule.staged.is_none() && self.has_room(bytes);
+        self.memory.charge(if free { bytes } else { 0 });
+        free
+    }
+
+    /// Returns what [`Engine::borrow`] set aside.
+    pub fn give_back(&mut self, bytes: u64) {
+        self.memory.held -= bytes;
+        self.schedule.retry_staged = true;
+        self.reserve();
+    }
+
+    /// An [`Action::Spill`] is done.
+    pub fn spilled(&mut self, pin: Pin, place: S) {
+        let key = self.take_back(pin);
+        let version = &mut self.versions[key];
+        self.memory.spilling -= version.size();
+        version.backing = Backing::Spilled(place);
+        if version.pins == 1 && !version.guarded {
+            self.unload(key);
+        }
+        self.unpin(key);
+        self.reserve();
+    }
+
+    /// An [`Action::Load`] is done.
+    pub fn loaded(&mut self, pin: Pin, buffer: Arc<Buffer>) {
+        let key = self.take_back(pin);
+        self.finish_load(key, buffer);
+        self.reserve();
+    }
+
+    /// Starts to bring a version back from its backing. There must be room.
+    pub(super) fn start_load(&mut self, key: Key) {
+        let version = &mut self.versions[key];
+        version.loading = true;
+        self.memory.charge(version.size());
+        match &version.backing {
+            Backing::Spilled(place) => {
+                let place = place.clone();
+                let pin = self.lend(key);
+                self.actions.push_back(Action::Load(pin, place));
+            }
+            Backing::Recipe(_) => {
+                version.pins += 1;
+                self.schedule.recipes.push_back(key);
+            }
+            Backing::None => unreachable!("a task is never linked to a version without bytes"),
+        }
+    }
+
+    pub(super) fn finish_load(&mut self, key: Key, buffer: Arc<Buffer>) {
+        self.versions[key].loading = false;
+        self.hold(key, buffer);
+        self.unpin(key);
+    }
+
+    /// Gives a version the buffer that has been charged for it.
+    pub(super) fn place(&mut self, key: Key, buffer: Arc<Buffer>) {
+        let version = &mut self.versions[key];
+        version.stamp = buffer.stamp();
+        version.data = Some(buffer);
+        version.resident_at = self.memory.resident.len() as u32;
+        self.memory.resident.push(key);
+    }
+
+    /// Takes a version's buffer out of the count, if it has one.
+    pub(super) fn unload(&mut self, key: Key) -> Option<Arc<Buffer>> {
+        let version = &mut self.versions[key];
+        let buffer = version.data.take()?;
+        self.memory.held -= version.size();
+        let index = version.resident_at;
+        self.memory.resident.swap_remove(index as usize);
+        if let Some(&moved) = self.memory.resident.get(index as usize) {
+            self.versions[moved].resident_at = index;
+        }
+        Some(buffer)
+    }
+
+    /// Evicts until `bytes` more fit, or will once the spills under way are done. Says whether they fit now.
+    pub(super) fn make_room(&mut self, bytes: u64) -> bool {
+        if !self.has_room(bytes) && self.keeping.kept_bytes > 0 {
+            self.give_up_replay();
+        }
+        while self.memory.held + self.memory.in_flight + bytes > self.config.memory + self.memory.spilling {
+            let Some(key) = self.victim() else { break };
+            let version = &self.versions[key];
+            if let (Backing::None, Some(buffer)) = (&version.backing, &version.data) {
+                let buffer = buffer.clone();
+                self.memory.spilling += version.size();
+                let pin = self.lend(key);
+                self.actions.push_back(Action::Spill(pin, buffer));
+            } else {
+                self.unload(key);
+            }
+        }
+        self.has_room(bytes)
+    }
+
+    fn victim(&mut self) -> Option<Key> {
+        let resident = &self.memory.resident;
+        self.memory.hand = (self.memory.hand + SAMPLE) % resident.len().max(1);
+        let (before, after) = resident.split_at(self.memory.hand);
+        let free = |key: &&Key| self.versions[**key].pins == 0 && !self.versions[**key].guarded;
+        after
+            .iter()
+            .chain(before)
+            .filter(free)
+            .take(SAMPLE)
+            .min_by_key(|&&key| eviction_cost(&self.versions[key]))
+            .copied()
+    }
+}

@@ -1,0 +1,220 @@
+//! One node's protocol: which tasks may run, what to ask for and send, what to keep, and what a save holds.
+//!
+//! The engine is a state machine. Its driver feeds it the walk's [`Batch`](crate::walk::Batch)es, peers'
+//! [`Message`]s and finished work, and after each event takes out what is due: [`Engine::next_work`],
+//! [`Engine::poll_messages`] and [`Engine::poll_action`]. `K` is a kernel and `S` a place in the spill file; the
+//! engine only stores them and hands them back. `docs/protocol.md` has the rules, and why nothing deadlocks.
+
+mod cuts;
+mod graph;
+mod keeping;
+mod memory;
+mod records;
+mod schedule;
+mod transfers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use cuts::{Content, Item};
+use records::{Key, Tasks, Versions};
+pub use schedule::{Ticket, Work};
+pub use transfers::{Message, Route};
+
+use crate::control::Counters;
+use crate::manifest::Cut;
+use crate::walk::Reached;
+use crate::{Buffer, Name, NodeId, Position, Rules, TileId};
+
+/// A node's place in the run, and its bounds.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node.
+    pub me: NodeId,
+    /// How many nodes the run has.
+    pub nodes: NodeId,
+    /// The walk waits while this many tasks are unfinished, or overwritten versions have readers yet to pass.
+    pub window: usize,
+    /// The bound on bytes that are asked for and not yet used.
+    pub receive_buffer: u64,
+    /// The bound on all tile data in memory.
+    pub memory: u64,
+    /// A task copies a version that others still need, rather than wait, while such leftovers total less than this.
+    pub copy_budget: u64,
+    /// The bound on versions kept only so that a lost reader can replay.
+    pub replay_budget: u64,
+    /// Versions at least this large are relayed by their readers.
+    pub relay_bytes: u32,
+    /// How many readers one node sends a relayed version to.
+    pub relay_fanout: usize,
+    /// The rules in force.
+    pub rules: Rules,
+}
+
+/// Keeps a version in memory while the driver uses its buffer. Drop the buffer, then hand the pin back.
+#[derive(Debug)]
+#[must_use]
+pub struct Pin(Key);
+
+/// Something for the driver to do, other than run a kernel or send a message.
+#[derive(Debug)]
+pub enum Action<K, S> {
+    /// Write this to the spill file, then call [`Engine::spilled`].
+    Spill(Pin, Arc<Buffer>),
+    /// Read this from the spill file, then call [`Engine::loaded`].
+    Load(Pin, S),
+    /// Write this node's part of a save. The items are in the order in which tasks will want them back.
+    Save {
+        /// The save's number.
+        number: u64,
+        /// Its tasks.
+        cut: Cut,
+        /// Its versions.
+        items: Vec<Item<S>>,
+    },
+    /// An owner no longer holds a version that this node needs.
+    Gone {
+        /// The owner.
+        owner: NodeId,
+        /// The version.
+        name: Name,
+    },
+    /// The node can't go on.
+    Fault(Fault<K>),
+}
+
+/// Why a node can't go on.
+#[derive(Debug)]
+pub enum Fault<K> {
+    /// A task's tiles together exceed the memory bound.
+    TaskTooBig {
+        /// Its number.
+        number: u64,
+        /// Its kernel.
+        kernel: K,
+        /// What it needs.
+        bytes: u64,
+    },
+    /// One tile exceeds the memory bound.
+    TileTooBig(TileId, u64),
+    /// The restored save lacks a version of this node's that a task outside the save needs.
+    NotInSave(Name),
+    /// A peer sent a version with another size than this walk declared.
+    WrongSize(NodeId, Name),
+}
+
+/// One node's protocol state.
+pub struct Engine<K, S> {
+    config: Config,
+    reached: Reached,
+    versions: Versions<K, S>,
+    tasks: Tasks<K>,
+    schedule: schedule::Schedule,
+    memory: memory::Memory,
+    transfers: transfers::Transfers,
+    keeping: keeping::Keeping,
+    cuts: cuts::Cuts,
+    /// The values that `flow.read` has returned, end to end.
+    reads: Vec<u8>,
+    /// How many [`Pin`]s the driver holds.
+    lent: usize,
+    actions: VecDeque<Action<K, S>>,
+    /// Set by a fault, after which nothing more starts.
+    halted: bool,
+}
+
+impl<K: Clone, S: Clone> Engine<K, S> {
+    /// An engine that starts from `restored`, or from nothing. It takes no cut for saves up to `announced`.
+    /// Give it each of the save's versions with [`Engine::restore`] before anything else.
+    pub fn new(config: Config, restored: Option<&Cut>, announced: u64) -> Self {
+        let restored = restored.cloned().unwrap_or_default();
+        Self {
+            reached: Reached::default(),
+            versions: Versions::default(),
+            tasks: Tasks::default(),
+            schedule: schedule::Schedule::default(),
+            memory: memory::Memory::default(),
+            transfers: transfers::Transfers::new(config.nodes),
+            keeping: keeping::Keeping::new(&config, &restored.heard),
+            reads: restored.reads.clone(),
+            cuts: cuts::Cuts::new(restored, announced),
+            lent: 0,
+            actions: VecDeque::new(),
+            halted: false,
+            config,
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action<K, S>> {
+        self.actions.pop_front()
+    }
+
+    /// Takes back the pin of a version that has been sent, or saved, or given up on.
+    pub fn release(&mut self, pin: Pin) {
+        let key = self.take_back(pin);
+        self.unpin(key);
+        self.reserve();
+    }
+
+    /// The values that `flow.read` has returned so far, end to end.
+    pub fn reads(&self) -> &[u8] {
+        &self.reads
+    }
+
+    /// How far the walk has got, as far as the engine has been told.
+    pub fn walked(&self) -> Position {
+        self.reached.position
+    }
+
+    /// The position up to which this node has started everything. A started task has its inputs, and is in every
+    /// later cut, so their owners can let go of them.
+    pub fn prefix(&self) -> Position {
+        let own = self.tasks.earliest().map_or(self.reached.position, |task| task.position - 1);
+        own.max(self.cuts.restored.prefix())
+    }
+
+    /// Whether the walk has ended and all of this node's tasks have finished.
+    pub fn is_computed(&self) -> bool {
+        self.reached.ended && self.tasks.earliest().is_none() && self.schedule.running.is_empty()
+    }
+
+    /// Whether nothing will happen here until the walk goes on or a message arrives.
+    pub fn is_idle(&self) -> bool {
+        let working = self.has_work() || !self.schedule.running.is_empty() || self.schedule.side_jobs > 0;
+        !working && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
+    }
+
+    /// The counters that the engine knows. The driver adds traffic and time.
+    pub fn counters(&self) -> Counters {
+        Counters {
+            tasks_done: self.cuts.restored.tasks + self.schedule.finished,
+            tasks_executed: self.schedule.finished,
+            peak_receive_bytes: self.transfers.peak_receive,
+            peak_memory_bytes: self.memory.peak,
+            ..Counters::default()
+        }
+    }
+
+    fn lend(&mut self, key: Key) -> Pin {
+        self.versions[key].pins += 1;
+        self.lent += 1;
+        Pin(key)
+    }
+
+    fn take_back(&mut self, pin: Pin) -> Key {
+        self.lent -= 1;
+        pin.0
+    }
+
+    fn unpin(&mut self, key: Key) {
+        self.versions[key].pins -= 1;
+        self.settle(key);
+    }
+
+    fn fault(&mut self, fault: Fault<K>) {
+        if !std::mem::replace(&mut self.halted, true) {
+            self.actions.push_back(Action::Fault(fault));
+        }
+    }
+}

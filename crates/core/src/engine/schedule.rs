@@ -1,0 +1,404 @@
+//! Which task runs next, and in which buffers.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::Engine;
+use super::records::{Backing, Key, Kind, Slot, State, TaskKey};
+use crate::job::{Job, Operand, Outputs, Writer};
+use crate::{Buffer, Mode, Name, Position, Rule};
+
+/// Below this size, a tile is too cheap to fetch again for its successor to jump the queue.
+const WARM_BYTES: u32 = 64 << 10;
+
+/// Something for a worker to do. Hand the ticket to [`Engine::finish`] afterwards.
+#[derive(Debug)]
+pub enum Work<K> {
+    /// Run a kernel. A tile of zeros has none.
+    Run(Ticket, Option<K>, Job),
+    /// Write out a final version, and finish with no outputs.
+    Collect(Ticket, Name, Arc<Buffer>),
+}
+
+/// Stands for work that has started.
+#[derive(Debug)]
+#[must_use]
+pub struct Ticket(Started);
+
+#[derive(Debug)]
+enum Started {
+    Task(TaskKey),
+    Recipe(Key),
+    Collect(Key),
+}
+
+/// Ready tasks run in this order, and in program order within each class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// Another node, or the walk, waits for it.
+    Awaited,
+    /// It changes a tile that has just been written, and so is still in the processor's cache.
+    Warm,
+    Plain,
+}
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// Keyed by urgency in the top two bits, then by position.
+    ready: BinaryHeap<Reverse<(Position, TaskKey)>>,
+    /// Tasks that were ready when walked. They are ranked after their batch, which may show who awaits them.
+    pub new: Vec<TaskKey>,
+    /// The one task for which room is being made. Nothing else takes memory until it starts.
+    pub staged: Option<TaskKey>,
+    pub retry_staged: bool,
+    /// Tasks that don't fit beside the versions in flight, until one arrives.
+    deferred: Vec<TaskKey>,
+    /// Blocked tasks that could copy if the budget allowed. Only a hint: entries may be stale.
+    over_budget: VecDeque<TaskKey>,
+    /// Version 0s to make, for which room has been charged.
+    pub recipes: VecDeque<Key>,
+    pub running: Vec<TaskKey>,
+    /// Recipes and collections that are running.
+    pub side_jobs: usize,
+    pub started: u64,
+    pub finished: u64,
+}
+
+/// The memory that a task still needs in order to start.
+#[derive(Default)]
+struct Plan {
+    /// For inputs that must be brought back from their backing.
+    loads: u64,
+    /// For outputs that can't have their old version's buffer.
+    fresh: u64,
+    /// Whether all inputs are in memory.
+    resident: bool,
+}
+
+enum Admission {
+    Now,
+    /// The task waits somewhere else, and the next may be tried.
+    Later,
+    /// The task waits for room, and so do all others.
+    Staged,
+}
+
+impl<K: Clone, S: Clone> Engine<K, S> {
+    /// Whether [`Engine::next_work`] is worth calling.
+    pub fn has_work(&self) -> bool {
+        let schedule = &self.schedule;
+        let tasks = if schedule.staged.is_some() { schedule.retry_staged } else { !schedule.ready.is_empty() };
+        !self.halted && (tasks || !schedule.recipes.is_empty())
+    }
+
+    /// Starts the next piece of work, if any can start. Even when none can, actions and messages may be due.
+    pub fn next_work(&mut self) -> Option<Work<K>> {
+        let mut work = None;
+        while work.is_none() && self.has_work() {
+            if let Some(key) = self.schedule.recipes.pop_front() {
+                return Some(self.start_recipe(key));
+            }
+            let task = self.schedule.staged.or_else(|| Some(self.schedule.ready.pop()?.0.1))?;
+            match self.admit(task) {
+                Admission::Now => {
+                    self.unstage();
+                    work = self.start(task);
+                }
+                Admission::Later => self.unstage(),
+                Admission::Staged => self.schedule.retry_staged = false,
+            }
+        }
+        self.note_progress();
+        self.reserve();
+        work
+    }
+
+    /// Takes the outputs of finished work.
+    pub fn finish(&mut self, ticket: Ticket, mut outputs: Outputs) {
+        match ticket.0 {
+            Started::Task(task) => self.finish_task(task, outputs),
+            Started::Recipe(key) => {
+                self.schedule.side_jobs -= 1;
+                self.finish_load(key, outputs.pop().expect("a recipe has one output"));
+            }
+            Started::Collect(key) => {
+                self.schedule.side_jobs -= 1;
+                self.unpin(key);
+            }
+        }
+        self.reserve();
+    }
+
+    /// Makes the first values that have a recipe now, as far as they fit, and not on first use.
+    pub fn fill(&mut self) {
+        for key in self.versions.select(|version| matches!(version.backing, Backing::Recipe(Some(_)))) {
+            let version = &self.versions[key];
+            if version.data.is_none() && !version.loading && self.has_room(version.size()) {
+                self.start_load(key);
+            }
+        }
+    }
+
+    /// Whether all that [`Engine::fill`] or [`Engine::collect`] began is done.
+    pub fn is_drained(&self) -> bool {
+        self.schedule.recipes.is_empty() && self.schedule.side_jobs == 0 && self.tasks.len() == 0
+    }
+
+    /// A version's bytes are in memory: it was written, received or loaded.
+    pub(super) fn hold(&mut self, key: Key, buffer: Arc<Buffer>) {
+        self.place(key, buffer);
+        let version = &mut self.versions[key];
+        version.state = State::Held;
+        let warm = version.successor.filter(|_| version.bytes >= WARM_BYTES);
+        for task in std::mem::take(&mut version.waiters) {
+            self.tasks[task].missing -= 1;
+            if self.tasks[task].missing == 0 {
+                self.make_ready(task, if warm == Some(task) { Urgency::Warm } else { Urgency::Plain });
+            }
+        }
+        self.serve(key);
+    }
+
+    pub(super) fn queue_new_tasks(&mut self) {
+        while let Some(task) = self.schedule.new.pop() {
+            self.make_ready(task, Urgency::Plain);
+        }
+    }
+
+    pub(super) fn make_ready(&mut self, key: TaskKey, urgency: Urgency) {
+        let task = &self.tasks[key];
+        // A read needs no worker, and the walk is waiting for it.
+        if matches!(task.kind, Kind::Read) && self.versions[task.slots[0].old].data.is_some() {
+            self.start(key);
+            return;
+        }
+        let awaited = |slot: &Slot| slot.new.is_some_and(|new| !self.versions[new].readers.is_empty());
+        let awaited = !matches!(task.kind, Kind::Kernel { .. }) || task.slots.iter().any(awaited);
+        let urgency = if awaited { Urgency::Awaited } else { urgency };
+        self.schedule.ready.push(Reverse(((urgency as Position) << 62 | task.position, key)));
+    }
+
+    pub(super) fn unblock(&mut self, task: TaskKey) {
+        if std::mem::take(&mut self.tasks[task].blocked) {
+            self.make_ready(task, Urgency::Plain);
+        }
+    }
+
+    /// A version has arrived, so its room can be spilled now.
+    pub(super) fn retry_deferred(&mut self) {
+        self.schedule.retry_staged = true;
+        while let Some(task) = self.schedule.deferred.pop() {
+            self.make_ready(task, Urgency::Plain);
+        }
+    }
+
+    /// A version no longer counts against the copy budget, so a blocked task may be able to copy.
+    pub(super) fn end_leftover(&mut self, key: Key) {
+        if std::mem::take(&mut self.versions[key].leftover) {
+            self.memory.leftovers -= self.versions[key].size();
+            while let Some(task) = self.schedule.over_budget.pop_front() {
+                if self.tasks.get(task).is_some_and(|task| task.blocked) {
+                    return self.unblock(task);
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, task: TaskKey) -> Admission {
+        let Some(Plan { loads, fresh, resident }) = self.plan(task) else {
+            self.tasks[task].blocked = true;
+            self.schedule.over_budget.truncate(self.config.window);
+            self.schedule.over_budget.push_back(task);
+            return Admission::Later;
+        };
+        let fits = self.has_room(loads + fresh);
+        if resident && (fits || fresh == 0) {
+            return Admission::Now;
+        }
+        if fits && self.schedule.staged.is_none() {
+            self.load_inputs(task, true);
+            return Admission::Later;
+        }
+        let mut bytes = loads + fresh;
+        if self.tasks[task].footprint + self.memory.in_flight > self.config.memory {
+            if matches!(self.tasks[task].kind, Kind::Serve) {
+                // What is in flight may depend on this very send, so the send uses its room.
+                bytes = bytes.saturating_sub(self.memory.in_flight);
+            } else if !fits && self.config.rules.on(Rule::LeaveRoom) {
+                self.schedule.deferred.push(task);
+                return Admission::Later;
+            }
+        }
+        self.schedule.staged = Some(task);
+        self.guard(task, true);
+        if !self.make_room(bytes) {
+            return Admission::Staged;
+        }
+        self.load_inputs(task, false);
+        // Making room may have given up replay, which only lowers what the task needs.
+        if resident { Admission::Now } else { Admission::Staged }
+    }
+
+    /// Works out what a task needs, or returns `None` if it should wait for others to finish with an old version.
+    fn plan(&mut self, task: TaskKey) -> Option<Plan> {
+        let mut plan = Plan { resident: true, ..Plan::default() };
+        let (mut for_others, mut for_replay) = (0, 0);
+        for slot in &self.tasks[task].slots {
+            let old = &self.versions[slot.old];
+            if slot.first && old.data.is_none() {
+                plan.resident = false;
+                plan.loads += if old.loading { 0 } else { old.size() };
+            }
+            if slot.new.is_none() {
+                continue;
+            }
+            let reusable = slot.mode == Mode::Update || old.data.is_some();
+            if reusable && old.is_shared() && !(old.loading && old.pins == 1 && old.needs == 1 && old.owed == 0) {
+                for_others += old.size();
+            } else if !reusable || old.successor_needs > u32::from(slot.mode.reads()) {
+                plan.fresh += old.size();
+            } else if self.keeping.would_keep(old) {
+                for_replay += old.size();
+            }
+        }
+        plan.fresh += for_others;
+        let leftovers = self.memory.leftovers;
+        let over_budget = leftovers > 0 && leftovers + for_others > self.config.copy_budget;
+        if for_others > 0 && (over_budget || !self.has_room(plan.loads + plan.fresh)) {
+            return None;
+        }
+        if for_replay > 0 && !self.has_room(plan.loads + plan.fresh + for_replay) {
+            self.give_up_replay();
+        } else {
+            plan.fresh += for_replay;
+        }
+        Some(plan)
+    }
+
+    /// Starts to load the inputs that are not in memory. With `wait`, the task is ready again when they are.
+    fn load_inputs(&mut self, task: TaskKey, wait: bool) {
+        for index in 0..self.tasks[task].slots.len() {
+            let Slot { old, first, .. } = self.tasks[task].slots[index];
+            if first && self.versions[old].data.is_none() {
+                if !self.versions[old].loading {
+                    self.start_load(old);
+                }
+                if wait {
+                    self.versions[old].waiters.push(task);
+                    self.tasks[task].missing += 1;
+                }
+            }
+        }
+    }
+
+    fn guard(&mut self, task: TaskKey, guarded: bool) {
+        for slot in &self.tasks[task].slots {
+            self.versions[slot.old].guarded = guarded;
+        }
+    }
+
+    fn unstage(&mut self) {
+        if let Some(task) = self.schedule.staged.take() {
+            self.guard(task, false);
+        }
+    }
+
+    fn start_recipe(&mut self, key: Key) -> Work<K> {
+        self.schedule.side_jobs += 1;
+        let version = &self.versions[key];
+        let Backing::Recipe(kernel) = &version.backing else { unreachable!("only recipes are queued") };
+        Work::Run(Ticket(Started::Recipe(key)), kernel.clone(), Job::recipe(version.name.tile, version.bytes as usize))
+    }
+
+    /// Starts a task whose inputs are in memory. The kinds that need no worker also finish here.
+    fn start(&mut self, task: TaskKey) -> Option<Work<K>> {
+        self.tasks.start(task);
+        if let Kind::Kernel { number, kernel } = &mut self.tasks[task].kind {
+            let (writer, kernel) = (Writer::Task(*number), kernel.take());
+            let operands = self.take_operands(task);
+            self.schedule.running.push(task);
+            self.schedule.started += 1;
+            return Some(Work::Run(Ticket(Started::Task(task)), kernel, Job { writer, operands }));
+        }
+        let task = self.tasks.remove(task);
+        let key = task.slots[0].old;
+        let buffer = self.versions[key].data.clone().expect("a task starts with its inputs in memory");
+        self.versions[key].needs -= 1;
+        match task.kind {
+            Kind::Collect => {
+                self.versions[key].pins += 1;
+                self.schedule.side_jobs += 1;
+                return Some(Work::Collect(Ticket(Started::Collect(key)), self.versions[key].name, buffer));
+            }
+            Kind::Read => {
+                self.mark_used(key);
+                self.reads.extend(buffer.bytes());
+                // The walk has stopped at this read, so the version isn't overwritten and needs no settling.
+                return None;
+            }
+            _ => self.serve(key),
+        }
+        self.settle(key);
+        None
+    }
+
+    fn take_operands(&mut self, task: TaskKey) -> SmallVec<[Operand; 6]> {
+        let mut slots = std::mem::take(&mut self.tasks[task].slots);
+        let operands = slots.iter_mut().map(|slot| self.take_operand(slot)).collect();
+        for slot in slots.iter().filter(|slot| slot.mode.reads()) {
+            self.versions[slot.old].needs -= 1;
+        }
+        for slot in slots.iter().filter(|slot| slot.new.is_some()) {
+            let old = &mut self.versions[slot.old];
+            (old.successor, old.successor_needs) = (None, 0);
+            if old.data.is_some() && (old.needs > 0 || old.owed > 0 || old.pins > u32::from(slot.pinned)) {
+                old.leftover = true;
+                self.memory.leftovers += old.size();
+            }
+            self.settle(slot.old);
+        }
+        self.tasks[task].slots = slots;
+        operands
+    }
+
+    fn take_operand(&mut self, slot: &mut Slot) -> Operand {
+        self.mark_used(slot.old);
+        let old = &self.versions[slot.old];
+        let (bytes, stamp, mode) = (old.bytes as usize, old.stamp, slot.mode);
+        if let Some(new) = slot.new {
+            let also_read = old.successor_needs > u32::from(mode.reads());
+            let spare = !(also_read || old.is_shared() || self.keeping.would_keep(old));
+            let own_buffer = if spare { self.unload(slot.old) } else { None };
+            self.versions[new].state = State::Writing;
+            self.memory.charge(bytes as u64);
+            match own_buffer {
+                Some(buffer) => return Operand::Reuse(mode, buffer),
+                None if !mode.reads() => return Operand::Fresh { mode, bytes, stamp },
+                None => {}
+            }
+        }
+        let old = &mut self.versions[slot.old];
+        old.pins += 1;
+        slot.pinned = true;
+        let buffer = old.data.clone().expect("a task starts with its inputs in memory");
+        if slot.new.is_some() { Operand::Reuse(mode, buffer) } else { Operand::Read(buffer) }
+    }
+
+    fn finish_task(&mut self, task: TaskKey, outputs: Outputs) {
+        self.schedule.running.retain(|&running| running != task);
+        self.schedule.finished += 1;
+        let slots = self.tasks.remove(task).slots;
+        for slot in slots.iter().filter(|slot| slot.pinned) {
+            self.unpin(slot.old);
+        }
+        for (new, buffer) in slots.iter().filter_map(|slot| slot.new).zip(outputs) {
+            self.hold(new, buffer);
+            self.written(new);
+        }
+        self.schedule.retry_staged = true;
+        self.note_progress();
+    }
+}
