@@ -1,5 +1,11 @@
 //! The files that a solve leaves.
 
+mod canvas;
+mod layout;
+mod maps;
+mod picture;
+mod render;
 mod tables;
 
+pub use maps::{Map, Plane, snapshot_file, write_maps};
 pub use tables::{Volume, gauges_csv};
