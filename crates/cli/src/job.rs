@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use ledgerline_cluster::host::{self, is_python};
 use ledgerline_flood_io::Scenario;
 
 use crate::exit::bad_input;
@@ -28,8 +29,8 @@ pub struct Job {
 impl Job {
     /// The command that runs it.
     pub fn command(&self) -> Command {
-        let mut command = Command::new(if is_python(&self.program) { Path::new("python3") } else { &self.program });
-        command.args(is_python(&self.program).then_some(&self.program)).args(&self.args);
+        let mut command = host::command(&self.program);
+        command.args(&self.args);
         command
     }
 }
@@ -88,8 +89,4 @@ fn find(name: &OsStr) -> Result<PathBuf> {
 
 fn is_runnable(path: &Path) -> bool {
     path.metadata().is_ok_and(|file| file.is_file() && (is_python(path) || file.permissions().mode() & 0o111 != 0))
-}
-
-fn is_python(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "py")
 }

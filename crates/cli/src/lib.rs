@@ -2,7 +2,12 @@
 
 pub mod exit;
 pub mod job;
+pub mod options;
 mod program;
+pub mod progress;
+mod run;
+pub mod signals;
+pub mod status;
 mod verify;
 
 use std::ffi::OsString;
@@ -19,6 +24,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster on this machine, run a program on it, and stop it.
+    Run(run::Args),
+    /// Show where a run stands.
+    Status(status::Args),
     /// Check a finished run against its program.
     Verify(verify::Args),
     #[command(hide = true)]
@@ -28,6 +37,8 @@ enum Command {
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     let result = match Cli::parse_from(arguments).command {
+        Command::Run(args) => run::run(args),
+        Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Program(args) => program::run(args),
     };

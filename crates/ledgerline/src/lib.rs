@@ -46,7 +46,7 @@ pub use kernel::Outcome;
 pub use ledgerline_core::walk::Group;
 pub use placement::Placement;
 pub use reduce::Reduction;
-pub use sequential::{AUDIT_ENV, DRY_ENV, DUMP_ENV, OUT_ENV};
+pub use sequential::{AUDIT_ENV, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
 pub use tiling::{Block, Tiling};
 
 /// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.

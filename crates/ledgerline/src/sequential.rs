@@ -3,7 +3,7 @@
 use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ledgerline_core::job::{Job, Operand, Writer};
@@ -25,6 +25,8 @@ pub const DUMP_ENV: &str = "LEDGERLINE_DUMP";
 pub const DRY_ENV: &str = "LEDGERLINE_DRY";
 /// The share of a sequential run's kernel time to spend on the audit.
 pub const AUDIT_ENV: &str = "LEDGERLINE_AUDIT";
+/// The seconds that the command spent before it started a sequential run, which count in its total time.
+pub const ELAPSED_ENV: &str = "LEDGERLINE_ELAPSED";
 
 const DEFAULT_OUT: &str = "ledgerline-out";
 
@@ -73,7 +75,9 @@ impl Sequential {
             None => Values::Computed { tiles: Vec::new(), runner: Runner::new(audit) },
         };
         let (out, dump) = (env::var_os(OUT_ENV).map(PathBuf::from), env::var_os(DUMP_ENV).is_some());
-        Self { out, keep_files: true, dump, values, ..Self::new(None) }
+        let elapsed = env::var(ELAPSED_ENV).ok().and_then(|text| Duration::try_from_secs_f64(text.parse().ok()?).ok());
+        let opened = elapsed.and_then(|elapsed| Instant::now().checked_sub(elapsed)).unwrap_or_else(Instant::now);
+        Self { out, keep_files: true, dump, values, opened, ..Self::new(None) }
     }
 
     /// Takes hold of the output folder, if there is one, which clears it of earlier results.

@@ -1,0 +1,108 @@
+//! Small files that must survive a power loss, and folders that one process holds.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+/// Begins every file of [`store`], and names its format.
+const HEADER: &[u8] = b"ledgerline state 1\n";
+
+/// Replaces the file at `path` with `value`, atomically and durably.
+pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = postcard::to_extend(value, HEADER.to_vec()).map_err(io::Error::other)?;
+    bytes.extend(*blake3::hash(&bytes).as_bytes());
+    let draft = path.with_extension("new");
+    let write = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_parent(path)
+    };
+    write().map_err(about(path))
+}
+
+/// Reads a file of [`store`], if there is one.
+pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.map_err(about(path))?,
+    };
+    let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
+    let value = whole.and_then(|(body, _)| postcard::from_bytes(body.strip_prefix(HEADER)?).ok());
+    let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another release of Ledgerline");
+    value.map(Some).ok_or_else(damaged).map_err(about(path))
+}
+
+/// Makes `dir` and the folders above it, so that a power loss can't unlink what is later synced inside.
+pub fn create_durably(dir: &Path) -> io::Result<()> {
+    let missing: Vec<&Path> = dir.ancestors().take_while(|dir| !dir.exists()).collect();
+    fs::create_dir_all(dir).and_then(|()| missing.into_iter().try_for_each(sync_parent)).map_err(about(dir))
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Makes `dir` and locks it. `None` means that another process still held it after `patience`.
+pub async fn lock(dir: &Path, patience: Duration) -> io::Result<Option<File>> {
+    let deadline = Instant::now() + patience;
+    loop {
+        let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(about(dir))?;
+        match folder.try_lock() {
+            Ok(()) => return Ok(Some(folder)),
+            Err(TryLockError::Error(error)) => return Err(about(dir)(error)),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(Duration::from_millis(2)).await,
+            Err(TryLockError::WouldBlock) => return Ok(None),
+        }
+    }
+}
+
+/// The numbers of the entries of `dir` that are named `prefix` and a number, ascending.
+pub fn numbered<N: std::str::FromStr + Ord>(dir: &Path, prefix: &str) -> Vec<N> {
+    let names = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.file_name());
+    let mut numbers: Vec<N> = names.filter_map(|name| name.to_str()?.strip_prefix(prefix)?.parse().ok()).collect();
+    numbers.sort_unstable();
+    numbers
+}
+
+/// Puts `path` in front of an error's message.
+pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// Runs file work off the threads that relay messages.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_value_comes_back_and_any_damage_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("record");
+        assert_eq!(load::<u64>(&path).unwrap(), None);
+        store(&path, &7_u64).unwrap();
+        assert_eq!(load::<u64>(&path).unwrap(), Some(7));
+        let whole = fs::read(&path).unwrap();
+        for index in 0..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[index] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(load::<u64>(&path).unwrap_err().kind(), ErrorKind::InvalidData);
+        }
+    }
+}

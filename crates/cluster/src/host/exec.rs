@@ -1,0 +1,86 @@
+//! The command line and environment of a run's program.
+
+use std::env;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// What the environment must settle, or nodes would walk different lists or round differently. Python's output is
+/// also unbuffered, since a node never gets to flush it.
+const SETTLED: [(&str, &str); 8] = [
+    ("PYTHONHASHSEED", "0"),
+    ("PYTHONUNBUFFERED", "1"),
+    ("OMP_NUM_THREADS", "1"),
+    ("OPENBLAS_NUM_THREADS", "1"),
+    ("MKL_NUM_THREADS", "1"),
+    ("BLIS_NUM_THREADS", "1"),
+    ("NUMEXPR_NUM_THREADS", "1"),
+    ("NUMBA_NUM_THREADS", "1"),
+];
+
+/// The variables that every process of a run gets. A number that the user has set is kept, and given to all.
+pub fn settled_environment() -> Vec<(String, String)> {
+    let chosen = |name| env::var(name).ok().filter(|value| value.parse::<u32>().is_ok());
+    SETTLED.iter().map(|&(name, value)| (name.into(), chosen(name).unwrap_or(value.into()))).collect()
+}
+
+/// A command that runs `program`, an executable or a `.py` script, in the [`settled_environment`].
+pub fn command(program: &Path) -> Command {
+    let is_python = is_python(program);
+    let mut command = Command::new(if is_python { python() } else { program.into() });
+    command.args(is_python.then_some(program)).envs(settled_environment());
+    command
+}
+
+/// Whether `program` is a Python script.
+pub fn is_python(program: &Path) -> bool {
+    program.extension().is_some_and(|extension| extension == "py")
+}
+
+/// The Python that `LEDGERLINE_PYTHON` names, or that of the environment into which this command was installed, which
+/// has the matching module, or else the one on the `PATH`.
+fn python() -> PathBuf {
+    let beside = || {
+        let python = env::current_exe().ok()?.with_file_name("python3");
+        let prefix = python.parent()?.parent()?;
+        let is_environment = ["pyvenv.cfg", "conda-meta"].iter().any(|mark| prefix.join(mark).exists());
+        (is_environment && python.exists()).then_some(python)
+    };
+    env::var_os("LEDGERLINE_PYTHON").map(PathBuf::from).or_else(beside).unwrap_or("python3".into())
+}
+
+/// How to start a run's program on this machine.
+#[derive(Clone, Debug)]
+pub struct Exec {
+    /// The executable.
+    pub program: PathBuf,
+    /// Its arguments.
+    pub args: Vec<OsString>,
+    /// Additions to its environment.
+    pub env: Vec<(OsString, OsString)>,
+    /// Its working folder, if not this process's.
+    pub folder: Option<PathBuf>,
+}
+
+impl Exec {
+    /// What `command` would start.
+    pub fn of(command: &Command) -> Self {
+        let own = command.get_envs().filter_map(|(name, value)| Some((name.into(), value?.into())));
+        Self {
+            program: command.get_program().into(),
+            args: command.get_args().map(Into::into).collect(),
+            env: own.collect(),
+            folder: command.get_current_dir().map(Into::into),
+        }
+    }
+
+    /// A command that starts it.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(&self.args).envs(self.env.iter().cloned());
+        if let Some(folder) = &self.folder {
+            command.current_dir(folder);
+        }
+        command
+    }
+}

@@ -1,0 +1,200 @@
+//! One machine's side of a run: starting its nodes, relaying their messages, and noticing their deaths.
+
+mod exec;
+mod node;
+mod pin;
+mod process;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, Shared};
+use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Order, Report, Settings};
+use ledgerline_wire::frame;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+pub use exec::{Exec, command, is_python, settled_environment};
+pub use node::{log_path, read_tail};
+pub use pin::Pin;
+pub use process::{Machine, kill_group, raise_descriptor_limit};
+
+use crate::disk;
+
+/// What all of a run's nodes on this machine have in common.
+pub(crate) struct Setup {
+    pub exec: Exec,
+    pub pins: Vec<Pin>,
+    /// Where the nodes' logs go.
+    pub logs: PathBuf,
+    pub staging: Option<PathBuf>,
+    pub secret: [u8; 32],
+    pub nodes: NodeId,
+    pub spin: bool,
+    pub settings: Settings,
+    /// How long a node may stay stopped before it is killed.
+    pub silence: Duration,
+}
+
+/// A run's setup, once its files are here, or why the run can't succeed.
+pub(crate) type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, String>>>;
+/// Takes a crew's events, in the order in which they happen to each node.
+pub(crate) type Sink = Arc<dyn Fn(Event) + Send + Sync>;
+/// An encoded order, shared by all the nodes that it is for.
+type Frame = Arc<[u8]>;
+
+/// From a coordinator to one machine. See [`coordinator::Action`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Spawn { instance: Instance, borrowed_workers: u32 },
+    Kill(Instance),
+    Discard(NodeId),
+    Order(Instance, Order),
+    Broadcast(u64, Order),
+}
+
+/// From one machine to a coordinator. See [`coordinator::Event`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Event {
+    Spawned(Process),
+    Report(Instance, Report),
+    Exited {
+        instance: Instance,
+        signalled: bool,
+        how: String,
+        crash: Option<String>,
+    },
+    /// A line of the program's standard output.
+    Output(Instance, Vec<u8>),
+}
+
+impl Event {
+    /// The event as the coordinator takes it, or else the line of output that it is.
+    pub fn for_coordinator(self, machine: MachineId) -> Result<coordinator::Event, (Instance, Vec<u8>)> {
+        Ok(match self {
+            Event::Spawned(process) => coordinator::Event::Spawned(machine, process),
+            Event::Report(instance, report) => coordinator::Event::Report(instance, report),
+            Event::Exited { instance, signalled, how, crash } => {
+                coordinator::Event::Exited { instance, signalled, how, crash }
+            }
+            Event::Output(instance, line) => return Err((instance, line)),
+        })
+    }
+}
+
+/// One run's nodes on one machine. Dropping it kills them.
+pub(crate) struct Crew {
+    machine: Arc<Machine>,
+    setup: Preparing,
+    /// Holds the nodes' folders.
+    disks: PathBuf,
+    sink: Sink,
+    seats: HashMap<NodeId, Seat>,
+}
+
+/// The latest use of a node's folder. Each use waits for the one before it.
+struct Seat {
+    alive: Option<Alive>,
+    done: JoinHandle<()>,
+}
+
+/// Dropping this kills the process.
+struct Alive {
+    instance: Instance,
+    orders: mpsc::UnboundedSender<Frame>,
+    _kill: oneshot::Sender<()>,
+}
+
+const NODE_PREFIX: &str = "node-";
+
+/// A node's folder among a crew's `disks`.
+pub(crate) fn node_dir(disks: &Path, node: NodeId) -> PathBuf {
+    disks.join(format!("{NODE_PREFIX}{node}"))
+}
+
+/// The nodes that have a folder in `disks`.
+pub(crate) fn folders(disks: &Path) -> Vec<NodeId> {
+    disk::numbered(disks, NODE_PREFIX)
+}
+
+impl Crew {
+    pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
+        Self { machine, setup, disks, sink, seats: HashMap::new() }
+    }
+
+    pub fn obey(&mut self, command: &Command) {
+        match *command {
+            Command::Spawn { instance, borrowed_workers } => self.spawn(instance, borrowed_workers),
+            Command::Kill(instance) => {
+                self.seats.get_mut(&instance.node).and_then(|seat| seat.alive.take_if(|it| it.instance == instance));
+            }
+            Command::Discard(node) => {
+                let dir = node_dir(&self.disks, node);
+                // What can't be removed now goes with the run's other files.
+                self.succeed(node, None, async { drop(disk::blocking(|| std::fs::remove_dir_all(dir)).await) });
+            }
+            Command::Order(instance, ref order) => {
+                let alive = self.seats.get(&instance.node).and_then(|seat| seat.alive.as_ref());
+                send(alive.filter(|alive| alive.instance == instance), order);
+            }
+            Command::Broadcast(epoch, ref order) => {
+                let alive = self.seats.values().filter_map(|seat| seat.alive.as_ref());
+                send(alive.filter(|alive| alive.instance.epoch == epoch), order);
+            }
+        }
+    }
+
+    fn spawn(&mut self, instance: Instance, borrowed_workers: u32) {
+        let (orders, queued) = mpsc::unbounded_channel();
+        let (_kill, mut killed) = oneshot::channel();
+        let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
+        let dir = node_dir(&self.disks, instance.node);
+        self.succeed(instance.node, Some(Alive { instance, orders, _kill }), async move {
+            let setup = tokio::select! {
+                biased;
+                _ = &mut killed => {
+                    let how = "was stopped before it started".into();
+                    return sink(Event::Exited { instance, signalled: true, how, crash: None });
+                }
+                setup = setup => setup,
+            };
+            match setup {
+                Ok(setup) => {
+                    node::Node { machine, setup, instance, borrowed_workers, dir, sink }.live(queued, killed).await
+                }
+                Err(error) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
+            }
+        });
+    }
+
+    /// Kills whatever uses the node's folder, waits for its death, and then does `work`.
+    fn succeed(&mut self, node: NodeId, alive: Option<Alive>, work: impl Future<Output = ()> + Send + 'static) {
+        let before = self.seats.remove(&node).map(|seat| seat.done);
+        let done = tokio::spawn(async move {
+            if let Some(before) = before {
+                let _ = before.await;
+            }
+            work.await;
+        });
+        self.seats.insert(node, Seat { alive, done });
+    }
+
+    /// Kills the nodes now. The future ends once they are all dead and their last events are out.
+    pub fn dismiss(self) -> impl Future<Output = ()> {
+        let seats: Vec<_> = self.seats.into_values().map(|seat| seat.done).collect();
+        async { drop(futures_util::future::join_all(seats).await) }
+    }
+}
+
+fn send<'a>(to: impl IntoIterator<Item = &'a Alive>, order: &Order) {
+    let frame: Frame = frame::encode(order).expect("an order fits a frame").into();
+    for alive in to {
+        // The node may have died, which its own event reports.
+        let _ = alive.orders.send(frame.clone());
+    }
+}

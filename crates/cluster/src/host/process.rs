@@ -1,0 +1,149 @@
+//! Starting a node's process so that it can't outlive this one.
+
+use std::fs::File;
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::mpsc;
+
+use command_fds::{CommandFdExt, FdMapping};
+use ledgerline_core::control::{CONTROL_FD, LISTENER_FD, NODE_ENV};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use socket2::{Domain, Socket, Type};
+use tokio::process::{Child, Command};
+use tokio::sync::oneshot;
+
+use super::Exec;
+
+/// The descriptor on which a node holds its folder's lock, unawares, until it is dead.
+const LOCK_FD: i32 = LISTENER_FD + 1;
+/// Every other node of a run may dial one node at the same moment.
+const BACKLOG: i32 = 4096;
+
+type Request = (Command, oneshot::Sender<io::Result<Child>>);
+
+/// A machine's means of starting nodes: its addresses, and the thread that is their parent.
+pub struct Machine {
+    listen: IpAddr,
+    advertise: IpAddr,
+    ports: Option<RangeInclusive<u16>>,
+    next_port: AtomicU32,
+    parent: mpsc::Sender<Request>,
+}
+
+/// What a node's process inherits.
+pub(super) struct Inherited {
+    pub control: OwnedFd,
+    pub listener: TcpListener,
+    pub lock: File,
+    pub stdout: Stdio,
+    pub stderr: File,
+}
+
+impl Machine {
+    /// Nodes will listen on `listen`, on one of `ports` or else any free port, and be dialled at `advertise`.
+    /// Must be called within a Tokio runtime. The kernel kills the nodes when this is dropped.
+    pub fn new(listen: IpAddr, advertise: IpAddr, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
+        let (parent, requests) = mpsc::channel::<Request>();
+        let runtime = tokio::runtime::Handle::current();
+        // The death signal is tied to the thread that forked, so a pool thread, which ends when idle, won't do.
+        std::thread::Builder::new().name("node-parent".into()).spawn(move || {
+            let _runtime = runtime.enter();
+            for (mut command, reply) in requests {
+                let child = command.spawn();
+                drop(command);
+                let _ = reply.send(child);
+            }
+        })?;
+        Ok(Self { listen, advertise, ports, next_port: AtomicU32::new(0), parent })
+    }
+
+    /// Binds a node's listener, and says where its peers reach it.
+    pub(super) fn bind(&self) -> io::Result<(TcpListener, SocketAddr)> {
+        let listener = match &self.ports {
+            None => self.listen_on(0)?,
+            Some(ports) => self.listen_within(ports)?,
+        };
+        let port = listener.local_addr()?.port();
+        Ok((listener, SocketAddr::new(self.advertise, port)))
+    }
+
+    fn listen_within(&self, ports: &RangeInclusive<u16>) -> io::Result<TcpListener> {
+        let count = ports.len() as u32;
+        for _ in 0..count {
+            let offset = self.next_port.fetch_add(1, Ordering::Relaxed) % count;
+            match self.listen_on(ports.start() + offset as u16) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                result => return result,
+            }
+        }
+        Err(io::Error::other(format!("ports {}-{} are all in use: widen --node-ports", ports.start(), ports.end())))
+    }
+
+    fn listen_on(&self, port: u16) -> io::Result<TcpListener> {
+        let address = SocketAddr::new(self.listen, port);
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(port != 0)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(socket.into())
+    }
+
+    /// Starts `exec` as a node.
+    pub(super) async fn spawn_node(&self, exec: &Exec, inherited: Inherited) -> io::Result<Child> {
+        let mut command = Command::from(exec.command());
+        command.env(NODE_ENV, "1").stdin(Stdio::null()).stdout(inherited.stdout).stderr(inherited.stderr);
+        let descriptors = [
+            (inherited.control, CONTROL_FD),
+            (inherited.listener.into(), LISTENER_FD),
+            (inherited.lock.into(), LOCK_FD),
+        ];
+        command
+            .fd_mappings(descriptors.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd }).into())
+            .map_err(io::Error::other)?;
+        self.spawn(command).await
+    }
+
+    /// Starts `command` in a process group of its own, to be killed when this process ends, however it ends.
+    pub async fn spawn(&self, mut command: Command) -> io::Result<Child> {
+        let parent = rustix::process::getpid();
+        command.process_group(0).kill_on_drop(true);
+        // SAFETY: the closure makes two system calls, and neither allocates nor locks.
+        unsafe {
+            command.pre_exec(move || {
+                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+                // The parent may have died before the signal was armed.
+                if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
+            });
+        }
+        let (reply, child) = oneshot::channel();
+        let gone = || io::Error::other("the thread that starts processes has ended");
+        self.parent.send((command, reply)).map_err(|_| gone())?;
+        child.await.map_err(|_| gone())?
+    }
+}
+
+/// Kills a child of [`Machine::spawn`] and whatever it has started.
+pub fn kill_group(pid: u32) {
+    if let Some(group) = Pid::from_raw(pid as i32) {
+        // The only failure is that the whole group is dead already.
+        let _ = rustix::process::kill_process_group(group, Signal::KILL);
+    }
+}
+
+/// Whether a signal has stopped this child.
+pub(super) fn is_stopped(pid: u32) -> bool {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Pid::from_raw(pid as i32)
+        .is_some_and(|pid| matches!(rustix::process::waitid(WaitId::Pid(pid), options), Ok(Some(_))))
+}
+
+/// Raises this process's limit on open files, which its nodes inherit, as far as allowed. Returns the limit.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}

@@ -1,0 +1,336 @@
+//! One run on this machine: its coordinator and the hosts of its stand-in machines, all in this process.
+
+mod state;
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use ledgerline_coordinator::{
+    self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
+};
+use ledgerline_core::control::PART_FILE;
+use ledgerline_results::{self as results, Folder, Report};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use self::state::Identity;
+pub use self::state::{State, status};
+use crate::disk::{self, blocking};
+use crate::drive::{self, Once, Step};
+use crate::host::{self, Crew, Exec, Machine, Pin, Setup};
+use crate::plan::{Plan, Size, random};
+
+/// How often the caller is shown the run's state.
+const GLIMPSE: Duration = Duration::from_millis(200);
+/// The launcher holds a socket and a process handle for each node, and a few more while it starts one.
+const DESCRIPTORS_PER_NODE: u64 = 3;
+
+/// What to run.
+pub struct Request {
+    /// The program.
+    pub exec: Exec,
+    /// The file that the program is: its executable or its script.
+    pub program: PathBuf,
+    /// The files that it reads.
+    pub inputs: Vec<PathBuf>,
+    /// How to run it.
+    pub plan: Plan,
+    /// How many stand-in machines to spread the nodes over.
+    pub machines: u16,
+    /// How long a node may stay stopped before it is replaced.
+    pub silence: Duration,
+    /// When the command began.
+    pub began: std::time::Instant,
+}
+
+/// Something for the user to see.
+pub enum Notice {
+    /// Where the run stands.
+    View(Box<View>),
+    /// Something that happened to it.
+    Log(String),
+    /// A line of the program's own output.
+    Output(Vec<u8>),
+}
+
+/// Takes notices. It must not block.
+pub type Notify = Box<dyn Fn(Notice) + Send + Sync>;
+
+/// Runs `request` until it ends or `stop` does. The results of a complete run are in `out` on return, and no node
+/// is alive. Writing the report of a failed run is left to the caller.
+pub async fn run(
+    request: Request,
+    state: &State,
+    out: Arc<Folder>,
+    notify: Notify,
+    stop: impl Future,
+) -> (Outcome, Report) {
+    let nodes = request.plan.nodes.into();
+    tokio::pin!(stop);
+    let launcher = tokio::select! {
+        launcher = Launcher::new(request, state, out, notify) => launcher,
+        _ = &mut stop => Err(Ended(Outcome::Cancelled)),
+    };
+    match launcher {
+        Ok(launcher) => launcher.run(state, stop).await,
+        Err(Ended(outcome)) => (outcome.clone(), drive::report(&View::default(), nodes, &outcome)),
+    }
+}
+
+/// Carries an outcome out through `?`.
+struct Ended(Outcome);
+
+impl Ended {
+    fn failed(cause: Cause, error: String) -> Self {
+        Self(Outcome::Failed { error, cause, missing_tiles: Vec::new() })
+    }
+}
+
+impl From<std::io::Error> for Ended {
+    fn from(error: std::io::Error) -> Self {
+        Self::failed(Cause::Other, error.to_string())
+    }
+}
+
+struct Launcher {
+    coordinator: Coordinator,
+    /// By machine.
+    crews: Vec<Crew>,
+    events: mpsc::UnboundedReceiver<(MachineId, host::Event)>,
+    persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
+    record: Option<PathBuf>,
+    disks: PathBuf,
+    out: Arc<Folder>,
+    /// The report as published, once the results are.
+    published: Option<Report>,
+    nodes: u32,
+    once: Once,
+    notify: Notify,
+    began: Instant,
+}
+
+impl Launcher {
+    async fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
+        let (plan, size) = (&request.plan, Size::of_this_machine());
+        let nodes = u32::from(plan.nodes);
+        reserve_descriptors(nodes)?;
+        let (pins, disks) = pin_and_claim(&request, state).await?;
+        let settings = plan.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
+        let record = state.record().and_then(|path| load_record(&path, &notify));
+        let began = Instant::from_std(request.began);
+        let mut coordinator = Coordinator::new(plan.config(&settings), record, began.elapsed());
+        let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
+        let setup = Setup {
+            exec: request.exec,
+            pins,
+            logs: state.logs(),
+            staging: Some(out.staging().into()),
+            secret: random(),
+            nodes: plan.nodes,
+            spin: nodes.saturating_mul(settings.workers) <= size.cores,
+            settings,
+            silence: request.silence,
+        };
+        let setup = std::future::ready(Ok(Arc::new(setup))).boxed().shared();
+        let (sender, events) = mpsc::unbounded_channel();
+        // An earlier launcher may have had more machines, whose disks are still needed.
+        let machines = state::machines(&disks).last().map_or(0, |last| last + 1).max(request.machines);
+        let mut crews = Vec::new();
+        for index in 0..machines {
+            let (id, dir, sender) = (index.into(), state::machine_dir(&disks, index), sender.clone());
+            if state.is_lasting() {
+                disk::create_durably(&dir)?;
+            }
+            let (name, share) = (state::machine_name(index), u32::from(index < request.machines));
+            let folders = host::folders(&dir);
+            let machine = coordinator::Machine { id, name, share, spare_workers, folders, processes: Vec::new() };
+            coordinator.handle(began.elapsed(), Event::MachineUp(machine));
+            let machine = Machine::new(Ipv4Addr::LOCALHOST.into(), Ipv4Addr::LOCALHOST.into(), None)?;
+            let sink = Arc::new(move |event| drop(sender.send((id, event))));
+            crews.push(Crew::new(Arc::new(machine), setup.clone(), dir, sink));
+        }
+        let (record, once) = (state.record(), Once::default());
+        Ok(Self {
+            coordinator,
+            crews,
+            events,
+            persisting: None,
+            record,
+            disks,
+            out,
+            published: None,
+            nodes,
+            once,
+            notify,
+            began,
+        })
+    }
+
+    async fn run(mut self, state: &State, stop: impl Future + Unpin) -> (Outcome, Report) {
+        let listener = state.listen().inspect_err(|error| self.log(format!("`status` won't work: {error}"))).ok();
+        let Err(Ended(outcome)) = self.drive(listener.as_ref(), stop).await;
+        let mut view = self.coordinator.view(self.began.elapsed());
+        let report = self.published.take().unwrap_or_else(|| drive::report(&view, self.nodes, &outcome));
+        view.state =
+            if outcome == Outcome::Complete { coordinator::State::Complete } else { coordinator::State::Failed };
+        view.error.clone_from(&report.error);
+        view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
+        // The status is a convenience, and a full disk must not hide the outcome.
+        let _ = state.leave_status(&view);
+        drop(listener);
+        join_all(std::mem::take(&mut self.crews).into_iter().map(Crew::dismiss)).await;
+        if let Some(persisting) = self.persisting.take() {
+            let _ = persisting.await;
+        }
+        while let Ok((_, event)) = self.events.try_recv() {
+            if let host::Event::Output(speaker, line) = event {
+                self.show(speaker, line);
+            }
+        }
+        (outcome, report)
+    }
+
+    async fn drive(
+        &mut self,
+        listener: Option<&UnixListener>,
+        stop: impl Future + Unpin,
+    ) -> Result<std::convert::Infallible, Ended> {
+        let mut stop = stop.fuse();
+        let mut glimpses = tokio::time::interval_at(Instant::now() + GLIMPSE, GLIMPSE);
+        glimpses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut batch = Vec::new();
+        loop {
+            self.act().await?;
+            let deadline = self.coordinator.deadline().map(|deadline| self.began + deadline);
+            tokio::select! {
+                _ = self.events.recv_many(&mut batch, usize::MAX) => {
+                    for (machine, event) in batch.drain(..) {
+                        match event.for_coordinator(machine) {
+                            Ok(event) => self.handle(event),
+                            Err((speaker, line)) => self.show(speaker, line),
+                        }
+                    }
+                }
+                Some(stored) = async { Some(self.persisting.as_mut()?.await) } => {
+                    self.persisting = None;
+                    stored.map_err(std::io::Error::other)??;
+                    self.handle(Event::Persisted);
+                }
+                () = drive::until(deadline) => {}
+                Some((asker, _)) = async { listener?.accept().await.ok() } => self.answer(asker),
+                _ = glimpses.tick() => (self.notify)(Notice::View(self.coordinator.view(self.began.elapsed()).into())),
+                _ = &mut stop => self.handle(Event::Cancel),
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.coordinator.handle(self.began.elapsed(), event);
+    }
+
+    /// Carries out the coordinator's actions until it has no more.
+    async fn act(&mut self) -> Result<(), Ended> {
+        loop {
+            let actions = self.coordinator.poll(self.began.elapsed());
+            if actions.is_empty() {
+                return Ok(());
+            }
+            for action in actions {
+                match action.into() {
+                    Step::To(machine, command) => self.crews[machine as usize].obey(&command),
+                    Step::ToAll(command) => self.crews.iter_mut().for_each(|crew| crew.obey(&command)),
+                    Step::Persist(record) => match self.record.clone() {
+                        Some(path) => {
+                            self.persisting = Some(tokio::task::spawn_blocking(move || disk::store(&path, &record)))
+                        }
+                        None => self.handle(Event::Persisted),
+                    },
+                    Step::Collect(parts) => self.collect(&parts).await?,
+                    Step::Log(line) => self.log(line),
+                    Step::End(outcome) => return Err(Ended(outcome)),
+                }
+            }
+        }
+    }
+
+    /// Publishes the results, or has a lost part made again. Nothing else is done meanwhile, so that no restarted
+    /// node writes into a file that is being published.
+    async fn collect(&mut self, parts: &[(MachineId, Instance)]) -> Result<(), Ended> {
+        let path = |&(machine, instance): &(MachineId, Instance)| {
+            host::node_dir(&state::machine_dir(&self.disks, machine as u16), instance.node).join(PART_FILE)
+        };
+        let paths: Arc<[PathBuf]> = parts.iter().map(path).collect();
+        let mut report = drive::report(&self.coordinator.view(self.began.elapsed()), self.nodes, &Outcome::Complete);
+        report.total_seconds = self.began.elapsed().as_secs_f64();
+        let (out, shared) = (self.out.clone(), paths.clone());
+        let error = match blocking(move || out.assemble(&shared, &report)).await {
+            Ok(report) => {
+                self.published = Some(report);
+                return Err(Ended(Outcome::Complete));
+            }
+            Err(error) => error,
+        };
+        let culprit = match &error {
+            results::Error::Io { path, .. } | results::Error::Damaged { path, .. } => {
+                paths.iter().position(|part| part == path)
+            }
+            _ => None,
+        };
+        let culprit = culprit.ok_or_else(|| Ended::failed(Cause::Other, error.to_string()))?;
+        self.handle(Event::CollectFailed(parts[culprit].1, error.to_string()));
+        Ok(())
+    }
+
+    fn answer(&self, mut asker: UnixStream) {
+        let view = self.coordinator.view(self.began.elapsed());
+        tokio::spawn(async move { asker.write_all(&serde_json::to_vec(&view)?).await });
+    }
+
+    fn show(&mut self, speaker: Instance, line: Vec<u8>) {
+        if self.once.is_new(Some(speaker), &line) {
+            (self.notify)(Notice::Output(line));
+        }
+    }
+
+    fn log(&self, line: String) {
+        (self.notify)(Notice::Log(line));
+    }
+}
+
+fn reserve_descriptors(nodes: u32) -> Result<(), Ended> {
+    let (limit, needed) = (host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 64);
+    if limit < needed {
+        let error = format!(
+            "{nodes} nodes need {needed} open files, and the hard limit is {limit}: raise it (ulimit -Hn), or use fewer nodes"
+        );
+        return Err(Ended::failed(Cause::BadInput, error));
+    }
+    Ok(())
+}
+
+/// Pins the run's files, and binds the state folder to them. Returns the pins and the folder of the disks.
+async fn pin_and_claim(request: &Request, state: &State) -> Result<(Vec<Pin>, PathBuf), Ended> {
+    let bad_input = |error: std::io::Error| Ended::failed(Cause::BadInput, error.to_string());
+    let program = Pin::program(&request.program).map_err(bad_input)?;
+    let inputs = request.inputs.iter().filter(|input| **input != request.program).map(|input| Pin::input(input));
+    let mut pins = inputs.collect::<Result<Vec<_>, _>>().map_err(bad_input)?;
+    let mut identity = None;
+    if state.is_lasting() {
+        let (nodes, exec, program, inputs) = (request.plan.nodes, request.exec.clone(), program.clone(), pins.clone());
+        identity = Some(blocking(move || Identity::of(nodes, &exec, &program, &inputs)).await.map_err(bad_input)?);
+    }
+    let disks = state.claim(identity.as_ref())?.map_err(|error| Ended::failed(Cause::BadInput, error))?;
+    pins.push(program);
+    Ok((pins, disks))
+}
+
+/// The disks are the truth about what is saved, so a damaged record costs nothing but a search.
+fn load_record(path: &Path, notify: &Notify) -> Option<Record> {
+    disk::load(path).inspect_err(|error| notify(Notice::Log(format!("{error}. The nodes' disks will decide")))).ok()?
+}
