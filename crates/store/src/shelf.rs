@@ -148,6 +148,10 @@ impl Shelf {
         fs.remove(&unfinished)?;
         fs.write_at(&unfinished, 0, &file)?;
         fs.sync(&unfinished)?;
+        if self.all().iter().all(|earlier| earlier.blobs.is_empty()) {
+            // The tiles file may be new, and its name must not be lost while the manifest's survives.
+            fs.sync_folder()?;
+        }
         fs.rename(&unfinished, &name)?;
         filing.damaged.retain(|damaged| *damaged != name);
         // The file exists now even if the last sync fails, so its blobs are kept either way.

@@ -7,6 +7,8 @@ use smallvec::SmallVec;
 
 /// Gaps of 2 to this power, or more, are worth splitting any allocation for.
 const LARGE_CLASS: usize = 16;
+/// Gaps of 2 to this power, or more, are filled before the file grows.
+const SMALL_CLASS: usize = 8;
 
 /// A run of bytes in a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +48,9 @@ impl Space {
         let mut extents = Extents::new();
         let mut left = len;
         while left > 0 {
-            let gap = self.classes[class(len.into())..].iter().filter_map(BTreeSet::first).min();
+            let (lesser, fitting) = self.classes.split_at(class(left.into()));
+            let gap = (fitting.iter().filter_map(BTreeSet::first).min())
+                .or_else(|| lesser.iter().skip(SMALL_CLASS).rev().find_map(BTreeSet::first));
             let (offset, room) = gap.map_or((self.end, u64::MAX), |offset| (*offset, self.gaps[offset]));
             let extent = Extent { offset, len: room.min(left.into()) as u32 };
             assert!(self.claim(extent), "a gap is free");

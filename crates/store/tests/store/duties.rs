@@ -1,0 +1,95 @@
+//! Which copies run, and what is reported.
+
+use ledgerline_core::control::Report;
+use ledgerline_store::*;
+
+use crate::pair::*;
+
+fn duties(backups: &[u16]) -> Duties {
+    let mut duties = Duties::new(Caller { epoch: EPOCH, node: OWNER, incarnation: 1 });
+    duties.backups(backups.to_vec());
+    duties
+}
+
+fn write(duties: &mut Duties, number: u64) {
+    duties.begin(number);
+    duties.written(number, Ok(&manifest(id(number), Vec::new())));
+}
+
+fn jobs<const N: usize>(duties: &mut Duties) -> [Job; N] {
+    let job = |action| if let Action::Copy(job) = action { job } else { panic!("{action:?} is not a copy") };
+    duties.poll().into_iter().map(job).collect::<Vec<_>>().try_into().unwrap()
+}
+
+fn saved(number: u64) -> Action {
+    Action::Report(Report::Saved(manifest(id(number), Vec::new()).ack()))
+}
+
+#[test]
+fn a_save_is_reported_once_every_backup_has_it() {
+    let mut duties = duties(&[1, 2]);
+    write(&mut duties, 1);
+    let [first, second] = jobs(&mut duties);
+    duties.copied(second, Ok(()));
+    assert_eq!(duties.poll(), []);
+    duties.copied(first, Ok(()));
+    assert_eq!(duties.poll(), [saved(1)]);
+}
+
+#[test]
+fn a_superseded_copy_is_cancelled_and_its_late_success_counts_for_nothing() {
+    let mut duties = duties(&[1]);
+    write(&mut duties, 1);
+    let [old] = jobs(&mut duties);
+    duties.begin(2);
+    assert_eq!(duties.poll(), [Action::Cancel(old)]);
+    duties.written(2, Ok(&manifest(id(2), Vec::new())));
+    let [new] = jobs(&mut duties);
+    duties.copied(old, Ok(()));
+    assert_eq!(duties.poll(), []);
+    duties.copied(new, Ok(()));
+    assert_eq!(duties.poll(), [saved(2)]);
+}
+
+#[test]
+fn the_committed_save_goes_first_but_its_failures_hold_up_no_newer_one() {
+    let mut duties = duties(&[1]);
+    assert_eq!(duties.poll(), []);
+    duties.restored(id(3), &[2]);
+    write(&mut duties, 5);
+    let [old] = jobs(&mut duties);
+    assert_eq!(old.save, id(3));
+    duties.copied(old, Err(StoreError::Unreachable.on(1)));
+    let [new] = jobs(&mut duties);
+    duties.copied(new, Ok(()));
+    let [report, Action::Copy(again)] = &duties.poll()[..] else { panic!("expected a report and a copy") };
+    assert_eq!((report, again.save, again.failures), (&saved(5), id(3), 1));
+    duties.committed(id(5));
+    assert_eq!(
+        duties.poll(),
+        [Action::Cancel(*again), Action::Report(Report::Copied { save: id(5), disks: vec![0, 1] })]
+    );
+}
+
+#[test]
+fn a_backup_chosen_during_a_save_is_sent_it_after_the_commit() {
+    let mut duties = duties(&[]);
+    write(&mut duties, 1);
+    duties.backups(vec![2]);
+    assert_eq!(duties.poll(), [saved(1)]);
+    duties.committed(id(1));
+    let [job] = jobs(&mut duties);
+    duties.copied(job, Ok(()));
+    assert_eq!(duties.poll(), [Action::Report(Report::Copied { save: id(1), disks: vec![0, 2] })]);
+}
+
+#[test]
+fn damage_on_the_own_disk_fails_the_save_and_starts_a_repair() {
+    let mut duties = duties(&[1]);
+    duties.restored(id(3), &[2]);
+    let [_] = jobs(&mut duties);
+    duties.begin(4);
+    duties.written(4, Err(StoreError::Damaged));
+    let failed = Report::SaveFailed { save: 4, disk: OWNER, error: StoreError::Damaged.to_string() };
+    assert_eq!(duties.poll(), [Action::Repair(id(3), vec![1, 2]), Action::Report(failed)]);
+}

@@ -1,0 +1,44 @@
+# One reused tiles file, written through the page cache
+
+## The problem
+
+A node may have 80,000 tiles of 8 bytes, 133 of 2 MiB or one of 1 GiB. A save must take few syncs, skip unchanged bytes,
+hold disk use at two saves, and let go of pinned tiles quickly, because tasks that update them in place wait meanwhile.
+
+## Options
+
+`cargo bench -p ledgerline-store --bench writes` has all three ways of writing. These are medians of 7 saves of 80 MiB,
+in milliseconds, on ext4 in a shared virtual machine.
+
+| way | 1 writer: pinned | durable | CPU | 8 writers: pinned | durable | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| a new pack file for each save, deleting the old | 21 | 37 | 27 | 32 | 161 | 39 |
+| overwriting free room in one file | **8** | 23 | 10 | **17** | 131 | 16 |
+| the same with `O_DIRECT` | 26 | 27 | 3 | 241 | 245 | 5 |
+
+Overwriting won. Its pages and blocks already exist, so it takes under half the CPU of a new file. `O_DIRECT` takes the
+least CPU, but pins tiles for as long as the disk takes, which grows with every node that shares it. It would also need
+page-aligned tiles, and the copy to the backup would then have to come from the disk.
+
+One file also removed compaction. Pack files keep dead bytes for as long as one tile in them lives. Here a version's room
+is a reference-counted value that manifests and readers hold, and the spill file uses the same allocator. The price is
+that the page cache holds two saves for each owner, which the kernel can reclaim.
+
+## What the tests found
+
+- The first allocator skipped gaps of under half the size wanted. With sizes from 8 bytes to 64 KiB, a disk held
+  1,127,764 bytes for a save of 529,296: 6.5% over two saves. It now fills any gap of 256 bytes before it grows the file.
+- A power loss at each step of a save showed that the first manifest's name could survive while the new tiles file's name
+  did not. The disk then listed a save that it could not give. The first save now syncs the folder once more.
+
+## Abandoned saves
+
+A disk can't tell an abandoned save from one that committed unheard: a node takes its cut for the next save on a peer's
+word, which may come before the coordinator's news of the last. Keeping the newest few would be a guess, so the coordinator
+names the abandoned range in an order of its own.
+
+## Reading back unchanged bytes
+
+If a save trusted its index, rot in a tile that never changes would pass into every later save unseen. Each disk therefore
+reads and hashes what it reuses. The read may be served by the page cache, in which case it says nothing of the medium
+until those pages are evicted.
