@@ -1,0 +1,116 @@
+//! A small state machine, replicated among agents by openraft. It knows nothing of what the state means.
+//!
+//! Raft assumes that a disk never forgets. Real ones get wiped, damaged and restored from backups, so a member that
+//! starts asks the others what it may have forgotten before it takes part. `survey.rs` has the rule.
+
+mod disk;
+mod group;
+mod machine;
+mod member;
+mod network;
+mod records;
+mod survey;
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use ledgerline_wire::link::Dialer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use group::Group;
+
+/// The replicated state. It is held in memory, and snapshots are its serialised form.
+pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A change.
+    type Command: Serialize + DeserializeOwned + Send;
+    /// What a change returns to its proposer.
+    type Reply: Serialize + DeserializeOwned + Send;
+
+    /// Makes a change. Every member must get the same result, so it may use no clock, randomness or hash order.
+    fn apply(&mut self, command: Self::Command) -> Self::Reply;
+}
+
+/// One agent in a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name, which should stay the same when its disk is wiped.
+    pub id: u64,
+    /// Its agent's port.
+    pub address: SocketAddr,
+}
+
+/// How to open a member.
+#[derive(Clone)]
+pub struct Config {
+    /// See [`Member::id`].
+    pub id: u64,
+    /// Where the others reach it.
+    pub address: SocketAddr,
+    /// A folder that no other live process uses. It is made on the first write.
+    pub dir: PathBuf,
+    /// A dialer with a machine's credentials.
+    pub dialer: Dialer,
+    /// Other agents, which may know the group better than this disk does.
+    pub seeds: Vec<SocketAddr>,
+}
+
+/// What one member knows of its group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The leader, unless it has been silent for a few seconds.
+    pub leader: Option<Member>,
+    /// The election term.
+    pub term: u64,
+    /// Whether this member leads, is in touch with a majority, and has applied all that earlier leaders committed.
+    pub leading: bool,
+    /// The voters. During a change, the old and the new.
+    pub voters: Vec<Member>,
+    /// Whether this member has made up for anything that its disk forgot, and so may vote freely and lead.
+    pub caught_up: bool,
+    /// Why it has stopped for good, if it has: a failed disk, say. Opening it again may help.
+    pub stopped: Option<String>,
+}
+
+/// Why a request to a group failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Nothing was changed. The leader, if one is known, may do better.
+    #[error("this machine does not lead the registry")]
+    NotLeader(Option<Member>),
+    /// A majority did not answer in time. A change may still commit.
+    #[error("a majority of the registry's machines did not answer in time")]
+    Unknown,
+    /// This member can't serve the request, now or later.
+    #[error("the registry has stopped on this machine: {0}")]
+    Stopped(String),
+}
+
+/// A command or reply in postcard, which keeps the log and the network free of type parameters.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Encoded(Vec<u8>);
+
+impl fmt::Display for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+/// A member's address, as openraft stores it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Address(SocketAddr);
+
+openraft::declare_raft_types!(Types: D = Encoded, R = Encoded, Node = Address);
+
+type Entry = openraft::alias::EntryOf<Types>;
+type LogId = openraft::alias::LogIdOf<Types>;
+type Vote = openraft::alias::VoteOf<Types>;
+type Membership = openraft::alias::StoredMembershipOf<Types>;
+type SnapshotMeta = openraft::alias::SnapshotMetaOf<Types>;
+type SnapshotBytes = std::sync::Arc<Vec<u8>>;
+type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotBytes>;
+
+fn voters(membership: &Membership) -> Vec<Member> {
+    membership.voter_ids().filter_map(|id| Some(Member { id, address: membership.get_node(&id)?.0 })).collect()
+}

@@ -1,0 +1,153 @@
+//! Adapts a [`Machine`] to openraft. After a restart it is rebuilt from the snapshot and the log.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use crate::disk::{Change, Disk};
+use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
+
+/// A machine, and how much of the log it has seen.
+#[derive(Default)]
+struct Applied<M> {
+    machine: M,
+    meta: SnapshotMeta,
+}
+
+pub(crate) struct Replica<M> {
+    applied: Arc<RwLock<Applied<M>>>,
+    disk: Disk,
+    /// The index of the last entry applied.
+    pub progress: watch::Sender<u64>,
+}
+
+impl<M> Clone for Replica<M> {
+    fn clone(&self) -> Self {
+        Self { applied: self.applied.clone(), disk: self.disk.clone(), progress: self.progress.clone() }
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    pub fn new(disk: Disk) -> Self {
+        Self { applied: Arc::default(), disk, progress: watch::Sender::new(0) }
+    }
+
+    pub fn peek<T>(&self, look: impl FnOnce(&M) -> T) -> T {
+        look(&self.applied.read().machine)
+    }
+
+    fn apply_entry(&self, entry: Entry) -> postcard::Result<Encoded> {
+        let mut applied = self.applied.write();
+        let mut reply = Encoded::default();
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(command) => {
+                reply.0 = postcard::to_stdvec(&applied.machine.apply(postcard::from_bytes(&command.0)?))?;
+            }
+            EntryPayload::Membership(new) => applied.meta.last_membership = Membership::new(Some(entry.log_id), new),
+        }
+        applied.meta.last_log_id = Some(entry.log_id);
+        Ok(reply)
+    }
+}
+
+fn unreadable(error: postcard::Error) -> io::Error {
+    io::Error::other(format!("the replicated state can't be read ({error}): was it written by another release?"))
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
+    type SnapshotData = SnapshotBytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (meta, snapshot) = {
+            let applied = self.applied.read();
+            (applied.meta.clone(), Arc::new(postcard::to_stdvec(&applied.machine).map_err(io::Error::other)?))
+        };
+        self.disk.commit(Change::Snapshot(meta.clone(), snapshot.clone())).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
+    type SnapshotData = SnapshotBytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let meta = self.applied.read().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let index = entry.log_id.index;
+            let reply = self.apply_entry(entry).map_err(unreadable)?;
+            self.progress.send_replace(index);
+            if let Some(responder) = responder {
+                responder.send(reply);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotBytes) -> io::Result<()> {
+        let machine = postcard::from_bytes(&snapshot).map_err(unreadable)?;
+        self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
+        *self.applied.write() = Applied { machine, meta: meta.clone() };
+        self.progress.send_replace(meta.last_log_id.map_or(0, |id| id.index));
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.disk.snapshot())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::Address;
+
+    impl Machine for () {
+        type Command = ();
+        type Reply = ();
+
+        fn apply(&mut self, (): ()) {}
+    }
+
+    impl Default for Address {
+        fn default() -> Self {
+            Self(([127, 0, 0, 1], 0).into())
+        }
+    }
+
+    struct Fresh;
+
+    impl StoreBuilder<Types, Disk, Replica<()>, TempDir> for Fresh {
+        async fn build(&self) -> Result<(TempDir, Disk, Replica<()>), StorageError<Types>> {
+            let dir = tempfile::tempdir().unwrap();
+            let disk = Disk::open(dir.path()).unwrap();
+            Ok((dir, disk.clone(), Replica::new(disk)))
+        }
+    }
+
+    #[tokio::test]
+    async fn the_storage_passes_openrafts_own_suite() {
+        Suite::test_all(Fresh).await.unwrap();
+    }
+}

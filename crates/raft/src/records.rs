@@ -1,0 +1,182 @@
+//! One file of checksummed records, and the thread that writes it.
+//!
+//! A record is a magic word, the body's length, its XXH3, and the body. Each sync covers exactly one record, so a
+//! power loss can tear only the last. A bad record with a good one after it is therefore damage.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::UNIX_EPOCH;
+
+use twox_hash::XxHash3_64;
+
+const FILE: &str = "raft.log";
+const MAGIC: &[u8; 4] = b"LLrf";
+/// The version of the file and of all that is in it. It opens the first record, under that record's checksum.
+const FORMAT: u8 = 1;
+
+/// What a file held.
+#[derive(Default)]
+pub(crate) struct Loaded {
+    /// The bodies of the good records before the first bad one, joined.
+    pub bytes: Vec<u8>,
+    /// Whether there is no sign that anything is missing: the file was trusted, is undamaged, and is not a copy.
+    pub trusted: bool,
+}
+
+pub(crate) fn load(dir: &Path) -> io::Result<Loaded> {
+    let path = dir.join(FILE);
+    let file = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Loaded::default()),
+        other => other?,
+    };
+    let (mut bodies, mut rest) = (Vec::new(), &file[..]);
+    while let Some((body, after)) = split_record(rest) {
+        bodies.extend_from_slice(body);
+        rest = after;
+    }
+    // The first record is never torn, as it is synced before the file gets its name.
+    let damaged = bodies.is_empty() || (1..rest.len()).any(|start| split_record(&rest[start..]).is_some());
+    if damaged {
+        fs::copy(&path, path.with_extension("damaged"))?;
+        eprintln!(
+            "{}: damaged at byte {}; the rest must come from other machines",
+            path.display(),
+            file.len() - rest.len()
+        );
+    }
+    let Some((&format, bodies)) = bodies.split_first() else { return Ok(Loaded::default()) };
+    if format != FORMAT {
+        let why = format!("its format is {format}, and this build reads {FORMAT}: use the release that wrote it");
+        return Err(io::Error::new(ErrorKind::InvalidData, why));
+    }
+    let (stamp, bytes): (Option<u128>, _) = postcard::take_from_bytes(bodies).map_err(io::Error::other)?;
+    Ok(Loaded { bytes: bytes.to_vec(), trusted: !damaged && stamp == Some(birth(&File::open(path)?)?) })
+}
+
+/// When a file was made, or 0 where the file system doesn't say. A copy has another birth time than its original.
+fn birth(file: &File) -> io::Result<u128> {
+    let born = file.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(born.map_or(0, |age| age.as_nanos()))
+}
+
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+    (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some((body, rest))
+}
+
+fn write_record(mut file: &File, body: &[u8]) -> io::Result<()> {
+    let (length, checksum) = (body.len() as u64, XxHash3_64::oneshot(body));
+    file.write_all(&[MAGIC, &length.to_le_bytes()[..], &checksum.to_le_bytes(), body].concat())?;
+    file.sync_data()
+}
+
+/// How a [`Job`]'s bytes relate to the file.
+pub(crate) enum Placement {
+    Append,
+    Replace { trusted: bool },
+}
+
+/// One write. The first of a process must replace the file, which also drops a torn tail.
+pub(crate) struct Job {
+    pub bytes: Vec<u8>,
+    pub placement: Placement,
+    /// Called once the bytes are durable, or can't be made so.
+    pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+/// Starts the thread that does jobs in order, those that queue up under one sync. It ends with the sender.
+pub(crate) fn spawn_writer(dir: PathBuf) -> io::Result<mpsc::Sender<Job>> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    std::thread::Builder::new().name("raft-disk".into()).spawn(move || {
+        let (mut file, mut health) = (None, Ok(()));
+        while let Ok(first) = jobs.recv() {
+            let batch: Vec<Job> = [first].into_iter().chain(jobs.try_iter()).collect();
+            // After a failed write or sync the file's contents are unknown, so every later job fails too.
+            health = health.and_then(|()| {
+                write_batch(&dir, &mut file, &batch).map_err(|error| format!("{}: {error}", dir.join(FILE).display()))
+            });
+            batch.into_iter().for_each(|job| (job.done)(health.clone().map_err(io::Error::other)));
+        }
+    })?;
+    Ok(sender)
+}
+
+fn write_batch(dir: &Path, file: &mut Option<File>, batch: &[Job]) -> io::Result<()> {
+    let (mut body, mut replacement) = (Vec::new(), None);
+    for job in batch {
+        if let Placement::Replace { trusted } = job.placement {
+            body.clear();
+            replacement = Some(trusted);
+        }
+        body.extend_from_slice(&job.bytes);
+    }
+    match (replacement, &file) {
+        (Some(trusted), _) => *file = Some(replace(dir, &body, trusted)?),
+        (None, _) if body.is_empty() => {}
+        (None, Some(file)) => write_record(file, &body)?,
+        (None, None) => return Err(io::Error::other("a record was appended before the file was written")),
+    }
+    Ok(())
+}
+
+fn replace(dir: &Path, body: &[u8], trusted: bool) -> io::Result<File> {
+    let dir = std::path::absolute(dir)?;
+    let new_folders = dir.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&dir)?;
+    let draft = dir.join(FILE).with_extension("new");
+    let file = File::create(&draft)?;
+    let stamp = trusted.then_some(birth(&file)?);
+    let head = postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?;
+    write_record(&file, &[&head, body].concat())?;
+    fs::rename(draft, dir.join(FILE))?;
+    dir.ancestors().take(new_folders + 1).try_for_each(|folder| File::open(folder)?.sync_all())?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes the records "first", "second" and "third", and returns the file's bytes.
+    fn three_records(dir: &Path) -> Vec<u8> {
+        let file = replace(dir, b"first", true).unwrap();
+        write_record(&file, b"second").unwrap();
+        write_record(&file, b"third").unwrap();
+        fs::read(dir.join(FILE)).unwrap()
+    }
+
+    #[test]
+    fn a_torn_last_record_is_dropped_and_the_file_stays_trusted() {
+        let dir = tempfile::tempdir().unwrap();
+        let whole = three_records(dir.path());
+        for cut in 1..=25 {
+            fs::write(dir.path().join(FILE), &whole[..whole.len() - cut]).unwrap();
+            let loaded = load(dir.path()).unwrap();
+            assert_eq!((&loaded.bytes[..], loaded.trusted), (&b"firstsecond"[..], true));
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_before_the_last_record_loses_trust_and_never_changes_a_byte() {
+        let dir = tempfile::tempdir().unwrap();
+        let whole = three_records(dir.path());
+        for at in 0..whole.len() - 25 {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 4;
+            fs::write(dir.path().join(FILE), damaged).unwrap();
+            let loaded = load(dir.path()).unwrap();
+            assert!(!loaded.trusted && b"first".starts_with(&loaded.bytes), "byte {at}");
+        }
+    }
+
+    #[test]
+    fn another_format_is_an_error_and_not_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        write_record(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
+        assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 2"));
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds out what a starting member's disk may have forgotten.
+//!
+//! A disk restored from a snapshot looks exactly like a good one, so every start is treated with suspicion. Whatever
+//! this member once voted for or stored, the candidate or leader that asked it to knows too. So it takes no part in
+//! Raft until it has asked the other voters. It then behaves as if it had cast their highest vote and held their
+//! longest log: it refuses older leaders, and candidates with less, and doesn't stand until it has that much itself.
+//!
+//! Members answer a survey even during their own, so a group whose machines all restart comes back at once.
+//! When a voter stays silent, [`verdict`] decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::network::Network;
+use crate::{LogId, Membership, Vote, voters};
+
+/// How long a majority waits for a silent voter before it goes on without it.
+const GRACE: Duration = Duration::from_secs(10);
+pub(crate) const RETRY: Duration = Duration::from_millis(100);
+
+/// What one member's disk holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub id: u64,
+    pub group: Option<u64>,
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+    pub membership: Option<Membership>,
+    /// False for a disk that was empty, damaged or a copy, until its member has caught up.
+    pub trusted: bool,
+}
+
+/// The most that a member can have promised or stored.
+pub(crate) struct Floor {
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Go,
+    GoAfterGrace,
+    Wait,
+}
+
+/// Asks until enough voters have answered. `contacts` gives other agents that may know who the voters are.
+pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn() -> Vec<SocketAddr>) -> Floor {
+    let mut answers = BTreeMap::from([(own.id, own.clone())]);
+    let mut grace_ends = None;
+    loop {
+        let known = newest_membership(&answers).cloned();
+        let silent = known.iter().flat_map(voters).filter(|voter| !answers.contains_key(&voter.id));
+        let addresses: BTreeSet<_> = silent.map(|voter| voter.address).chain(contacts()).collect();
+        for answer in join_all(addresses.into_iter().map(|address| network.ask(address))).await.into_iter().flatten() {
+            if answer.id != own.id && answer.group.is_none_or(|group| Some(group) == own.group) {
+                answers.insert(answer.id, answer);
+            }
+        }
+        match newest_membership(&answers).map_or(Verdict::Wait, |newest| verdict(&own, newest, &answers)) {
+            Verdict::Go => break,
+            Verdict::GoAfterGrace if Instant::now() >= *grace_ends.get_or_insert(Instant::now() + GRACE) => break,
+            _ if newest_membership(&answers) != known.as_ref() => {}
+            _ => tokio::time::sleep(RETRY).await,
+        }
+    }
+    Floor {
+        vote: answers.values().filter_map(|answer| answer.vote).max_by_key(|vote| vote.leader_id),
+        last: answers.values().filter_map(|answer| answer.last).max(),
+    }
+}
+
+fn newest_membership(answers: &BTreeMap<u64, Standing>) -> Option<&Membership> {
+    answers.values().filter_map(|answer| answer.membership.as_ref()).max_by_key(|membership| *membership.log_id())
+}
+
+/// Decides whether `answers`, which include the member's own, are enough.
+///
+/// With a voter silent, the rest go on if every majority includes a trusted disk that has answered. A disk that is
+/// known to be unsound is thus never relied on. One that is old and shows no sign of it is, after the grace.
+fn verdict(own: &Standing, membership: &Membership, answers: &BTreeMap<u64, Standing>) -> Verdict {
+    let sound = |id: &&u64| answers.get(id).is_some_and(|answer| answer.trusted);
+    let meets_every_majority = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(sound).count() >= voters.len();
+    if membership.voter_ids().all(|id| answers.contains_key(&id)) {
+        Verdict::Go
+    } else if !membership.get_joint_config().iter().all(meets_every_majority) {
+        Verdict::Wait
+    } else if membership.voter_ids().any(|id| id == own.id) {
+        Verdict::GoAfterGrace
+    } else {
+        // A newcomer is often there to replace the silent voter, and it is in no majority yet.
+        Verdict::Go
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Address;
+
+    /// One letter for each voter: `t` trusted, `u` untrusted, `-` silent. Member `own` is asking.
+    fn judge(own: u64, voters: &str) -> Verdict {
+        let standing = |id, trusted| Standing { id, group: None, vote: None, last: None, membership: None, trusted };
+        let nodes: BTreeMap<_, _> = (0..voters.len() as u64).map(|id| (id, Address::default())).collect();
+        let heard = (0..).zip(voters.chars()).filter(|&(_, letter)| letter != '-');
+        let answers = heard.map(|(id, letter)| (id, standing(id, letter == 't'))).collect();
+        verdict(&standing(own, false), &Membership::new(None, nodes.into()), &answers)
+    }
+
+    #[test]
+    fn an_unsound_disk_never_stands_in_for_a_silent_voter() {
+        for voters in ["t", "u", "ttt", "utt", "uut"] {
+            assert_eq!(judge(0, voters), Verdict::Go, "{voters}");
+        }
+        for voters in ["tt-", "ttt--", "uttt-"] {
+            assert_eq!(judge(0, voters), Verdict::GoAfterGrace, "{voters}");
+        }
+        for voters in ["t--", "ut-", "tu-", "utt--", "uutt-"] {
+            assert_eq!(judge(0, voters), Verdict::Wait, "{voters}");
+        }
+        assert_eq!(judge(9, "tt-"), Verdict::Go);
+        assert_eq!(judge(9, "t--"), Verdict::Wait);
+    }
+}

@@ -1,0 +1,314 @@
+//! Groups on real sockets and files, with members that stop, restart and lose their disks.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_raft::{Config, Error, Group, Machine, Member};
+use ledgerline_wire::credentials::{Credentials, Role};
+use ledgerline_wire::link::{self, Dialer};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+#[derive(Default, Serialize, Deserialize)]
+struct List(Vec<u32>);
+
+impl Machine for List {
+    type Command = u32;
+    type Reply = usize;
+
+    fn apply(&mut self, item: u32) -> usize {
+        self.0.push(item);
+        self.0.len()
+    }
+}
+
+/// A machine keeps its port while its member is down, so that no other test can take it.
+struct Host {
+    address: SocketAddr,
+    member: Arc<watch::Sender<Option<Group<List>>>>,
+}
+
+struct Cluster {
+    dir: tempfile::TempDir,
+    credentials: Credentials,
+    hosts: Vec<Host>,
+}
+
+impl Cluster {
+    /// Starts `count` members. The first founds the group, and the first `voters` vote.
+    async fn new(count: usize, voters: usize) -> Self {
+        let credentials = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
+        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), credentials, hosts: Vec::new() };
+        for id in 0..count {
+            cluster.add_host().await;
+            cluster.start(id).await;
+        }
+        cluster.group(0).found().await.unwrap();
+        cluster.set_voters(&Vec::from_iter(0..voters)).await;
+        cluster
+    }
+
+    async fn add_host(&mut self) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let host = Host { address: listener.local_addr().unwrap(), member: Arc::default() };
+        let (member, credentials) = (host.member.clone(), self.credentials.clone());
+        let handle = move |_, link| {
+            let mut member = member.subscribe();
+            async move {
+                let Some(group) = member.borrow_and_update().clone() else { return Ok(()) };
+                tokio::select! { biased; _ = member.changed() => Ok(()), served = group.serve(link) => served }
+            }
+        };
+        tokio::spawn(async move { link::serve(listener, &credentials, handle).await });
+        self.hosts.push(host);
+    }
+
+    fn file(&self, id: usize) -> PathBuf {
+        self.dir.path().join(id.to_string()).join("raft.log")
+    }
+
+    fn group(&self, id: usize) -> Group<List> {
+        self.hosts[id].member.borrow().clone().unwrap()
+    }
+
+    async fn start(&self, id: usize) {
+        self.start_with_seeds(id, &[]).await;
+    }
+
+    async fn start_with_seeds(&self, id: usize, seeds: &[usize]) {
+        let config = Config {
+            id: id as u64,
+            address: self.hosts[id].address,
+            dir: self.file(id).parent().unwrap().into(),
+            dialer: Dialer::new(&self.credentials).unwrap(),
+            seeds: seeds.iter().map(|&seed| self.hosts[seed].address).collect(),
+        };
+        self.hosts[id].member.send_replace(Some(Group::open(config).await.unwrap()));
+    }
+
+    async fn stop(&self, id: usize) {
+        self.hosts[id].member.send_replace(None).unwrap().shutdown().await;
+    }
+
+    fn leader_now(&self) -> Option<usize> {
+        self.hosts
+            .iter()
+            .position(|host| host.member.borrow().as_ref().is_some_and(|group| group.status().borrow().leading))
+    }
+
+    async fn leader(&self) -> usize {
+        eventually(async || self.leader_now()).await
+    }
+
+    async fn set_voters(&self, ids: &[usize]) {
+        let voters = Vec::from_iter(ids.iter().map(|&id| Member { id: id as u64, address: self.hosts[id].address }));
+        eventually(async || self.group(self.leader().await).set_voters(voters.clone()).await.ok()).await;
+        for &id in ids {
+            eventually(async || self.group(id).status().borrow().caught_up.then_some(())).await;
+        }
+    }
+
+    async fn push(&self, item: u32) {
+        eventually(async || self.group(self.leader().await).propose(item).await.ok()).await;
+    }
+
+    /// The leader's list, without the repeats that a retried push can leave.
+    async fn list(&self) -> Vec<u32> {
+        let mut list =
+            eventually(async || self.group(self.leader().await).read(|list| list.0.clone()).await.ok()).await;
+        list.dedup();
+        list
+    }
+
+    async fn holds(&self, id: usize, item: u32) {
+        eventually(async || self.group(id).peek(|list| list.0.contains(&item)).then_some(())).await;
+    }
+
+    async fn stays_leaderless(&self, seconds: u32) {
+        for _ in 0..seconds * 20 {
+            assert_eq!(self.leader_now(), None);
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+/// The limit only turns a hang into a failure.
+async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let tries = async {
+        loop {
+            match attempt().await {
+                Some(value) => return value,
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), tries).await.expect("it never happened")
+}
+
+#[tokio::test]
+async fn one_member_keeps_its_state_through_snapshots_and_restarts() {
+    let cluster = Cluster::new(1, 1).await;
+    let group = cluster.group(0);
+    let replies = futures_util::future::try_join_all((0..5000).map(|item| group.propose(item))).await.unwrap();
+    let before = cluster.list().await;
+    assert!((0..5000).zip(replies).all(|(item, length)| before[length - 1] == item));
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    cluster.group(0).found().await.unwrap();
+    assert_eq!(cluster.list().await, before);
+}
+
+#[tokio::test]
+async fn a_follower_points_to_the_leader_and_takes_over_when_it_is_lost() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    let leader = cluster.leader().await;
+    let follower = cluster.group((leader + 1) % 3);
+    eventually(async || follower.status().borrow().leader).await;
+    assert!(matches!(follower.propose(9).await, Err(Error::NotLeader(Some(member))) if member.id == leader as u64));
+    assert!(matches!(follower.read(|_| ()).await, Err(Error::NotLeader(_))));
+    cluster.stop(leader).await;
+    cluster.push(2).await;
+    cluster.start(leader).await;
+    cluster.holds(leader, 2).await;
+    assert_eq!(cluster.list().await, [1, 2]);
+}
+
+#[tokio::test]
+async fn a_leader_without_a_majority_neither_writes_nor_reads() {
+    let cluster = Cluster::new(3, 3).await;
+    let leader = cluster.leader().await;
+    cluster.stop((leader + 1) % 3).await;
+    cluster.stop((leader + 2) % 3).await;
+    let group = cluster.group(leader);
+    let (written, read) = tokio::join!(group.propose(1), group.read(|_| ()));
+    assert!(written.is_err() && read.is_err());
+    eventually(async || cluster.leader_now().is_none().then_some(())).await;
+}
+
+#[tokio::test]
+async fn the_group_comes_back_after_two_or_all_restart_even_if_one_never_does() {
+    let cluster = Cluster::new(3, 3).await;
+    let rounds: [(&[usize], &[usize]); 3] = [(&[0, 1], &[0, 1]), (&[0, 1, 2], &[0, 1, 2]), (&[0, 1, 2], &[1, 2])];
+    for (item, (stopped, started)) in (0..).zip(rounds) {
+        cluster.push(item).await;
+        cluster.set_voters(&[0, 1, 2]).await;
+        for &id in stopped {
+            cluster.stop(id).await;
+        }
+        for &id in started {
+            cluster.start(id).await;
+        }
+        assert_eq!(cluster.list().await, Vec::from_iter(0..=item));
+    }
+}
+
+/// Item 2 commits on members 0 and 1 only. Member 1's disk then forgets it while 0 is down. In plain Raft, 1 and 2
+/// would now elect a leader that lacks it.
+async fn forgetful_voter(seconds: u32, spoil: impl Fn(PathBuf, Vec<u8>)) {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    cluster.holds(1, 1).await;
+    cluster.stop(2).await;
+    let old = fs::read(cluster.file(1)).unwrap();
+    cluster.push(2).await;
+    cluster.push(3).await;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    spoil(cluster.file(1), old);
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.stays_leaderless(seconds).await;
+    cluster.start(0).await;
+    assert_eq!(cluster.list().await, [1, 2, 3]);
+    eventually(async || cluster.group(1).status().borrow().caught_up.then_some(())).await;
+    cluster.stop(0).await;
+    assert_eq!(cluster.list().await, [1, 2, 3], "once it has caught up, it counts as a voter again");
+}
+
+/// Longer than the grace and an election together.
+const PAST_THE_GRACE: u32 = 15;
+
+#[tokio::test]
+async fn a_voter_with_an_empty_disk_waits_for_the_voter_that_remembers() {
+    forgetful_voter(PAST_THE_GRACE, |file, _| fs::remove_file(file).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_voter_with_a_damaged_disk_waits_for_the_voter_that_remembers() {
+    forgetful_voter(PAST_THE_GRACE, |file, old| {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[old.len() + 1] ^= 1;
+        fs::write(file, bytes).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_voter_restored_from_a_file_copy_waits_for_the_voter_that_remembers() {
+    // Without birth times a copy is as hard to spot as a restored disk image.
+    let spotted = tempfile::tempfile().unwrap().metadata().unwrap().created().is_ok();
+    forgetful_voter(if spotted { PAST_THE_GRACE } else { 4 }, |file, old| {
+        // Birth times move in ticks of a few milliseconds.
+        std::thread::sleep(Duration::from_millis(20));
+        fs::remove_file(&file).unwrap();
+        fs::write(file, old).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_voter_restored_from_a_disk_image_waits_out_the_grace() {
+    forgetful_voter(4, |file, old| fs::write(file, old).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_wiped_founder_neither_founds_again_nor_leads_its_first_membership() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    cluster.stop(0).await;
+    fs::remove_file(cluster.file(0)).unwrap();
+    cluster.start_with_seeds(0, &[0, 1, 2]).await;
+    cluster.group(0).found().await.unwrap();
+    cluster.push(2).await;
+    cluster.holds(0, 2).await;
+    assert_eq!(cluster.group(0).peek(|list| list.0[0]), 1);
+}
+
+#[tokio::test]
+async fn a_second_founding_never_mixes_with_the_first() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    for id in 0..3 {
+        cluster.stop(id).await;
+    }
+    fs::remove_file(cluster.file(0)).unwrap();
+    cluster.start(0).await;
+    cluster.group(0).found().await.unwrap();
+    cluster.group(0).propose(7).await.unwrap();
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.holds(2, 1).await;
+    assert_eq!(cluster.group(0).read(|list| list.0.clone()).await.unwrap(), [7]);
+    assert!(!cluster.group(2).peek(|list| list.0.contains(&7)));
+}
+
+#[tokio::test]
+async fn a_dead_voter_and_then_the_leader_are_replaced_from_a_snapshot() {
+    let cluster = Cluster::new(5, 3).await;
+    let group = cluster.group(cluster.leader().await);
+    futures_util::future::join_all((0..3000).map(|item| group.propose(item))).await;
+    let before = cluster.list().await;
+    assert!(before.len() > 2000 && !cluster.file(3).exists());
+    cluster.stop(2).await;
+    cluster.set_voters(&[0, 1, 3]).await;
+    cluster.set_voters(&[1, 3, 4]).await;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    assert_eq!(cluster.list().await, before);
+}
