@@ -1,0 +1,114 @@
+//! Sending a blob to an agent, and getting one from whichever agent can give it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use ledgerline_wire::link::{Dialer, Link, Service, within};
+use tokio::sync::watch;
+
+use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request, disk_timeout};
+use crate::stream::{self, Fault};
+use crate::{Blob, blocking, context};
+
+/// The pause before asking again when every way to a blob was busy.
+const RETRY: Duration = Duration::from_millis(30);
+/// Far deeper than a real tree. It only bounds a walk through stale referrals.
+const REFERRALS_MAX: usize = 32;
+
+/// Stores the file at `path` on an agent, and returns once it is synced there. Nothing is sent if it already is.
+///
+/// [`ErrorKind::InvalidData`] means that the file is not `blob`, so no other agent would take it either.
+pub async fn put(dialer: &Dialer, address: SocketAddr, path: &Path, blob: Blob) -> io::Result<()> {
+    let file = File::open(path).map_err(|error| context(path.display(), error))?;
+    let mut link = dialer.dial(address, Service::Blobs).await.map_err(io::Error::other)?;
+    let remote = |error| io::Error::other(format!("{address}: {error}"));
+    let mut reply = link.call(&Request::Put(blob), FRAME_LIMIT, disk_timeout(blob)).await.map_err(remote)?;
+    if let Reply::Go = reply {
+        stream::send(&mut link, file, blob, None).await.map_err(|fault| match fault {
+            Fault::Disk(error) => context(path.display(), error),
+            Fault::Peer(error) => remote(error),
+        })?;
+        reply = within(disk_timeout(blob), link.recv(FRAME_LIMIT)).await.map_err(remote)?;
+    }
+    match reply {
+        Reply::Held => Ok(()),
+        other => Err(remote(unexpected(other))),
+    }
+}
+
+/// Copies `blob` to `path` from the first of `sources` that has a good copy. The file appears whole or not at all.
+///
+/// [`ErrorKind::NotFound`] means that every source answered that it has none.
+pub async fn get(dialer: &Dialer, sources: &[SocketAddr], blob: Blob, path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let dir = path.parent().ok_or(ErrorKind::IsADirectory)?;
+    download(dialer, sources, blob, None, |mut link| {
+        let path = path.clone();
+        async move {
+            let draft = stream::draft(dir, blob).map_err(Fault::Disk)?;
+            let whole = stream::receive(&mut link, draft, blob, &watch::Sender::new(0)).await?;
+            blocking(move || stream::publish(whole, &path)).await.map_err(Fault::Disk)
+        }
+    })
+    .await
+}
+
+/// Calls `receive` with links on which `blob` is arriving, until a call succeeds or every source has failed.
+pub(crate) async fn download<F: Future<Output = Result<(), Fault>>>(
+    dialer: &Dialer,
+    sources: &[SocketAddr],
+    blob: Blob,
+    relay: Option<SocketAddr>,
+    receive: impl Fn(Link) -> F,
+) -> io::Result<()> {
+    loop {
+        let (mut failures, mut busy) = (Vec::new(), false);
+        for &source in sources {
+            let mut address = source;
+            for _ in 0..REFERRALS_MAX {
+                let error = match ask(dialer, address, Request::Get { blob, relay }).await {
+                    Ok((Reply::Go, link)) => match receive(link).await {
+                        Ok(()) => return Ok(()),
+                        Err(Fault::Disk(error)) => return Err(error),
+                        Err(Fault::Peer(error)) => context(address, error),
+                    },
+                    Ok((Reply::Busy(receivers), _)) => {
+                        busy = true;
+                        address = fastrand::choice(receivers).unwrap_or(source);
+                        continue;
+                    }
+                    Ok((other, _)) => context(address, unexpected(other)),
+                    Err(error) => error,
+                };
+                failures.push(error);
+                break;
+            }
+        }
+        if !busy {
+            let absent = failures.iter().all(|error| error.kind() == ErrorKind::NotFound);
+            let reasons: Vec<_> = failures.iter().map(ToString::to_string).collect();
+            let why =
+                format!("no machine could give the file {blob:.12} ({})", reasons.join("; "), blob = blob.to_string());
+            return Err(io::Error::new(if absent { ErrorKind::NotFound } else { ErrorKind::Other }, why));
+        }
+        // A busy source has the blob, and frees a place as soon as a receiver finishes or stalls.
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+async fn ask(dialer: &Dialer, address: SocketAddr, request: Request) -> io::Result<(Reply, Link)> {
+    let mut link = dialer.dial(address, Service::Blobs).await?;
+    let reply = link.call(&request, FRAME_LIMIT, IDLE_TIMEOUT).await.map_err(|error| context(address, error))?;
+    Ok((reply, link))
+}
+
+fn unexpected(reply: Reply) -> io::Error {
+    match reply {
+        Reply::Absent => io::Error::new(ErrorKind::NotFound, "it has no copy"),
+        Reply::Failed(why) => io::Error::other(why),
+        _ => io::Error::other("its reply does not fit the request"),
+    }
+}

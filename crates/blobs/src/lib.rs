@@ -1,0 +1,55 @@
+//! Files named by their contents: programs, inputs and results, on their way between agents and clients.
+//!
+//! A file is streamed in bounded memory, hashed by its receiver, and synced before it gets its name.
+//! This crate knows nothing of runs, or of which machines ought to hold what.
+
+mod client;
+mod protocol;
+mod store;
+mod stream;
+
+use std::fmt;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub use client::{get, put};
+pub use store::Store;
+
+/// The name of a file's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blob {
+    /// Their BLAKE3 hash.
+    pub hash: [u8; 32],
+    /// Their length.
+    pub bytes: u64,
+}
+
+impl Blob {
+    /// Reads a file through, on the calling thread.
+    pub fn of_file(path: &Path) -> io::Result<Self> {
+        let hash = || io::Result::Ok(Self::hashed(blake3::Hasher::new().update_reader(File::open(path)?)?));
+        hash().map_err(|error| context(path.display(), error))
+    }
+
+    fn hashed(hasher: &blake3::Hasher) -> Self {
+        Self { hash: hasher.finalize().into(), bytes: hasher.count() }
+    }
+}
+
+/// The hash, as `b3sum` prints it.
+impl fmt::Display for Blob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from(self.hash).fmt(f)
+    }
+}
+
+fn context(place: impl fmt::Display, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{place}: {error}"))
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

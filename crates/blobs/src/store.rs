@@ -1,0 +1,251 @@
+//! One machine's blobs.
+//!
+//! Many machines that fetch one blob form a tree by themselves. A machine sends a blob to [`FAN_OUT`] others at a
+//! time and refers the rest to those, which pass the bytes on as they arrive. So the last machine finishes a few
+//! chunks after the first. A machine offers only bytes that are already flowing, so the tree can't have a cycle.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use ledgerline_wire::credentials::Role;
+use ledgerline_wire::link::{Dialer, Link, within};
+use parking_lot::Mutex;
+use tempfile::{NamedTempFile, TempPath};
+use tokio::sync::watch;
+
+use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
+use crate::stream::{self, Fault};
+use crate::{Blob, blocking, client, context};
+
+const FAN_OUT: usize = 2;
+/// Below this size a referral costs more than the blob.
+const RELAYED_BYTES_MIN: u64 = 256 << 10;
+
+/// What is going on with one blob. It lasts as long as some transfer holds it.
+#[derive(Default)]
+struct Activity {
+    fetching: tokio::sync::Mutex<()>,
+    /// The file that a fetch is filling, and how far it has got.
+    arriving: Mutex<Option<(PathBuf, watch::Receiver<u64>)>>,
+    /// The machines that are being sent the blob. An entry dies with its transfer.
+    receivers: Mutex<Vec<Weak<SocketAddr>>>,
+}
+
+impl Activity {
+    /// Gives `relay` a place for as long as it keeps the result, or says who has the places.
+    fn admit(&self, relay: SocketAddr) -> Result<Arc<SocketAddr>, Vec<SocketAddr>> {
+        let mut receivers = self.receivers.lock();
+        receivers.retain(|receiver| receiver.strong_count() > 0);
+        if receivers.len() >= FAN_OUT {
+            return Err(receivers.iter().filter_map(|receiver| receiver.upgrade().map(|address| *address)).collect());
+        }
+        let place = Arc::new(relay);
+        receivers.push(Arc::downgrade(&place));
+        Ok(place)
+    }
+}
+
+struct Shared {
+    /// Whole blobs, each named by its hash. The folder's name is the layout's version.
+    whole: PathBuf,
+    drafts: PathBuf,
+    address: SocketAddr,
+    dialer: Dialer,
+    activities: Mutex<HashMap<Blob, Weak<Activity>>>,
+    /// Keeps [`Store::retain`] from removing a blob between its age check and its renewal.
+    sweeping: Mutex<()>,
+}
+
+/// A folder of blobs. Clones share it.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+impl Store {
+    /// Opens `dir`, which no other process may be using. Other machines reach this one at `address`.
+    pub fn open(dir: impl AsRef<Path>, address: SocketAddr, dialer: Dialer) -> io::Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        let (whole, drafts) = (dir.join("v1"), dir.join("drafts"));
+        let prepare = || {
+            let new_folders = whole.ancestors().take_while(|folder| !folder.exists()).count();
+            fs::create_dir_all(&whole)?;
+            whole.ancestors().skip(1).take(new_folders).try_for_each(|folder| File::open(folder)?.sync_all())?;
+            absent_is_fine(fs::remove_dir_all(&drafts))?;
+            fs::create_dir(&drafts)
+        };
+        prepare().map_err(|error| context(dir.display(), error))?;
+        let (activities, sweeping) = Default::default();
+        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities, sweeping })))
+    }
+
+    /// Where `blob` is, if it is held. The file is read-only and executable.
+    pub fn path(&self, blob: Blob) -> PathBuf {
+        self.0.whole.join(blob.to_string())
+    }
+
+    /// Whether a file of the right name and size is held. [`Store::verify`] also reads it.
+    pub fn has(&self, blob: Blob) -> bool {
+        fs::metadata(self.path(blob)).is_ok_and(|file| file.len() == blob.bytes)
+    }
+
+    /// Whether `blob` is held and intact. A good copy counts as new for [`Store::retain`], and a bad one is removed.
+    pub async fn verify(&self, blob: Blob) -> io::Result<bool> {
+        let store = self.clone();
+        blocking(move || {
+            let path = store.path(blob);
+            let renew = || {
+                let _sweeping = store.0.sweeping.lock();
+                File::open(&path)?.set_modified(SystemTime::now())
+            };
+            match renew().and_then(|()| Blob::of_file(&path)) {
+                Ok(held) if held.hash == blob.hash => Ok(held == blob),
+                Ok(_) => store.remove(blob).map(|()| false),
+                Err(error) => absent_is_fine(Err(error)).map(|()| false),
+            }
+        })
+        .await
+    }
+
+    /// Copies a file in.
+    pub async fn import(&self, path: impl AsRef<Path>) -> io::Result<Blob> {
+        self.take_in(path.as_ref(), false).await
+    }
+
+    /// Takes a file in by a hard link, if it is on the same disk. The original may be deleted, but never rewritten.
+    pub async fn adopt(&self, path: impl AsRef<Path>) -> io::Result<Blob> {
+        self.take_in(path.as_ref(), true).await
+    }
+
+    async fn take_in(&self, original: &Path, link: bool) -> io::Result<Blob> {
+        let (store, source) = (self.clone(), original.to_owned());
+        let work = move || {
+            let linked =
+                link.then(|| tempfile::Builder::new().make_in(&store.0.drafts, |to| fs::hard_link(&source, to)));
+            let draft = match linked {
+                Some(Ok(linked)) => linked.into_temp_path(),
+                _ => {
+                    let mut copy = NamedTempFile::new_in(&store.0.drafts)?;
+                    io::copy(&mut File::open(&source)?, copy.as_file_mut())?;
+                    copy.into_temp_path()
+                }
+            };
+            File::open(&draft)?.set_modified(SystemTime::now())?;
+            let blob = Blob::of_file(&draft)?;
+            stream::publish(draft, &store.path(blob)).map(|()| blob)
+        };
+        blocking(work).await.map_err(|error| context(original.display(), error))
+    }
+
+    /// Makes `blob` whole and synced here, from any of `sources` or from machines that are fetching it from them.
+    ///
+    /// [`ErrorKind::NotFound`] means that every source answered that it has none.
+    pub async fn fetch(&self, blob: Blob, sources: &[SocketAddr]) -> io::Result<()> {
+        let activity = &self.activity(blob);
+        let _fetching = activity.fetching.lock().await;
+        if self.verify(blob).await? {
+            return Ok(());
+        }
+        let mut sources: Vec<_> = sources.iter().copied().filter(|&source| source != self.0.address).collect();
+        fastrand::shuffle(&mut sources);
+        let relay = (blob.bytes >= RELAYED_BYTES_MIN).then_some(self.0.address);
+        client::download(&self.0.dialer, &sources, blob, relay, |mut link| async move {
+            let draft = stream::draft(&self.0.drafts, blob).map_err(Fault::Disk)?;
+            let (written, progress) = watch::channel(0);
+            *activity.arriving.lock() = Some((draft.path().to_owned(), progress));
+            let whole = stream::receive(&mut link, draft, blob, &written).await?;
+            self.publish(whole, blob).await.map_err(Fault::Disk)
+        })
+        .await
+    }
+
+    /// Deletes `blob`, if it is held.
+    pub fn remove(&self, blob: Blob) -> io::Result<()> {
+        absent_is_fine(fs::remove_file(self.path(blob)))
+    }
+
+    /// Deletes the blobs that `keep` rejects, except those stored or verified within `min_age`: a submission may be
+    /// about to name them. It blocks.
+    pub fn retain(&self, mut keep: impl FnMut(Blob) -> bool, min_age: Duration) -> io::Result<()> {
+        for entry in fs::read_dir(&self.0.whole)? {
+            let entry = entry?;
+            let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) else { continue };
+            let _sweeping = self.0.sweeping.lock();
+            let Ok(file) = entry.metadata() else { continue };
+            let blob = Blob { hash: hash.into(), bytes: file.len() };
+            if file.modified()?.elapsed().unwrap_or_default() >= min_age && !keep(blob) {
+                self.remove(blob)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the one request of a [`Service::Blobs`](ledgerline_wire::link::Service::Blobs) link.
+    pub async fn serve(&self, mut link: Link) -> io::Result<()> {
+        let served = match within(IDLE_TIMEOUT, link.recv(FRAME_LIMIT)).await? {
+            Request::Get { blob, relay } => {
+                let relay = relay.filter(|_| *link.peer() == Role::Machine);
+                return self.serve_get(link, blob, relay).await;
+            }
+            Request::Put(blob) => self.serve_put(&mut link, blob).await,
+        };
+        link.send(&served.map_or_else(|error| Reply::Failed(error.to_string()), |()| Reply::Held)).await
+    }
+
+    async fn serve_put(&self, link: &mut Link, blob: Blob) -> io::Result<()> {
+        if self.verify(blob).await? {
+            return Ok(());
+        }
+        let draft = stream::draft(&self.0.drafts, blob)?;
+        link.send(&Reply::Go).await?;
+        self.publish(stream::receive(link, draft, blob, &watch::Sender::new(0)).await?, blob).await
+    }
+
+    async fn serve_get(&self, mut link: Link, blob: Blob, relay: Option<SocketAddr>) -> io::Result<()> {
+        let activity = self.activity(blob);
+        let arriving = activity.arriving.lock().clone();
+        // A draft is renamed or deleted when its transfer ends, so it is tried first.
+        let (file, written) = match arriving.and_then(|(path, written)| Some((File::open(path).ok()?, written))) {
+            Some((file, written)) => (file, Some(written)),
+            None => match File::open(self.path(blob)) {
+                Ok(file) => (file, None),
+                Err(error) if error.kind() == ErrorKind::NotFound => return link.send(&Reply::Absent).await,
+                Err(error) => return link.send(&Reply::Failed(error.to_string())).await,
+            },
+        };
+        let _place = match relay.map(|relay| activity.admit(relay)).transpose() {
+            Ok(place) => place,
+            Err(receivers) => return link.send(&Reply::Busy(receivers)).await,
+        };
+        link.send(&Reply::Go).await?;
+        let sent = stream::send(&mut link, file, blob, written).await;
+        drop(link);
+        if let Err(Fault::Disk(_)) = sent {
+            // The request may have had the wrong size, so only a second look may condemn the copy.
+            self.verify(blob).await?;
+        }
+        Ok(sent?)
+    }
+
+    async fn publish(&self, draft: TempPath, blob: Blob) -> io::Result<()> {
+        let path = self.path(blob);
+        blocking(move || stream::publish(draft, &path)).await
+    }
+
+    fn activity(&self, blob: Blob) -> Arc<Activity> {
+        let mut activities = self.0.activities.lock();
+        activities.get(&blob).and_then(Weak::upgrade).unwrap_or_else(|| {
+            activities.retain(|_, activity| activity.strong_count() > 0);
+            let activity = Arc::default();
+            activities.insert(blob, Arc::downgrade(&activity));
+            activity
+        })
+    }
+}
+
+fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

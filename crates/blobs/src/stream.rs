@@ -1,0 +1,121 @@
+//! Moves a blob's bytes between a file and a link, a chunk at a time, hashing them on the way.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
+
+use ledgerline_wire::link::{Link, within};
+use tempfile::{NamedTempFile, TempPath};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::watch;
+
+use crate::protocol::IDLE_TIMEOUT;
+use crate::{Blob, blocking, context};
+
+const CHUNK_BYTES: u64 = 512 << 10;
+
+/// Which side failed. Another source may cure only the second.
+pub(crate) enum Fault {
+    Disk(io::Error),
+    Peer(io::Error),
+}
+
+impl From<Fault> for io::Error {
+    fn from((Fault::Disk(error) | Fault::Peer(error)): Fault) -> Self {
+        error
+    }
+}
+
+/// Sends `file`, following `written` if it is still growing. A file that isn't `blob` is a disk fault of the kind
+/// `InvalidData`, and its last chunk is held back.
+pub(crate) async fn send(
+    link: &mut Link,
+    file: File,
+    blob: Blob,
+    mut written: Option<watch::Receiver<u64>>,
+) -> Result<(), Fault> {
+    let mut state = (file, blake3::Hasher::new(), Vec::new());
+    while state.1.count() < blob.bytes {
+        let start = state.1.count();
+        let mut end = blob.bytes.min(start.saturating_add(CHUNK_BYTES));
+        if let Some(written) = &mut written {
+            let ready = written.wait_for(|&bytes| bytes > start).await.map(|bytes| *bytes);
+            end = end.min(ready.map_err(|_| Fault::Peer(io::Error::other("the transfer being relayed failed")))?);
+        }
+        state = blocking(move || {
+            let (file, hasher, chunk) = &mut state;
+            chunk.resize((end - start) as usize, 0);
+            match file.read_exact_at(chunk, start) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(mismatch()),
+                read => read?,
+            }
+            hasher.update(chunk);
+            if end == blob.bytes && Blob::hashed(hasher) != blob { Err(mismatch()) } else { Ok(state) }
+        })
+        .await
+        .map_err(Fault::Disk)?;
+        let write = async {
+            link.write_all(&state.2).await?;
+            link.flush().await
+        };
+        within(IDLE_TIMEOUT, write).await.map_err(Fault::Peer)?;
+    }
+    Ok(())
+}
+
+/// Makes an unnamed file for `blob` in `dir`, or refuses at once if the disk has no room for it.
+pub(crate) fn draft(dir: &Path, blob: Blob) -> io::Result<NamedTempFile> {
+    let make = || {
+        let disk = rustix::fs::statvfs(dir)?;
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        if disk.f_blocks > 0 && blob.bytes > free {
+            let why = format!("no room for a file of {} bytes: {free} are free", blob.bytes);
+            return Err(io::Error::new(ErrorKind::StorageFull, why));
+        }
+        NamedTempFile::new_in(dir)
+    };
+    make().map_err(|error| context(dir.display(), error))
+}
+
+/// Fills `draft` from `link` and checks it, telling `written` how far it has got.
+pub(crate) async fn receive(
+    link: &mut Link,
+    draft: NamedTempFile,
+    blob: Blob,
+    written: &watch::Sender<u64>,
+) -> Result<TempPath, Fault> {
+    let mut state = (draft, blake3::Hasher::new(), Vec::new());
+    while state.1.count() < blob.bytes {
+        state.2.resize(CHUNK_BYTES.min(blob.bytes - state.1.count()) as usize, 0);
+        within(IDLE_TIMEOUT, link.read_exact(&mut state.2)).await.map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => Fault::Peer(io::Error::other("it stopped sending: its copy may be damaged")),
+            _ => Fault::Peer(error),
+        })?;
+        state = blocking(move || {
+            let (draft, hasher, chunk) = &mut state;
+            hasher.update(chunk);
+            draft.write_all(chunk).map(|()| state)
+        })
+        .await
+        .map_err(Fault::Disk)?;
+        written.send_replace(state.1.count());
+    }
+    if Blob::hashed(&state.1) != blob {
+        return Err(Fault::Peer(mismatch()));
+    }
+    // This closes the file, which the kernel won't run while it is open for writing.
+    Ok(state.0.into_temp_path())
+}
+
+/// Syncs a finished file and gives it its name. It is read-only and executable, so a hard link to it can be run.
+pub(crate) fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
+    fs::set_permissions(&draft, Permissions::from_mode(0o555))?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(&draft, path)?;
+    File::open(std::path::absolute(path)?.parent().ok_or(ErrorKind::IsADirectory)?)?.sync_all()
+}
+
+fn mismatch() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "the bytes don't match their hash: the file has changed, or is damaged")
+}

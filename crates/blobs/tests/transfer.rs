@@ -1,0 +1,179 @@
+//! Stores on real sockets and files.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use ledgerline_blobs::{Blob, Store, get, put};
+use ledgerline_wire::credentials::{Credentials, Role};
+use ledgerline_wire::link::{self, Dialer};
+use tokio::net::TcpListener;
+
+struct World {
+    dir: tempfile::TempDir,
+    machine: Credentials,
+    modeler: Dialer,
+}
+
+struct Agent {
+    store: Store,
+    address: SocketAddr,
+    /// Links are cut after this many milliseconds.
+    patience: Arc<AtomicUsize>,
+}
+
+impl World {
+    fn new() -> Self {
+        let admin = Credentials::new_cluster().unwrap();
+        let modeler = Dialer::new(&admin.issue(Role::Modeler("ana".into())).unwrap()).unwrap();
+        Self { dir: tempfile::tempdir().unwrap(), machine: admin.issue(Role::Machine).unwrap(), modeler }
+    }
+
+    async fn agent(&self) -> Agent {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let store = Store::open(self.path(&address.port().to_string()), address, Dialer::new(&self.machine).unwrap());
+        let agent = Agent { store: store.unwrap(), address, patience: Arc::new(AtomicUsize::new(1 << 30)) };
+        let (store, patience, machine) = (agent.store.clone(), agent.patience.clone(), self.machine.clone());
+        let handle = move |_, link| {
+            let (store, patience) = (store.clone(), Duration::from_millis(patience.load(Ordering::SeqCst) as u64));
+            link::within(patience, async move { store.serve(link).await })
+        };
+        tokio::spawn(async move { link::serve(listener, &machine, handle).await });
+        agent
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn file(&self, bytes: usize) -> (PathBuf, Blob) {
+        let path = self.path(&format!("file-{bytes}"));
+        let mut contents = vec![0; bytes];
+        fastrand::Rng::with_seed(bytes as u64).fill(&mut contents);
+        fs::write(&path, contents).unwrap();
+        (path.clone(), Blob::of_file(&path).unwrap())
+    }
+}
+
+impl Agent {
+    fn damage(&self, blob: Blob, change: impl Fn(&mut Vec<u8>)) {
+        let mut contents = fs::read(self.store.path(blob)).unwrap();
+        change(&mut contents);
+        self.store.remove(blob).unwrap();
+        fs::write(self.store.path(blob), contents).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn files_of_any_size_come_back_the_same() {
+    let world = World::new();
+    let agent = world.agent().await;
+    for bytes in [0, 1, (512 << 10) - 1, 512 << 10, 3_000_001] {
+        let (path, blob) = world.file(bytes);
+        assert!(!agent.store.has(blob));
+        for _ in 0..2 {
+            put(&world.modeler, agent.address, &path, blob).await.unwrap();
+        }
+        get(&world.modeler, &[agent.address], blob, &world.path("back")).await.unwrap();
+        assert!(fs::read(world.path("back")).unwrap() == fs::read(path).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_changed_or_is_too_big_is_not_stored() {
+    let world = World::new();
+    let agent = world.agent().await;
+    let (path, blob) = world.file(1_000_000);
+    let huge = put(&world.modeler, agent.address, &path, Blob { bytes: u64::MAX, ..blob }).await.unwrap_err();
+    assert!(huge.to_string().contains("no room"), "{huge}");
+    assert!(put(&world.modeler, agent.address, &path, Blob { bytes: 0, ..blob }).await.is_err());
+    for bytes in [1_000_000, 999_999] {
+        fs::write(&path, vec![1; bytes]).unwrap();
+        assert_eq!(put(&world.modeler, agent.address, &path, blob).await.unwrap_err().kind(), ErrorKind::InvalidData);
+    }
+    assert!(!agent.store.path(blob).exists());
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_passed_over_and_made_again() {
+    let world = World::new();
+    let (bad, good) = (world.agent().await, world.agent().await);
+    let (path, blob) = world.file(2_000_000);
+    good.store.import(&path).await.unwrap();
+    for change in [(|bytes| bytes[5] ^= 1) as fn(&mut Vec<u8>), |bytes| bytes.truncate(700_000)] {
+        bad.store.import(&path).await.unwrap();
+        bad.damage(blob, change);
+        get(&world.modeler, &[bad.address, good.address], blob, &world.path("back")).await.unwrap();
+        assert_eq!(Blob::of_file(&world.path("back")).unwrap(), blob);
+        while bad.store.path(blob).exists() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        bad.store.import(&path).await.unwrap();
+        bad.damage(blob, change);
+        bad.store.fetch(blob, &[good.address]).await.unwrap();
+        assert_eq!(Blob::of_file(&bad.store.path(blob)).unwrap(), blob);
+    }
+}
+
+#[tokio::test]
+async fn with_no_good_copy_nothing_is_written() {
+    let world = World::new();
+    let agent = world.agent().await;
+    let (path, blob) = world.file(1000);
+    let back = world.path("back");
+    assert_eq!(get(&world.modeler, &[agent.address], blob, &back).await.unwrap_err().kind(), ErrorKind::NotFound);
+    agent.store.import(&path).await.unwrap();
+    agent.damage(blob, |bytes| bytes[0] ^= 1);
+    assert!(get(&world.modeler, &[agent.address], blob, &back).await.is_err());
+    assert!(!back.exists());
+}
+
+#[tokio::test]
+async fn a_request_with_the_wrong_size_harms_no_copy() {
+    let world = World::new();
+    let agent = world.agent().await;
+    let (path, blob) = world.file(1000);
+    agent.store.import(&path).await.unwrap();
+    for bytes in [10, 2000] {
+        let wrong = Blob { bytes, ..blob };
+        assert!(get(&world.modeler, &[agent.address], wrong, &world.path("back")).await.is_err());
+        assert!(put(&world.modeler, agent.address, &world.file(bytes as usize).0, wrong).await.is_err());
+        assert!(agent.store.verify(blob).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_machines_fetch_at_once_while_some_relays_fail() {
+    let world = World::new();
+    let source = world.agent().await;
+    let blob = source.store.import(world.file(6_000_000).0).await.unwrap();
+    let mut agents = Vec::new();
+    for index in 0..30 {
+        agents.push(world.agent().await);
+        if index % 3 == 0 {
+            agents[index].patience.store(index, Ordering::SeqCst);
+        }
+    }
+    let sources = [source.address];
+    try_join_all(agents.iter().chain(&agents).map(|agent| agent.store.fetch(blob, &sources))).await.unwrap();
+    assert!(agents.iter().all(|agent| Blob::of_file(&agent.store.path(blob)).unwrap() == blob));
+}
+
+#[tokio::test]
+async fn only_old_unwanted_blobs_are_swept() {
+    let world = World::new();
+    let store = world.agent().await.store;
+    let (path, _) = world.file(10);
+    let (wanted, unwanted) = (store.adopt(&path).await.unwrap(), store.import(world.file(20).0).await.unwrap());
+    fs::remove_file(path).unwrap();
+    store.retain(|_| false, Duration::from_secs(3600)).unwrap();
+    assert!(store.has(wanted) && store.has(unwanted));
+    store.retain(|blob| blob == wanted, Duration::ZERO).unwrap();
+    assert!(store.has(wanted) && !store.has(unwanted));
+}
