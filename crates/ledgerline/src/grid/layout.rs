@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::Group;
+use crate::{Group, Placement, Result};
 
 /// The directions of a block's eight neighbours, in rows and columns. Direction `7 - d` is opposite to `d`.
 pub(super) const DIRECTIONS: [(isize, isize); 8] =
@@ -67,20 +67,9 @@ impl Layout {
         self.nth(row / self.block.0 * self.counts().1 + col / self.block.1)
     }
 
-    /// A block's group in the placement that gives each of `nodes` nodes one compact patch of as many blocks as
-    /// any other, give or take one.
-    pub fn compact(&self, block: &Block, nodes: usize) -> Group {
-        let (down, across) = self.counts();
-        // Blocks are counted down the columns of a band, and band after band. Bands as high as a square patch make
-        // each node's run of blocks about square.
-        let side = (self.cells.0 * self.cells.1 / nodes).isqrt().max(1);
-        let bands = ((self.cells.0 + side / 2) / side).clamp(1, down);
-        let (row, col) = (block.index / across, block.index % across);
-        let band = ((row + 1) * bands - 1) / down;
-        let (top, bottom) = (band * down / bands, (band + 1) * down / bands);
-        let col = if band.is_multiple_of(2) { col } else { across - 1 - col };
-        let place = top * across + col * (bottom - top) + (row - top);
-        Group::on(block.index as u64, place * nodes / (down * across))
+    /// Each block's group under a placement.
+    pub fn groups(&self, placement: &Placement, nodes: usize) -> Result<Vec<Group>> {
+        placement.groups(self.counts().into(), nodes)
     }
 
     /// What is wrong with it, if anything.
@@ -157,23 +146,5 @@ impl Block {
         let first = within.at(0, row, (self.col + cols.start) as isize - within.col as isize);
         let stride = within.stride;
         (0..rows.len() * self.layers).map(move |line| first + line * stride..first + line * stride + cols.len())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn compact_placement_is_even() {
-        let layout = Layout::new(1000, 700).block(64, 48);
-        for nodes in [1, 2, 7, 24, 240] {
-            let mut counts = vec![0; nodes];
-            for block in layout.blocks() {
-                let group = layout.compact(&block, nodes);
-                counts[(0..nodes).find(|&node| group == Group::on(block.index as u64, node)).unwrap()] += 1;
-            }
-            assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1, "{counts:?}");
-        }
     }
 }

@@ -25,7 +25,7 @@ use std::ops::Index;
 use anyhow::anyhow;
 use bytemuck::Pod;
 
-use crate::{Accesses, Arg, Flow, Group, Outcome, Result, Tile};
+use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile};
 pub use layout::{Block, Layout};
 
 /// A grid of `T`s in blocks.
@@ -54,7 +54,7 @@ struct Member<T> {
 }
 
 impl<T: Pod> Grid<T> {
-    /// Declares a grid in [compact](Layout::compact) patches. `value(row, col)` gives every layer of a cell its first
+    /// Declares a grid with one compact patch on each node. `value(row, col)` gives every layer of a cell its first
     /// value. It is also asked for the halo's cells beyond the grid, which keep that value: a fixed boundary.
     pub fn new(
         flow: &mut Flow,
@@ -63,9 +63,13 @@ impl<T: Pod> Grid<T> {
         value: impl Fn(isize, isize) -> T + Clone + Send + Sync + 'static,
     ) -> Self {
         let mut grid = Self::empty(flow, name, layout);
-        for block in grid.layout.blocks() {
+        if grid.places.is_empty() {
+            return grid;
+        }
+        let groups = layout.groups(&Placement::blocks(), flow.nodes()).expect("this placement suits every grid");
+        for (block, group) in layout.blocks().zip(groups) {
             let (value, halo) = (value.clone(), block.halo as isize);
-            grid.add(flow, block, grid.layout.compact(&block, flow.nodes()), move |cells: &mut [T]| {
+            grid.add(flow, block, group, move |cells: &mut [T]| {
                 for (line, cells) in cells.chunks_mut(block.stride).enumerate() {
                     let row = (block.row + line / block.layers) as isize - halo;
                     for (cell, col) in cells[..block.cols + 2 * block.halo].iter_mut().zip(block.col as isize - halo..)

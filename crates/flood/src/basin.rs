@@ -1,0 +1,171 @@
+//! The flood's tiles, and the tasks that move its water.
+//!
+//! A block has no tiles and no tasks until water comes near it. Blocks that wake as a flood spreads are dealt to the
+//! nodes in turn, so every node has the same number of them wherever the water goes.
+
+use std::sync::Arc;
+
+use ledgerline::grid::{Block, Grid};
+use ledgerline::{Flow, Group, Result, Tile};
+use ledgerline_flood_io::{Field, Placement, Window};
+
+use crate::clock::Batch;
+use crate::ground::{self, Ground};
+use crate::kernel::{self, Tiles, records};
+use crate::survey::{self, Pending, Survey, Tree};
+use crate::tally::Tally;
+use crate::{Model, stock};
+
+/// A block's tiles other than its water.
+#[derive(Clone, Copy)]
+struct Companions {
+    ground: Tile<f32>,
+    records: Tile<f32>,
+    tally: Tile<Tally>,
+    /// The current spell's rates, if any spell is a raster.
+    rain: Option<Tile<f32>>,
+}
+
+/// The whole grid.
+pub struct Basin {
+    model: Arc<Model>,
+    water: Grid<f32>,
+    /// For each block, its other tiles once it is awake.
+    companions: Vec<Option<Companions>>,
+    /// The tallies of the blocks that are awake, in the order in which they woke.
+    tallies: Vec<(Tile<Tally>, Group)>,
+    /// Each block's group, unless blocks are dealt out as they wake.
+    groups: Vec<Group>,
+    tree: Tree,
+    spell: Option<usize>,
+    time_s: f64,
+}
+
+impl Basin {
+    /// Declares the blocks that have water or a gauge at the start, or soon will.
+    pub fn new(flow: &mut Flow, model: &Arc<Model>) -> Result<Self> {
+        let (scenario, layout) = (&model.scenario, model.settings.layout);
+        let mut basin = Self {
+            model: Arc::clone(model),
+            water: Grid::empty(flow, "water", layout),
+            companions: vec![None; layout.blocks().len()],
+            tallies: Vec::new(),
+            groups: match model.settings.placement {
+                Placement::Compact => layout.groups(&ledgerline::Placement::blocks(), flow.nodes())?,
+                Placement::Scattered => Vec::new(),
+            },
+            tree: Tree::default(),
+            spell: None,
+            time_s: 0.0,
+        };
+        let inflows = scenario.inflows.iter().map(|inflow| Window::new(inflow.cell.row, inflow.cell.col, 1, 1));
+        let sources = inflows.chain(scenario.levels.iter().map(|level| level.cells));
+        // A run with no water at all still needs a block to survey.
+        let first = 0..if model.settings.wet_anywhere { layout.blocks().len() } else { 1 };
+        let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
+        for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
+            basin.wake(flow, index);
+        }
+        basin.for_blocks(flow, |flow, model, block, water, tiles| {
+            let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
+            flow.task("open", accesses, move |(ground, water, records, tally)| {
+                stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0]);
+            });
+        });
+        Ok(basin)
+    }
+
+    /// Wakes the blocks that a survey has found water near.
+    pub fn follow(&mut self, flow: &mut Flow, survey: &Survey) {
+        (0..self.companions.len()).filter(|&index| survey.is_near(index)).for_each(|index| self.wake(flow, index));
+    }
+
+    /// Adds the tasks that take every block through a batch of steps.
+    pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
+        self.change_rain(flow, batch.spell(&self.model.scenario));
+        for steps in batch.parts(self.model.settings.steps_per_task) {
+            let model = Arc::clone(&self.model);
+            let others = |block: &Block| {
+                let tiles = self.companions[block.index].expect("a block in the grid is awake");
+                (tiles.ground.read(), tiles.rain.map(Tile::read), tiles.records.update(), tiles.tally.update())
+            };
+            self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
+                let (ground, rain, records, tally) = others;
+                let tiles = Tiles { ground: Ground::of(block, ground), rain, water, records, tally: &mut tally[0] };
+                kernel::advance(&model, block, tiles, batch, steps);
+            });
+        }
+        self.time_s = batch.end_s;
+    }
+
+    /// Adds the tasks that survey the water as it is now.
+    pub fn survey(&mut self, flow: &mut Flow) -> Pending {
+        self.tree.gather(flow, &self.model, &self.tallies, self.time_s)
+    }
+
+    /// Adds the tasks that measure the stored water, for the next survey.
+    pub fn measure(&self, flow: &mut Flow) {
+        self.for_blocks(flow, |flow, model, block, water, tiles| {
+            flow.task("measure", (water.read(), tiles.tally.update()), move |(water, tally)| {
+                tally[0].stored_m3 = stock::volume_m3(&model, &block, water);
+            });
+        });
+    }
+
+    /// A block's water tile and its group, if it is awake.
+    pub fn water(&self, block: &Block) -> Option<(Tile<f32>, Group)> {
+        self.water.tile(block)
+    }
+
+    /// A block's tile of maxima and arrival times, if it is awake.
+    pub fn records(&self, block: &Block) -> Option<Tile<f32>> {
+        self.companions[block.index].map(|tiles| tiles.records)
+    }
+
+    fn wake(&mut self, flow: &mut Flow, index: usize) {
+        if self.companions[index].is_some() {
+            return;
+        }
+        let Model { scenario, settings, .. } = &*self.model;
+        let block = settings.layout.nth(index);
+        let group = self.groups.get(index).copied().unwrap_or(Group::on(index as u64, self.tallies.len()));
+        let name = |part: &str| format!("{part} {},{}", block.row, block.col);
+
+        let model = Arc::clone(&self.model);
+        self.water.add(flow, block, group, move |water: &mut [f32]| stock::pour(&model.scenario, &block, water));
+        let model = Arc::clone(&self.model);
+        let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
+        let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
+        let tiles = Companions {
+            ground: flow.tile_with(&name("ground"), Ground::tile_len(scenario, &block), group, read_ground),
+            records: flow.tile_with(&name("records"), records::tile_len(&block), group, move |tile: &mut [f32]| {
+                records::clear(&block, tile);
+            }),
+            tally: flow.tile(&name("tally"), 1, group),
+            rain: gridded.then(|| flow.tile(&name("rain"), ground::window(&block).cells(), group)),
+        };
+        self.companions[index] = Some(tiles);
+        self.tallies.push((tiles.tally, group));
+    }
+
+    /// Loads a new spell's rates, where rain comes from rasters.
+    fn change_rain(&mut self, flow: &mut Flow, spell: Option<usize>) {
+        let before = std::mem::replace(&mut self.spell, spell);
+        let Some(spell) = spell.filter(|_| spell != before) else { return };
+        self.for_blocks(flow, |flow, model, block, _, tiles| {
+            let Some(rain) = tiles.rain else { return };
+            let accesses = (tiles.ground.read(), rain.fill(), tiles.tally.update());
+            flow.task_with("load rain", spell, accesses, move |spell, (ground, rain, tally)| {
+                stock::load_rain(&model, spell, &block, Ground::of(&block, ground), rain, &mut tally[0])
+            });
+        });
+    }
+
+    fn for_blocks(&self, flow: &mut Flow, add: impl Fn(&mut Flow, Arc<Model>, Block, Tile<f32>, Companions)) {
+        for block in self.model.settings.layout.blocks() {
+            if let (Some((water, _)), Some(tiles)) = (self.water(&block), self.companions[block.index]) {
+                add(flow, Arc::clone(&self.model), block, water, tiles);
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What never changes in a block: its bed, its roughness and the outline of its terrain.
+//!
+//! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
+
+use std::ops::Range;
+
+use ledgerline::Result;
+use ledgerline::grid::Block;
+use ledgerline_flood_io::{Field, Scenario, Window};
+
+/// The bed of nodata cells and of cells off the grid: a wall that no water tops.
+pub const OUTSIDE: f32 = 1e30;
+
+/// Where the terrain is in one row of a tile.
+#[repr(C)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+struct Outline {
+    start: u32,
+    end: u32,
+    /// Whether one of its cells touches the outside.
+    borders: u32,
+}
+
+/// A block's ground tile: the beds, then n² if it varies, then each row's outline. Rows and columns are the tile's.
+#[derive(Clone, Copy)]
+pub struct Ground<'a> {
+    /// The beds, in rows of the block's stride.
+    pub bed: &'a [f32],
+    /// Manning's n squared, likewise. Empty if it is uniform.
+    pub n2: &'a [f32],
+    outlines: &'a [Outline],
+}
+
+/// The cells that a block's tiles cover, halo and padding included.
+pub fn window(block: &Block) -> Window {
+    Window { cols: block.stride, ..own_window(block).grown(block.halo) }
+}
+
+/// A block's own cells.
+pub fn own_window(block: &Block) -> Window {
+    Window::new(block.row, block.col, block.rows, block.cols)
+}
+
+impl<'a> Ground<'a> {
+    /// The length of a block's tile.
+    pub fn tile_len(scenario: &Scenario, block: &Block) -> usize {
+        let layers = if matches!(scenario.manning, Field::Uniform(_)) { 1 } else { 2 };
+        layers * window(block).cells() + Self::outlines_len(block)
+    }
+
+    fn outlines_len(block: &Block) -> usize {
+        window(block).rows * size_of::<Outline>() / size_of::<f32>()
+    }
+
+    /// Fills a block's tile from the rasters.
+    pub fn read(scenario: &Scenario, block: &Block, tile: &mut [f32]) -> Result<()> {
+        let window = window(block);
+        let (layers, outlines) = tile.split_at_mut(tile.len() - Self::outlines_len(block));
+        let (bed, n2) = layers.split_at_mut(window.cells());
+        for (bed, height) in bed.iter_mut().zip(scenario.terrain.read(window)?) {
+            *bed = if height.is_nan() { OUTSIDE } else { height as f32 };
+        }
+        if !n2.is_empty() {
+            for (n2, n) in n2.iter_mut().zip(scenario.manning.read(window)?) {
+                *n2 = if n.is_nan() { 1.0 } else { (n * n) as f32 };
+            }
+        }
+        let rows: Vec<&[f32]> = bed.chunks(block.stride).collect();
+        for (row, outline) in bytemuck::cast_slice_mut::<_, Outline>(outlines).iter_mut().enumerate() {
+            let inside = |&bed: &f32| bed < OUTSIDE;
+            let (Some(first), Some(last)) = (rows[row].iter().position(inside), rows[row].iter().rposition(inside))
+            else {
+                continue;
+            };
+            let near = &rows[row.saturating_sub(1)..rows.len().min(row + 2)];
+            let borders = near.iter().any(|row| row.contains(&OUTSIDE));
+            *outline = Outline { start: first as u32, end: last as u32 + 1, borders: borders.into() };
+        }
+        Ok(())
+    }
+
+    /// Views a block's tile.
+    pub fn of(block: &Block, tile: &'a [f32]) -> Self {
+        let (layers, outlines) = tile.split_at(tile.len() - Self::outlines_len(block));
+        let (bed, n2) = layers.split_at(window(block).cells());
+        Self { bed, n2, outlines: bytemuck::cast_slice(outlines) }
+    }
+
+    /// The columns from a row's first cell of terrain to its last.
+    pub fn terrain(&self, row: usize) -> Range<usize> {
+        self.outlines[row].start as usize..self.outlines[row].end as usize
+    }
+
+    /// Whether a cell of the row may touch the outside.
+    pub fn borders(&self, row: usize) -> bool {
+        self.outlines[row].borders != 0
+    }
+}

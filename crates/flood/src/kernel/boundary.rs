@@ -1,0 +1,179 @@
+//! The few cells through which water enters and leaves: inflows, level boundaries and free edges.
+//!
+//! Rows and columns here are the tile's. A task applies the ones in its halo too, but counts only its own.
+
+use std::ops::Range;
+
+use ledgerline::grid::Block;
+use ledgerline_flood_io::{Cell, Edges, Series, Window};
+
+use super::rows::FILM_M;
+use super::{DEPTH, QX, QY};
+use crate::Model;
+use crate::clock::GRAVITY;
+use crate::ground::{self, Ground, OUTSIDE};
+
+/// An edge that falls away by less than this is flat.
+const FLAT_SLOPE: f32 = 1e-5;
+
+/// Things of one kind, sorted by row.
+pub struct ByRow<T>(Vec<(usize, T)>);
+
+impl<T> ByRow<T> {
+    fn new(mut items: Vec<(usize, T)>) -> Self {
+        items.sort_by_key(|item| item.0);
+        Self(items)
+    }
+
+    /// Those in one row, in their first order.
+    #[inline]
+    pub fn row(&self, row: usize) -> impl Iterator<Item = &T> {
+        let from = &self.0[self.0.partition_point(|item| item.0 < row)..];
+        from.iter().take_while(move |item| item.0 == row).map(|item| &item.1)
+    }
+}
+
+/// A cell that gets a discharge, or whose level is given.
+pub struct Source<'a> {
+    /// Its column.
+    pub col: usize,
+    /// The discharge or the level.
+    pub series: &'a Series,
+}
+
+/// A face between a cell and the outside, through which water leaves.
+pub struct Outlet {
+    /// The cell's column.
+    pub col: usize,
+    /// The layer of the face's discharge.
+    pub layer: usize,
+    /// Whether it is the cell's west or north face, which is held by the outside cell and flows outward when negative.
+    pub backward: bool,
+    /// Where the face's discharge is in the water tile.
+    pub face: usize,
+    /// Where the cell's depth is.
+    depth: usize,
+    /// Where the depth of the next cell inward is, or the cell's own if there is none.
+    inner_depth: usize,
+    /// The slope of the bed from that cell down to this one.
+    slope: f32,
+    manning: f32,
+}
+
+impl Outlet {
+    /// Whether it is on its cell's north side.
+    pub fn is_north(&self) -> bool {
+        self.backward && self.layer == QY
+    }
+
+    /// Sets the face's discharge to that of uniform flow down the bed's slope. Where the bed is flat or rises, the
+    /// water's own slope drives it, at no more than the critical speed.
+    pub fn open(&self, cell_m: f32, water: &mut [f32]) {
+        let depth = water[self.depth];
+        let uniform = |slope: f32| depth * libm::cbrtf(depth * depth) * slope.sqrt() / self.manning;
+        let surface = self.slope + (water[self.inner_depth] - depth) / cell_m;
+        let outflow = if depth < FILM_M {
+            0.0
+        } else if self.slope >= FLAT_SLOPE {
+            uniform(self.slope)
+        } else if surface > 0.0 {
+            uniform(surface).min(depth * (GRAVITY as f32 * depth).sqrt())
+        } else {
+            0.0
+        };
+        water[self.face] = if self.backward { 0.0 - outflow } else { outflow };
+    }
+}
+
+/// All that a block's tile has of them.
+pub struct Boundary<'a> {
+    /// Cells that get a discharge.
+    pub inflows: ByRow<Source<'a>>,
+    /// Cells whose level is given.
+    pub levels: ByRow<Source<'a>>,
+    /// Free edges.
+    pub outlets: ByRow<Outlet>,
+}
+
+impl<'a> Boundary<'a> {
+    /// The sources in a block's tile. It has no outlets yet.
+    pub fn sources(model: &'a Model, block: &Block, ground: Ground<'_>) -> Self {
+        let (scenario, window) = (&model.scenario, ground::window(block));
+        let source = |cell: Cell, series: &'a Series| {
+            let at = window.index_of(cell).filter(|&at| ground.bed[at] < OUTSIDE)?;
+            Some((at / block.stride, Source { col: at % block.stride, series }))
+        };
+        let inflows = scenario.inflows.iter().filter_map(|inflow| source(inflow.cell, &inflow.m3_s));
+        let levels = scenario.levels.iter().flat_map(|boundary| {
+            boundary
+                .cells
+                .overlap(window)
+                .into_iter()
+                .flat_map(cells)
+                .filter_map(|cell| source(cell, &boundary.level_m))
+        });
+        Self {
+            inflows: ByRow::new(inflows.collect()),
+            levels: ByRow::new(levels.collect()),
+            outlets: ByRow(Vec::new()),
+        }
+    }
+
+    /// The row and column of each source.
+    pub fn source_cells(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.inflows.0.iter().chain(&self.levels.0).map(|(row, source)| (*row, source.col))
+    }
+
+    /// Finds the outlets within `spans`, if the scenario's edges are free.
+    #[inline(always)]
+    pub fn find_outlets(&mut self, model: &Model, block: &Block, ground: Ground<'_>, spans: &[Range<usize>]) {
+        if model.scenario.edges == Edges::Closed {
+            return;
+        }
+        let bed = |row: usize, cols: Range<usize>| &ground.bed[row * block.stride..][cols];
+        let has_outside = |beds: &[f32]| beds.iter().fold(false, |any, &bed| any | (bed >= OUTSIDE));
+        for row in (1..spans.len() - 1).filter(|&row| ground.borders(row)) {
+            for start in spans[row].clone().step_by(super::CHUNK) {
+                let cols = start.max(1)..(start + super::CHUNK).min(block.stride - 1);
+                if (row - 1..=row + 1).any(|near| has_outside(bed(near, cols.start - 1..cols.end + 1))) {
+                    cols.for_each(|col| self.add_outlets(model, block, ground, row, col));
+                }
+            }
+        }
+    }
+
+    fn add_outlets(&mut self, model: &Model, block: &Block, ground: Ground<'_>, row: usize, col: usize) {
+        let at = row * block.stride + col;
+        if ground.bed[at] >= OUTSIDE {
+            return;
+        }
+        let in_water = |layer: usize| row * block.pitch() + layer * block.stride + col;
+        for (layer, in_ground, apart) in [(QX, 1, 1), (QY, block.stride as isize, block.pitch() as isize)] {
+            for outward in [-1, 1] {
+                let bed = |cells: isize| ground.bed[at.wrapping_add_signed(cells * in_ground)];
+                if bed(outward) < OUTSIDE || self.levels.row(row).any(|level| level.col == col) {
+                    continue;
+                }
+                let inward = if bed(-outward) < OUTSIDE { -outward } else { 0 };
+                let outlet = Outlet {
+                    col,
+                    layer,
+                    backward: outward < 0,
+                    face: in_water(layer).wrapping_add_signed(outward.min(0) * apart),
+                    depth: in_water(DEPTH),
+                    inner_depth: in_water(DEPTH).wrapping_add_signed(inward * apart),
+                    slope: (bed(inward) - bed(0)) / model.cell_m() as f32,
+                    manning: ground.n2.get(at).copied().unwrap_or(model.uniform_n2()).sqrt(),
+                };
+                self.outlets.0.push((row, outlet));
+            }
+        }
+    }
+}
+
+/// The cells of a window that lies on the grid.
+pub fn cells(window: Window) -> impl Iterator<Item = Cell> {
+    window
+        .row_range()
+        .flat_map(move |row| window.col_range().map(move |col| Cell { row: row as usize, col: col as usize }))
+}

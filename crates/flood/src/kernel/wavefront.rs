@@ -1,0 +1,344 @@
+//! The order in which a task's rows and steps are computed.
+//!
+//! All the steps move down the block together, each two rows behind the one before it, and update the water in place.
+//! So a row is fetched from memory once for the whole task, however large the block is. Rows and columns here are the
+//! tile's.
+
+use std::mem::{replace, take};
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use ledgerline::grid::Block;
+
+use super::boundary::Boundary;
+use super::rows::{self, Around, Cells, Constants, Faces, Roughness};
+use super::spans::overlap;
+use super::{CARRY, CHUNK, DEPTH, QX, QY, Tiles, records};
+use crate::Model;
+use crate::clock::{Batch, GRAVITY};
+
+/// A step computes this many rows before the next one takes its turn, so that most of them are still in the L1 cache.
+const BAND: usize = 8;
+/// The scheme is stable up to a Courant number of √(θ/2). A face's flow depth is capped at this share of that.
+const COURANT_SHARE: f64 = 0.94;
+
+#[repr(C, align(64))]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+struct Chunk([f32; CHUNK]);
+
+/// A row of working values, aligned like a tile's, with a spare chunk at each end.
+#[derive(Clone)]
+struct Line(Vec<Chunk>);
+
+impl Line {
+    fn new(block: &Block, value: f32) -> Self {
+        Self(vec![Chunk([value; CHUNK]); block.stride / CHUNK + 2])
+    }
+
+    /// The values from a column on. With `early`, from the one before it.
+    #[inline(always)]
+    fn from(&self, col: usize, early: bool) -> &[f32] {
+        &bytemuck::cast_slice(&self.0)[CHUNK + col - usize::from(early)..]
+    }
+
+    #[inline(always)]
+    fn part(&mut self, cols: Range<usize>) -> &mut [f32] {
+        &mut bytemuck::cast_slice_mut(&mut self.0)[CHUNK..][cols]
+    }
+}
+
+/// A row's new discharges before the limiter, which are zero outside `span`, and its cells' shares.
+#[derive(Clone)]
+struct Draft {
+    qx: Line,
+    qy: Line,
+    shares: Line,
+    span: Range<usize>,
+}
+
+/// One step on its way down the block.
+struct Step {
+    start_s: f64,
+    end_s: f64,
+    /// The rows whose depths it computes.
+    rows: Range<usize>,
+    /// The drafts of its latest even row and odd row.
+    drafts: [Draft; 2],
+}
+
+/// One task's work.
+pub struct Wavefront<'a, 't, S: Simd> {
+    simd: S,
+    model: &'a Model,
+    block: Block,
+    tiles: &'a mut Tiles<'t>,
+    boundary: &'a Boundary<'a>,
+    spans: &'a [Range<usize>],
+    batch: Batch,
+    constants: Constants,
+    uniform_rain: Line,
+    /// The current row's depths before the step.
+    before: Line,
+    /// What soaked away in the current row.
+    soaked: Line,
+    /// What has soaked away in each of the block's own columns.
+    soaked_m: Vec<f64>,
+    /// The greatest depth and squared speed in each lane.
+    top: [S::f32s; 2],
+}
+
+impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
+    /// Prepares to compute the part of each row that `spans` gives.
+    #[inline(always)]
+    #[allow(clippy::too_many_arguments, reason = "they are the struct's fields")]
+    pub fn new(
+        simd: S,
+        model: &'a Model,
+        block: &Block,
+        tiles: &'a mut Tiles<'t>,
+        boundary: &'a Boundary<'a>,
+        spans: &'a [Range<usize>],
+        batch: Batch,
+        uniform_rain_m_s: f32,
+    ) -> Self {
+        let (dt_s, cell_m, theta) = (batch.dt_s(), model.cell_m(), model.settings.theta);
+        let stable_m_s = COURANT_SHARE * (theta / 2.0).sqrt() * cell_m / dt_s;
+        let constants = Constants {
+            gravity: (GRAVITY * dt_s / cell_m) as f32,
+            friction: (GRAVITY * dt_s) as f32,
+            spread: (dt_s / cell_m) as f32,
+            theta: theta as f32,
+            depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
+            dt: dt_s as f32,
+            soak: (model.scenario.infiltration_m_s * dt_s) as f32,
+            arrival_depth: model.scenario.arrival_depth_m as f32,
+        };
+        Self {
+            simd,
+            model,
+            block: *block,
+            tiles,
+            boundary,
+            spans,
+            batch,
+            constants,
+            uniform_rain: Line::new(block, uniform_rain_m_s),
+            before: Line::new(block, 0.0),
+            soaked: Line::new(block, 0.0),
+            soaked_m: vec![0.0; records::stride(block)],
+            top: [S::f32s::splat(simd, 0.0); 2],
+        }
+    }
+
+    /// Takes these steps of the batch, and brings the tally up to date.
+    #[inline(always)]
+    pub fn run(mut self, numbers: Range<usize>) {
+        let (block, line) = (self.block, Line::new(&self.block, 0.0));
+        let draft = Draft { qx: line.clone(), qy: line.clone(), shares: line, span: 0..0 };
+        let step = |number: usize| {
+            let needed_later = 2 * (numbers.end - 1 - number);
+            Step {
+                start_s: self.batch.time_s(number),
+                end_s: self.batch.time_s(number + 1),
+                rows: block.halo - needed_later..block.halo + block.rows + needed_later,
+                drafts: [draft.clone(), draft.clone()],
+            }
+        };
+        let mut steps: Vec<Step> = numbers.clone().map(step).collect();
+        for band in (0..self.spans.len() + 2 * steps.len()).step_by(BAND) {
+            for (behind, step) in (0..).step_by(2).zip(&mut steps) {
+                let rows = band.saturating_sub(behind)..(band + BAND).saturating_sub(behind);
+                for row in overlap(&rows, &(step.rows.start - 2..step.rows.end + 1)) {
+                    self.visit(step, row);
+                }
+            }
+        }
+        let tally = &mut *self.tiles.tally;
+        tally.infiltration_m3 += self.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
+        tally.deepest_m = tally.deepest_m.max(self.top[0].reduce_max().into());
+        tally.fastest_m_s = tally.fastest_m_s.max(f64::from(self.top[1].reduce_max()).sqrt());
+    }
+
+    /// Drafts a row's discharges, which is the last thing that the row above it needs to be finished.
+    #[inline(always)]
+    fn visit(&mut self, step: &mut Step, row: usize) {
+        let [even, odd] = &mut step.drafts;
+        let (draft, above) = if row.is_multiple_of(2) { (even, odd) } else { (odd, even) };
+        self.open_outlets(row, row + 2 == step.rows.start);
+        self.draft(row, draft, above);
+        let row = row - 1;
+        if row + 1 >= step.rows.start && !self.spans[row].is_empty() {
+            self.limit(row, above, draft);
+            if row >= step.rows.start {
+                self.finish(row, step.start_s..step.end_s);
+            }
+        }
+    }
+
+    /// Sets the discharges of the free edges that drafting `row` reads, from the depths before the step. A north edge
+    /// depends on the row below its own, which the step before has only just finished.
+    #[inline(always)]
+    fn open_outlets(&mut self, row: usize, is_first: bool) {
+        let here = self.boundary.outlets.row(row).filter(|outlet| is_first || outlet.is_north());
+        for outlet in here.chain(self.boundary.outlets.row(row + 1).filter(|outlet| !outlet.is_north())) {
+            outlet.open(self.model.cell_m() as f32, self.tiles.water);
+        }
+    }
+
+    #[inline(always)]
+    fn draft(&mut self, row: usize, draft: &mut Draft, above: &mut Draft) {
+        let span = self.spans[row].clone();
+        if draft.span != span {
+            let stale = replace(&mut draft.span, span.clone());
+            draft.qx.part(stale.clone()).fill(0.0);
+            draft.qy.part(stale).fill(0.0);
+        }
+        if span.is_empty() {
+            return;
+        }
+        let (water, ground, stride) = (&*self.tiles.water, self.tiles.ground, self.block.stride);
+        let at = |layer: usize, row: usize| row * self.block.pitch() + layer * stride + span.start;
+        let (here, south) = (row * stride + span.start, (row + 1) * stride + span.start);
+        let around = Around {
+            bed: [&ground.bed[here..], &ground.bed[south..]],
+            depth: [&water[at(DEPTH, row)..], &water[at(DEPTH, row + 1)..]],
+            qx: [&water[at(QX, row) - 1..], &water[at(QX, row + 1) - 1..]],
+            qy: [&water[at(QY, row - 1)..], &water[at(QY, row)..], &water[at(QY, row + 1)..]],
+            roughness: match ground.n2 {
+                [] => Roughness::Uniform(self.model.uniform_n2()),
+                n2 => Roughness::Cells(&n2[here..], &n2[south..]),
+            },
+        };
+        rows::discharges(self.simd, self.constants, around, draft.qx.part(span.clone()), draft.qy.part(span.clone()));
+
+        for outlet in self.boundary.outlets.row(row) {
+            let (line, col) = match (outlet.layer, outlet.backward) {
+                (QX, backward) => (&mut draft.qx, outlet.col - usize::from(backward)),
+                (_, true) => (&mut above.qy, outlet.col),
+                (_, false) => (&mut draft.qy, outlet.col),
+            };
+            line.part(col..col + 1)[0] = water[outlet.face];
+        }
+        let (north, south) = (above.qy.from(span.start, false), draft.qy.from(span.start, false));
+        let faces = Faces { qx_wide: draft.qx.from(span.start, true), north, south };
+        rows::shares(self.simd, self.constants, faces, &water[at(DEPTH, row)..], draft.shares.part(span.clone()));
+    }
+
+    /// Writes a row's final discharges.
+    #[inline(always)]
+    fn limit(&mut self, row: usize, draft: &Draft, below: &Draft) {
+        let (span, block) = (self.spans[row].clone(), &self.block);
+        let own = draft.shares.from(span.start, false);
+        for (layer, q, beyond) in [(QX, &draft.qx, &own[1..]), (QY, &draft.qy, below.shares.from(span.start, false))] {
+            let limited = &mut self.tiles.water[row * block.pitch() + layer * block.stride..][span.clone()];
+            rows::limit(self.simd, q.from(span.start, false), own, beyond, limited);
+        }
+    }
+
+    /// Computes a row's depths from its final discharges and its sources, and records them.
+    #[inline(always)]
+    fn finish(&mut self, row: usize, time_s: Range<f64>) {
+        let (span, block) = (self.spans[row].clone(), self.block);
+        self.pour_and_drain(row, &time_s);
+
+        let (discharges, depth, carry) = split(&block, self.tiles.water, row);
+        let cells = Cells {
+            bed: &self.tiles.ground.bed[row * block.stride + span.start..],
+            rain: match self.tiles.rain {
+                Some(rain) => &rain[row * block.stride + span.start..],
+                None => self.uniform_rain.from(span.start, false),
+            },
+            depth: &mut depth[span.clone()],
+            carry: &mut carry[span.clone()],
+            before: self.before.part(span.clone()),
+            soaked: self.soaked.part(span.clone()),
+        };
+        if self.constants.soak > 0.0 {
+            rows::depths::<S, true>(self.simd, self.constants, faces(&block, discharges, span.start), cells);
+        } else {
+            rows::depths::<S, false>(self.simd, self.constants, faces(&block, discharges, span.start), cells);
+        }
+        self.impose_levels(row, time_s.end);
+        if (block.halo..block.halo + block.rows).contains(&row) {
+            self.record(row, time_s.end);
+        }
+    }
+
+    /// Adds a row's inflows to its carries, and counts them and the water that leaves over its free edges.
+    #[inline(always)]
+    fn pour_and_drain(&mut self, row: usize, time_s: &Range<f64>) {
+        for inflow in self.boundary.inflows.row(row) {
+            let m3 = inflow.series.integral(time_s.start, time_s.end);
+            split(&self.block, self.tiles.water, row).2[inflow.col] += (m3 / self.model.cell_m2()) as f32;
+            if self.owns(row, inflow.col) {
+                self.tiles.tally.inflow_m3 += m3;
+            }
+        }
+        for outlet in self.boundary.outlets.row(row) {
+            if self.owns(row, outlet.col) {
+                let depth_m = f64::from(self.tiles.water[outlet.face].abs()) * f64::from(self.constants.spread);
+                self.tiles.tally.outflow_m3 += depth_m * self.model.cell_m2();
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn impose_levels(&mut self, row: usize, time_s: f64) {
+        for level in self.boundary.levels.row(row) {
+            let bed = self.tiles.ground.bed[row * self.block.stride + level.col];
+            let imposed = (level.series.at(time_s) - f64::from(bed)).max(0.0) as f32;
+            let (_, depth, carry) = split(&self.block, self.tiles.water, row);
+            let held = f64::from(replace(&mut depth[level.col], imposed)) + f64::from(take(&mut carry[level.col]));
+            if self.owns(row, level.col) {
+                let added_m3 = (f64::from(imposed) - held) * self.model.cell_m2();
+                self.tiles.tally.inflow_m3 += added_m3.max(0.0);
+                self.tiles.tally.outflow_m3 -= added_m3.min(0.0);
+            }
+        }
+    }
+
+    /// Brings the records of one of the block's own rows up to date.
+    #[inline(always)]
+    fn record(&mut self, row: usize, time_s: f64) {
+        let block = &self.block;
+        let span = overlap(&self.spans[row], &(block.halo..block.halo + records::stride(block)));
+        if span.is_empty() {
+            return;
+        }
+        let own = span.start - block.halo..span.end - block.halo;
+        if self.constants.soak > 0.0 {
+            let soaked = self.soaked.from(span.start, false);
+            self.soaked_m[own.clone()].iter_mut().zip(soaked).for_each(|(sum, &depth)| *sum += f64::from(depth));
+        }
+        let (discharges, depth, _) = split(block, self.tiles.water, row);
+        let depths = [self.before.from(span.start, false), &depth[span.start..]];
+        let peaks = records::row(block, self.tiles.records, row - block.halo, own);
+        let faces = faces(block, discharges, span.start);
+        rows::peaks(self.simd, (self.constants, time_s as f32), faces, depths, peaks, &mut self.top);
+    }
+
+    fn owns(&self, row: usize, col: usize) -> bool {
+        let Block { rows, cols, halo, .. } = self.block;
+        (halo..halo + rows).contains(&row) && (halo..halo + cols).contains(&col)
+    }
+}
+
+/// A water tile up to the end of a row's discharges, and then that row's depths and carries.
+#[inline(always)]
+fn split<'a>(block: &Block, water: &'a mut [f32], row: usize) -> (&'a [f32], &'a mut [f32], &'a mut [f32]) {
+    const { assert!(QX < DEPTH && QY < DEPTH && CARRY == DEPTH + 1) };
+    let (discharges, rest) = water.split_at_mut(row * block.pitch() + DEPTH * block.stride);
+    let (depth, rest) = rest.split_at_mut(block.stride);
+    (discharges, depth, &mut rest[..block.stride])
+}
+
+/// The faces, from a column on, of the row with which `discharges` from [`split`] ends.
+#[inline(always)]
+fn faces<'a>(block: &Block, discharges: &'a [f32], col: usize) -> Faces<'a> {
+    let at = |layer: usize| discharges.len() - (DEPTH - layer) * block.stride + col;
+    Faces {
+        qx_wide: &discharges[at(QX) - 1..],
+        north: &discharges[at(QY) - block.pitch()..],
+        south: &discharges[at(QY)..],
+    }
+}

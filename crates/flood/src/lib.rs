@@ -1,0 +1,95 @@
+//! A local-inertial flood solver, written on Ledgerline's public API as one sequential list of tasks.
+//!
+//! [`solve`] is the whole program. `docs/flood.md` has the scheme and the scenario format.
+
+mod basin;
+mod clock;
+mod ground;
+mod kernel;
+mod recorder;
+mod settings;
+mod stock;
+mod survey;
+mod tally;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use fearless_simd::Level;
+use ledgerline::{Flow, Result, bad_input};
+pub use ledgerline_flood_io as io;
+use ledgerline_flood_io::{Field, Scenario};
+
+use basin::Basin;
+use clock::Clock;
+use recorder::Recorder;
+use settings::Settings;
+
+/// Water deeper than any sea means that the flow has turned unstable.
+const MOST_DEPTH_M: f64 = 12_000.0;
+/// So does water faster than any flood.
+const MOST_SPEED_M_S: f64 = 100.0;
+
+/// Solves the scenario in a file.
+pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
+    solve(flow, Model::new(Scenario::open(scenario.as_ref()).map_err(bad_input)?)?)
+}
+
+/// Lists the tasks of one flood, and the files that it leaves.
+pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
+    let model = Arc::new(model);
+    let mut clock = Clock::new(&model);
+    let mut basin = Basin::new(flow, &model)?;
+    let mut recorder = Recorder::new(flow, &model, &basin);
+    recorder.record(flow, &basin, 0.0)?;
+
+    // Each survey is read one batch late, so the nodes have work to do while it makes its way to them.
+    let mut pending = basin.survey(flow);
+    let mut survey = pending.read(flow, &model)?;
+    while let Some(batch) = clock.plan(&survey) {
+        basin.follow(flow, &survey);
+        basin.advance(flow, batch);
+        recorder.record(flow, &basin, batch.end_s)?;
+        survey = std::mem::replace(&mut pending, basin.survey(flow)).read(flow, &model)?;
+        flow.progress(survey.time_s / model.scenario.duration_s);
+    }
+
+    basin.measure(flow);
+    let last = basin.survey(flow);
+    recorder.finish(flow, &basin, &last, clock.steps)
+}
+
+/// A scenario, and how to solve it.
+pub struct Model {
+    scenario: Scenario,
+    settings: Settings,
+    level: Level,
+}
+
+impl Model {
+    /// Chooses the settings that a scenario leaves out, and refuses those that can't work.
+    pub fn new(scenario: Scenario) -> Result<Self> {
+        Ok(Self { settings: Settings::of(&scenario)?, scenario, level: Level::new() })
+    }
+
+    /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.
+    pub fn with_level(self, level: Level) -> Self {
+        Self { level, ..self }
+    }
+
+    fn cell_m(&self) -> f64 {
+        self.scenario.terrain.grid().cell_m()
+    }
+
+    fn cell_m2(&self) -> f64 {
+        self.cell_m() * self.cell_m()
+    }
+
+    /// Manning's n squared, if it is the same everywhere.
+    fn uniform_n2(&self) -> f32 {
+        match self.scenario.manning {
+            Field::Uniform(n) => (n * n) as f32,
+            Field::Raster(_) => f32::NAN,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The solver's settings, with a default for each that the scenario leaves out.
+//!
+//! No default depends on the number of nodes, and none that changes a result depends on the block size.
+
+use ledgerline::grid::Layout;
+use ledgerline::{Result, bad_input};
+use ledgerline_flood_io::{Field, Initial, Placement, Scenario};
+
+use crate::kernel::{CHUNK, LAYERS};
+
+/// Seven steps reach 15 cells, so the halo is one vector wide.
+const STEPS_PER_TASK: usize = 7;
+const MOST_STEPS_PER_TASK: usize = 63;
+/// Past this α a step leaves no room for the depth to grow before the next one is chosen.
+const MOST_ALPHA: f64 = 0.6;
+/// The most values that `Flow::read` returns at once.
+pub const MOST_READINGS: usize = (1 << 20) / size_of::<f32>();
+
+/// How a scenario is solved.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// How the grid is cut.
+    pub layout: Layout,
+    /// Steps that a task takes while its rows are in the cache.
+    pub steps_per_task: usize,
+    /// Steps that share one Δt.
+    pub steps_per_batch: usize,
+    /// Δt as a fraction of the time that the fastest signal takes to cross a cell.
+    pub alpha: f64,
+    /// The weight of a face's own discharge against its neighbours'.
+    pub theta: f64,
+    /// The longest Δt.
+    pub max_dt_s: f64,
+    /// How blocks are dealt to nodes.
+    pub placement: Placement,
+    /// Whether water can appear in any block, as opposed to spreading from inflows and level boundaries.
+    pub wet_anywhere: bool,
+}
+
+impl Settings {
+    /// The scenario's settings, or why it can't be solved with them.
+    pub fn of(scenario: &Scenario) -> Result<Self> {
+        let (given, grid) = (&scenario.solver, scenario.terrain.grid());
+        let steps_per_task = given.steps_per_task.unwrap_or(STEPS_PER_TASK);
+        let (alpha, theta) = (given.alpha.unwrap_or(0.5), given.theta.unwrap_or(0.9));
+        within("steps_per_task", steps_per_task as f64, 1.0, MOST_STEPS_PER_TASK as f64)?;
+        within("alpha", alpha, 0.01, MOST_ALPHA)?;
+        within("theta", theta, 0.7, 1.0)?;
+        if scenario.duration_s / scenario.output_every_s > (MOST_READINGS - 2) as f64 {
+            return Err(bad_input(format!("a gauge takes at most {MOST_READINGS} readings; raise output_every_s")));
+        }
+
+        let rains = scenario.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)));
+        let halo = (2 * steps_per_task + 1).next_multiple_of(CHUNK);
+        let (rows, cols) = given.block.map_or_else(|| default_block(grid.rows, grid.cols, rains), |side| (side, side));
+        let block = (rows.min(grid.rows).max(halo), cols.min(grid.cols).max(halo).next_multiple_of(CHUNK));
+        Ok(Self {
+            layout: Layout { cells: (grid.rows, grid.cols), block, halo, layers: LAYERS },
+            steps_per_task,
+            steps_per_batch: steps_per_batch(grid.rows * grid.cols),
+            alpha,
+            theta,
+            max_dt_s: given.max_dt_s.unwrap_or(10.0),
+            placement: given.placement.unwrap_or(if rains { Placement::Compact } else { Placement::Scattered }),
+            wet_anywhere: rains || !matches!(scenario.initial, Initial::Dry),
+        })
+    }
+}
+
+fn within(name: &str, value: f64, least: f64, most: f64) -> Result<()> {
+    if (least..=most).contains(&value) {
+        return Ok(());
+    }
+    Err(bad_input(format!("[solver] {name} is {value}; give a value from {least} to {most}, or leave it out")))
+}
+
+/// Blocks are wide, since a row's halo costs two whole vectors at every step. A small grid is cut into 16 blocks or a
+/// multiple of that, which share out evenly over the cores of one machine. Without rain they are smaller, so that the
+/// few that are wet can be spread.
+fn default_block(rows: usize, cols: usize, rains: bool) -> (usize, usize) {
+    const FEWEST_ROWS: usize = 64;
+    let (most_rows, most_cols) = if rains { (256, 512) } else { (256, 256) };
+    let (down, across) = (rows.div_ceil(most_rows), cols.div_ceil(most_cols));
+    if down * across >= 128 {
+        return (most_rows, most_cols);
+    }
+    let even = (down..down + 16).find(|down| (down * across).is_multiple_of(16)).unwrap_or(down);
+    (rows.div_ceil(even).max(FEWEST_ROWS), cols.div_ceil(across))
+}
+
+/// Every node hears the result of each batch. Large grids run on many nodes, where that takes longer.
+fn steps_per_batch(cells: usize) -> usize {
+    STEPS_PER_TASK
+        * match cells {
+            ..16_000_000 => 4,
+            16_000_000..128_000_000 => 8,
+            _ => 16,
+        }
+}

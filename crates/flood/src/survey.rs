@@ -1,0 +1,155 @@
+//! Gathering the blocks' tallies into one small tile that every node reads.
+//!
+//! The tasks form a tree whose shape depends on the blocks alone, so the sums have the same bits on any number of nodes.
+
+use ledgerline::grid::Layout;
+use ledgerline::{Error, Flow, Group, Read, Result, Tile};
+use ledgerline_flood_io::Window;
+
+use crate::Model;
+use crate::tally::Tally;
+
+const FAN_IN: usize = 32;
+const TALLY_WORDS: usize = size_of::<Tally>() / size_of::<u64>();
+
+/// The state of the whole flood at one time.
+pub struct Survey {
+    /// That time.
+    pub time_s: f64,
+    /// All the blocks' figures, merged.
+    pub tally: Tally,
+    /// A bit for each block that water can reach within the next two batches.
+    near: Vec<u64>,
+}
+
+impl Survey {
+    /// Whether water can reach a block within the next two batches.
+    pub fn is_near(&self, block: usize) -> bool {
+        self.near[block / 64] >> (block % 64) & 1 == 1
+    }
+}
+
+/// A survey whose tasks are in the list.
+pub struct Pending {
+    time_s: f64,
+    tile: Tile<u64>,
+}
+
+impl Pending {
+    /// Waits for the survey. It is an error if the flow has turned unstable.
+    pub fn read(&self, flow: &mut Flow, model: &Model) -> Result<Survey> {
+        let mut words = flow.read(self.tile)?;
+        let (tally, near) = split(&mut words);
+        match tally.fault() {
+            Some(fault) => Err(unstable(model, fault)),
+            None => Ok(Survey { time_s: self.time_s, tally: *tally, near: near.to_vec() }),
+        }
+    }
+}
+
+fn unstable(model: &Model, fault: crate::tally::Fault) -> Error {
+    let cell = ledgerline_flood_io::Cell { row: fault.row as usize, col: fault.col as usize };
+    let (x, y) = model.scenario.terrain.grid().centre(cell);
+    Error::msg(format!(
+        "the flow turned unstable by {:.1} s at row {}, column {} (x = {x:.1}, y = {y:.1}), where it reached a depth of \
+         {:.1} m and a speed of {:.1} m/s. Check the terrain, inflows and levels near that cell, and their units. \
+         The scheme is for slow, rough flow, with manning of 0.03 or more",
+        fault.time_s, cell.row, cell.col, fault.depth_m, fault.speed_m_s
+    ))
+}
+
+/// The blocks that water in `wet` can reach before a survey that is taken now has had its effect. Water moves by at
+/// most one cell in a step.
+pub fn blocks_near(model: &Model, wet: Window) -> impl Iterator<Item = usize> + use<> {
+    let Layout { cells, block, .. } = model.settings.layout;
+    let across = model.settings.layout.counts().1;
+    let reach = wet.grown(2 * model.settings.steps_per_batch + 1).overlap(Window::new(0, 0, cells.0, cells.1));
+    let blocks =
+        |cells: std::ops::Range<isize>, side: usize| cells.start as usize / side..(cells.end as usize).div_ceil(side);
+    reach.into_iter().flat_map(move |reach| {
+        blocks(reach.row_range(), block.0)
+            .flat_map(move |row| blocks(reach.col_range(), block.1).map(move |col| row * across + col))
+    })
+}
+
+/// The tree's tiles. Each holds a tally and then the bits of [`Survey::near`].
+#[derive(Default)]
+pub struct Tree {
+    /// Two trees, used in turn, since one survey is read after the next has been added. Each is a list of levels.
+    levels: [Vec<Vec<Tile<u64>>>; 2],
+    surveys: usize,
+    /// Holds the tiles of one level while the next is added.
+    level: Vec<(Tile<u64>, Group)>,
+}
+
+impl Tree {
+    /// Adds the tasks that merge the blocks' tallies. There is at least one block, and blocks are only ever appended.
+    pub fn gather(
+        &mut self,
+        flow: &mut Flow,
+        model: &std::sync::Arc<Model>,
+        tallies: &[(Tile<Tally>, Group)],
+        time_s: f64,
+    ) -> Pending {
+        let words = TALLY_WORDS + model.settings.layout.blocks().len().div_ceil(64);
+        let (turn, levels) = (self.surveys % 2, &mut self.levels[self.surveys % 2]);
+        self.surveys += 1;
+        // A parent lives with its first child.
+        let mut parent = |flow: &mut Flow, height: usize, index: usize, group: Group| {
+            levels.resize_with(levels.len().max(height + 1), Vec::new);
+            if index == levels[height].len() {
+                levels[height].push(flow.tile(&format!("survey {turn}.{height}.{index}"), words, group));
+            }
+            (levels[height][index], group)
+        };
+
+        self.level.clear();
+        for (index, children) in tallies.chunks(FAN_IN).enumerate() {
+            let (model, (tile, group)) = (model.clone(), parent(flow, 0, index, children[0].1));
+            flow.task("survey blocks", (reads(children), tile.write()), move |(children, words)| {
+                children.into_iter().flatten().for_each(|child| add_block(&model, words, &child[0]));
+            });
+            self.level.push((tile, group));
+        }
+        for height in 1.. {
+            let count = self.level.len();
+            if count == 1 {
+                break;
+            }
+            for index in 0..count.div_ceil(FAN_IN) {
+                let children = &self.level[index * FAN_IN..count.min((index + 1) * FAN_IN)];
+                let (tile, group) = parent(flow, height, index, children[0].1);
+                flow.task("merge surveys", (reads(children), tile.write()), |(children, words)| {
+                    children.into_iter().flatten().for_each(|child| add_survey(words, child));
+                });
+                self.level[index] = (tile, group);
+            }
+            self.level.truncate(count.div_ceil(FAN_IN));
+        }
+        Pending { time_s, tile: self.level[0].0 }
+    }
+}
+
+/// An array, so that a node that skips the task allocates nothing.
+fn reads<T: bytemuck::Pod>(children: &[(Tile<T>, Group)]) -> [Option<Read<T>>; FAN_IN] {
+    std::array::from_fn(|child| children.get(child).map(|child| child.0.read()))
+}
+
+fn split(words: &mut [u64]) -> (&mut Tally, &mut [u64]) {
+    let (tally, near) = words.split_at_mut(TALLY_WORDS);
+    (&mut bytemuck::cast_slice_mut(tally)[0], near)
+}
+
+fn add_block(model: &Model, words: &mut [u64], child: &Tally) {
+    let (tally, near) = split(words);
+    tally.merge(child);
+    for block in child.wet().into_iter().flat_map(|wet| blocks_near(model, wet)) {
+        near[block / 64] |= 1 << (block % 64);
+    }
+}
+
+fn add_survey(words: &mut [u64], child: &[u64]) {
+    let ((tally, near), (child_tally, child_near)) = (split(words), child.split_at(TALLY_WORDS));
+    tally.merge(&bytemuck::cast_slice(child_tally)[0]);
+    near.iter_mut().zip(child_near).for_each(|(near, child)| *near |= child);
+}

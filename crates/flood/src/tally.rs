@@ -1,0 +1,80 @@
+//! What a block reports: its share of the volume ledger, and the extremes that set the time step.
+
+use bytemuck::{Pod, Zeroable};
+use ledgerline_flood_io::{Volume, Window};
+
+/// The figures of one block, or of several merged. Volumes and counts run from the start, and extremes cover one batch.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Pod, Zeroable)]
+#[allow(missing_docs, reason = "the volumes are those of `Volume`")]
+pub struct Tally {
+    pub initial_m3: f64,
+    pub rain_m3: f64,
+    pub inflow_m3: f64,
+    pub outflow_m3: f64,
+    pub infiltration_m3: f64,
+    /// As of the last time that it was measured.
+    pub stored_m3: f64,
+    /// The area of a block's terrain.
+    pub area_m2: f64,
+    /// The rate at which rain falls on a block, where it comes from rasters.
+    pub rain_m3_s: f64,
+    pub deepest_m: f64,
+    pub fastest_m_s: f64,
+    pub cell_updates: u64,
+    /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
+    pub wet: [i64; 4],
+    /// The first sign of instability.
+    pub fault: Fault,
+}
+
+/// A cell whose water no real flood could have.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Pod, Zeroable)]
+pub struct Fault {
+    /// When it was noticed, or 0 for no fault.
+    pub time_s: f64,
+    /// The cell's row.
+    pub row: u64,
+    /// The cell's column.
+    pub col: u64,
+    /// The cell's greatest depth.
+    pub depth_m: f64,
+    /// The cell's greatest speed.
+    pub speed_m_s: f64,
+}
+
+impl Tally {
+    /// Takes in another's figures, except for its wet rectangle.
+    pub fn merge(&mut self, other: &Tally) {
+        self.initial_m3 += other.initial_m3;
+        self.rain_m3 += other.rain_m3;
+        self.inflow_m3 += other.inflow_m3;
+        self.outflow_m3 += other.outflow_m3;
+        self.infiltration_m3 += other.infiltration_m3;
+        self.stored_m3 += other.stored_m3;
+        self.deepest_m = self.deepest_m.max(other.deepest_m);
+        self.fastest_m_s = self.fastest_m_s.max(other.fastest_m_s);
+        self.cell_updates += other.cell_updates;
+        if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.time_s < ours.time_s)) {
+            self.fault = other.fault;
+        }
+    }
+
+    /// The first sign of instability, if there has been one.
+    pub fn fault(&self) -> Option<Fault> {
+        (self.fault.time_s > 0.0).then_some(self.fault)
+    }
+
+    /// The rectangle that holds a block's water, if it has any.
+    pub fn wet(&self) -> Option<Window> {
+        let [row, col, rows, cols] = self.wet;
+        (rows > 0).then_some(Window { row: row as isize, col: col as isize, rows: rows as usize, cols: cols as usize })
+    }
+
+    /// The volume ledger.
+    pub fn volume(&self) -> Volume {
+        let Tally { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, stored_m3, .. } = *self;
+        Volume { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, stored_m3 }
+    }
+}
