@@ -3,6 +3,7 @@
 //! After [`MAGIC`] come records, from [`Record::Begin`] to [`Record::End`]. Each is a 32-bit length, a 64-bit checksum
 //! and a postcard body. The checksum is seeded with the record's index, so a record that is lost or moved shows too.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -59,6 +60,12 @@ pub(crate) struct Span {
 impl Span {
     pub fn end(self) -> u64 {
         self.offset.saturating_add(self.bytes.into())
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "bytes {} to {}", self.offset, self.end())
     }
 }
 
@@ -155,6 +162,18 @@ fn place(staging: &Path, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
     opened.and_then(|file| file.write_all_at(bytes, offset)).at(&path)
 }
 
+/// Reads the part at `path` to its end, and checks all its checksums.
+pub fn check_part(path: &Path) -> Result<()> {
+    let mut reader = PartReader::open(path)?;
+    loop {
+        match reader.next()? {
+            Record::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
+            Record::End => return Ok(()),
+            _ => {}
+        }
+    }
+}
+
 /// Reads a part's records in order, checking each.
 pub(crate) struct PartReader<'a> {
     path: &'a Path,
@@ -188,21 +207,24 @@ impl<'a> PartReader<'a> {
     /// Sees to it that the piece just read is in its file in `staging`, with the bytes that its node hashed.
     pub fn settle(&mut self, staging: &Path, file: &str, span: Span, staged: bool) -> Result<()> {
         check_piece_name(file)?;
-        if staged {
-            let path = staging.join(file);
-            let bytes = self.room(span.bytes as usize)?;
-            File::open(&path).and_then(|file| file.read_exact_at(bytes, span.offset)).at(&path)?;
-        } else {
-            self.take(span.bytes as usize)?;
+        if !staged {
+            return place(staging, file, span.offset, self.payload(file, span)?);
         }
-        if XxHash3_64::oneshot(&self.buffer) != span.checksum {
-            let piece = format!("bytes {} to {} of {file}", span.offset, span.end());
-            return Err(match staged {
-                true => Error::Misfit(format!("{piece} changed after they were written. Do two exports overlap?")),
-                false => Error::damaged(self.path, format!("{piece} fail their checksum")),
-            });
+        let (path, bytes) = (staging.join(file), self.room(span.bytes as usize)?);
+        File::open(&path).and_then(|file| file.read_exact_at(bytes, span.offset)).at(&path)?;
+        if XxHash3_64::oneshot(bytes) != span.checksum {
+            return Err(Error::Misfit(format!("{span} of {file} changed once written. Do two exports overlap?")));
         }
-        if staged { Ok(()) } else { place(staging, file, span.offset, &self.buffer) }
+        Ok(())
+    }
+
+    /// The bytes that follow the record of a piece that is not staged.
+    fn payload(&mut self, file: &str, span: Span) -> Result<&[u8]> {
+        let (path, bytes) = (self.path, self.take(span.bytes as usize)?);
+        if XxHash3_64::oneshot(bytes) != span.checksum {
+            return Err(Error::damaged(path, format!("{span} of {file} fail their checksum")));
+        }
+        Ok(bytes)
     }
 
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {

@@ -1,0 +1,158 @@
+//! The programs that the command's tests run. Most are wrong on purpose, so don't copy them.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+use std::process::ExitCode;
+use std::thread::sleep;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ledgerline::raw::Kernel;
+use ledgerline::{Flow, Result, Tile, bad_input};
+use ledgerline_tasks::{Entry, List, mix};
+
+fn main() -> ExitCode {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let words: Vec<&str> = words.iter().map(String::as_str).collect();
+    // Only one node can make the folder.
+    if words.first() == Some(&"late") && std::fs::create_dir("late").is_ok() {
+        sleep(Duration::from_secs(1));
+    }
+    ledgerline::main(|flow| {
+        match words[..] {
+            ["braked", list, free] => braked(flow, list.as_ref(), free.parse()?)?,
+            ["random" | "late", seed] => random(flow, seed.parse()?)?,
+            ["bad-task", how] => bad_task(flow, how.into()),
+            ["hash-map"] => hash_map(flow),
+            ["sum"] => sum(flow)?,
+            ["noisy"] => noisy(flow),
+            ["output-twice"] => {
+                let tile = flow.tile::<u8>("a", 1, 0);
+                flow.task("twice", (tile.write(), tile.write()), |_| ());
+            }
+            ["bad-input"] => return Err(bad_input("no such basin")),
+            _ => panic!("no such test program: {words:?}"),
+        }
+        Ok(())
+    })
+}
+
+/// Runs a compiled list, in which each task after the first `free` dawdles while there is a folder called `brake`.
+fn braked(flow: &mut Flow, list: &Path, free: u64) -> Result<()> {
+    let list = List::open(list)?;
+    let (mut entries, mut number) = (list.entries(), 0);
+    while let Some(entry) = entries.next_entry() {
+        match entry {
+            Entry::Tile(tile) => {
+                let seed = tile.seed;
+                flow.tile_with(tile.name, tile.bytes as usize / 8, tile.group, move |words| mix::start(words, seed));
+            }
+            Entry::Task(task, accesses) => {
+                number += 1;
+                let inputs = accesses.iter().filter(|access| access.mode.reads()).count();
+                flow.task_raw(mix::NAME, task.fingerprint(), accesses, || {
+                    Kernel::new(mix::NAME, move |views| {
+                        for _ in (0..25).take_while(|_| number > free && Path::new("brake").exists()) {
+                            sleep(Duration::from_millis(20));
+                        }
+                        task.run(inputs, views);
+                        Ok(())
+                    })
+                })?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A random program on the typed API. What it reads from its tiles seeds the rest of its list.
+fn random(flow: &mut Flow, seed: u64) -> Result<()> {
+    let (mut rng, mut tiles, mut branches) = (Rng::with_seed(seed), Vec::<Tile<u32>>::new(), 0);
+    for step in 0..1000u32 {
+        if tiles.is_empty() || rng.u8(..30) == 0 {
+            let (name, len, group) = (format!("t{step}"), 1 + (rng.usize(..8000) >> rng.u8(..12)), rng.u64(..11));
+            tiles.push(match rng.bool() {
+                true => flow.tile(&name, len, group),
+                false => flow.tile_with(&name, len, group, move |words| words.fill(step)),
+            });
+        }
+        let [a, b, target] = [(); 3].map(|()| tiles[rng.usize(..tiles.len())]);
+        match rng.u8(..40) {
+            0 => {
+                rng.seed(rng.clone().u64(..) ^ u64::from(checksum(&flow.read(a)?)));
+                branches += 1;
+            }
+            // It sets one word, so the rest shows whether the buffer arrived zeroed.
+            1..10 => flow.task("poke", (a.read(), target.write()), |(a, target)| target[0] = checksum(a)),
+            10..15 => flow.task_with("fill", step, target.fill(), |step, target| target.fill(step)),
+            _ => flow.task("stir", (a.read(), target.update(), b.read()), |(a, target, b)| {
+                let salt = checksum(a).rotate_left(7) ^ checksum(b);
+                target.iter_mut().zip(0..).for_each(|(word, i)| *word = word.wrapping_mul(31).wrapping_add(salt ^ i));
+            }),
+        }
+    }
+    tiles.iter().fold(0, |offset, &tile| {
+        flow.export(tile, "tiles.bin", offset);
+        offset + 4 * tile.len() as u64
+    });
+    flow.report("branches", branches);
+    Ok(())
+}
+
+fn checksum(words: &[u32]) -> u32 {
+    words.iter().fold(1, |sum, word| sum.wrapping_mul(0x0100_0193) ^ word)
+}
+
+fn counters(flow: &mut Flow, count: u64) -> Vec<Tile<u64>> {
+    (0..count).map(|group| flow.tile(&format!("t{group}"), 1, group)).collect()
+}
+
+fn bad_task(flow: &mut Flow, how: String) {
+    for (number, tile) in (1..).zip(counters(flow, 101)) {
+        if number != 51 {
+            flow.task("good", tile.update(), |tile| tile[0] += 1);
+            continue;
+        }
+        flow.task_with("bad", how.clone(), tile.update(), |how, _| match &*how {
+            "panic" => panic!("no dry land"),
+            "segfault" => {
+                // SAFETY: there is none. Nothing is mapped there, and the crash is what the test is about.
+                unsafe { std::ptr::dangling_mut::<u64>().write_volatile(1) };
+                Ok(())
+            }
+            _ => Err("no dry land"),
+        });
+    }
+}
+
+/// A sum whose value depends on the order in which it is taken.
+fn sum(flow: &mut Flow) -> Result<()> {
+    let homes = counters(flow, 100);
+    let reduction = flow.reduction::<f64, _>("sum", 1, homes);
+    for (part, term) in reduction.parts().zip([1e16, 1.0, -1e16, 1.0].into_iter().cycle()) {
+        flow.task_with("term", term, part.write(), |term, part| part[0] = term);
+    }
+    let total = reduction.sum(flow);
+    let total = flow.read(total)?[0];
+    flow.report("sum", total);
+    Ok(())
+}
+
+/// Each process iterates a `HashMap` in an order of its own.
+fn hash_map(flow: &mut Flow) {
+    let tiles = counters(flow, 50);
+    for (previous, tile) in tiles.iter().zip(&tiles[1..]).enumerate().collect::<HashMap<_, _>>().into_values() {
+        flow.task("visit", (previous.read(), tile.update()), |(previous, tile)| tile[0] = previous[0] + 1);
+    }
+}
+
+/// A kernel with a random seed of its own, run often enough for the default audit to get to it.
+fn noisy(flow: &mut Flow) {
+    for tile in counters(flow, 3).into_iter().cycle().take(30_000) {
+        flow.task("noisy", tile.update(), |tile| {
+            sleep(Duration::from_micros(100));
+            tile[0] = RandomState::new().hash_one(tile[0]);
+        });
+    }
+}

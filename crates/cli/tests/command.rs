@@ -1,0 +1,129 @@
+//! The command's outside face: exit codes, the output folder, `status` and `verify`.
+
+mod support;
+
+use std::collections::HashSet;
+use std::fs;
+
+use support::{List, Scene, Task};
+
+#[test]
+fn the_report_has_every_field() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 1000));
+    let mut run = scene.start("--nodes 3 --save-every 0.1", &scene.braked(&list, 30));
+    run.until_saved(30);
+    scene.release();
+    let ended = run.wait().exact(&list);
+    for key in ["backup_bytes", "peak_receive_bytes", "peak_memory_bytes"] {
+        assert!(ended.count(key) >= 4096, "{key}");
+    }
+    assert!(ended.count("saves") >= 1 && ended.count("nodes") == 3);
+    assert_eq!(ended.report["list_hash"].as_str().unwrap().len(), 16);
+    let [run, total] = ["run_seconds", "total_seconds"].map(|key| ended.report[key].as_f64().unwrap());
+    assert!(0.0 < run && run < total);
+}
+
+#[test]
+fn status_shows_each_node_with_its_backup_on_another_machine() {
+    let (scene, list) = (Scene::new(), List::ring(7, 8, 1000));
+    let mut run = scene.start("--nodes 7 --machines 3 --save-every 0.1", &scene.braked(&list, 70));
+    let status = run.until_saved(70);
+    assert!(status.missing_tiles.is_empty() && status.tasks_done < list.tasks());
+    assert_eq!(status.nodes.iter().map(|node| node.node).collect::<Vec<_>>(), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(status.nodes.iter().flat_map(|node| &node.machine).collect::<HashSet<_>>().len(), 3);
+    for node in &status.nodes {
+        assert!(support::is_alive(node.pid()) && node.dir.as_ref().unwrap().is_dir());
+        assert!(node.address.as_ref().unwrap().starts_with("127."));
+        assert!(!node.backups.is_empty());
+        assert!(node.backups.iter().all(|&backup| status.nodes[backup].machine != node.machine));
+    }
+    scene.release();
+    run.wait().exact(&list);
+    assert!(status.nodes.iter().all(|node| !support::is_alive(node.pid())));
+}
+
+#[test]
+fn bad_usage_and_bad_input_exit_with_2() {
+    let scene = Scene::new();
+    let what = scene.tasks(&List::ring(2, 8, 1));
+    for options in ["--nodes 0", "--nodes 1001", "--save-every often", "--memory lots", "--workers 0"] {
+        scene.run(options, what).says(2, &[options.split(' ').next().unwrap()]);
+    }
+    scene.run("", "tasks absent.jsonl").failed(2, &["absent.jsonl"]);
+    scene.run("", "flood absent.toml").failed(2, &["absent.toml"]);
+    scene.run("", "./absent").failed(2, &["no program ./absent"]);
+    scene.run("", "list.jsonl").failed(2, &["goes after `tasks`"]);
+    for options in ["--nodes 3", "--sequential"] {
+        scene.run(options, "./program bad-input").failed(2, &["no such basin"]);
+    }
+    fs::write(scene.path("bad.jsonl"), "\n\n{\"tile\": \"a\", \"bytes\": 7}\n").unwrap();
+    scene.run("", "tasks bad.jsonl").failed(2, &["bad.jsonl: line 3: "]);
+}
+
+#[test]
+fn a_program_that_is_not_built_on_the_library_fails_and_does_not_hang() {
+    for options in ["--nodes 2", "--sequential"] {
+        let ended = Scene::new().run(options, "true");
+        assert!(matches!(ended.code, Some(1 | 2)) && ended.tiles.is_none() && ended.report["status"] == "failed");
+    }
+}
+
+#[test]
+fn dumps_are_the_tiles_bytes_and_no_earlier_result_outlasts_the_next_run() {
+    let (scene, list) = (Scene::new(), List::ring(5, 24_000, 3));
+    let what = scene.tasks(&list);
+    for options in ["--nodes 3 --dump", "--sequential --dump"] {
+        scene.run(options, what).exact(&list);
+        assert!((0..5).all(|tile| fs::read(scene.path(&format!("out/data/{tile}.bin"))).unwrap() == list.bytes(tile)));
+    }
+    fs::write(scene.path("out/notes.txt"), "mine").unwrap();
+    scene.run("--nodes 2", "./program bad-task error").failed(1, &[]);
+    let mut left: Vec<_> = fs::read_dir(scene.path("out")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    left.retain(|name| !name.to_string_lossy().starts_with('.'));
+    left.sort();
+    assert_eq!(left, ["notes.txt", "report.json"]);
+}
+
+#[test]
+fn verify_catches_each_kind_of_difference() {
+    let (scene, mut list) = (Scene::new(), List::ring(3, 64, 4));
+    let what = scene.tasks(&list);
+    let [verify, recompute] = ["", "--recompute"].map(|flag| format!("verify {flag} out {what}"));
+    scene.ledgerline(&verify).says(1, &["no complete run"]);
+    let ended = scene.run("--nodes 3", what).exact(&list);
+    scene.ledgerline(&verify).says(0, &["verified 3 tiles after 12 tasks"]);
+    scene.ledgerline(&recompute).says(0, &["digests"]);
+
+    let (path, tiles) = (scene.path("out/tiles.jsonl"), ended.tiles.unwrap());
+    let right = fs::read_to_string(&path).unwrap();
+    let hex = |key: &str| tiles[1][key].as_str().unwrap();
+    fs::write(&path, right.replace(hex("xxh3"), &"0".repeat(32))).unwrap();
+    scene.ledgerline(&verify).says(0, &[]);
+    scene.ledgerline(&recompute).says(1, &["tile \"t1\": the digest"]);
+    fs::write(&path, right.replace(hex("stamp"), &"0".repeat(16))).unwrap();
+    scene.ledgerline(&verify).says(1, &["tile \"t1\": the stamp"]);
+    fs::write(&path, right.replace("\"version\":11", "\"version\":8")).unwrap();
+    scene.ledgerline(&verify).says(1, &["tile \"t1\": the version is 8, and should be 11"]);
+    fs::write(&path, right.split_inclusive('\n').take(2).collect::<String>()).unwrap();
+    scene.ledgerline(&verify).says(1, &["the number of tiles"]);
+    fs::write(&path, right).unwrap();
+
+    // Stamps don't cover arguments, so only the list hash can tell these lists from the run's.
+    for (old, new) in [("\"work\":0", "\"work\":1"), ("\"bytes\":64", "\"bytes\":72")] {
+        fs::write(scene.path("list.jsonl"), list.text().replacen(old, new, 1)).unwrap();
+        scene.ledgerline(&verify).says(1, &["list hash", "Differences: 1"]);
+    }
+    list.task(Task::update(0, &[]));
+    scene.tasks(&list);
+    scene.ledgerline(&verify).says(1, &["the number of tasks"]);
+}
+
+#[test]
+fn verify_takes_a_users_program_and_compares_its_files() {
+    let scene = Scene::new();
+    scene.run("--nodes 3", "./program random 7").complete();
+    scene.ledgerline("verify --recompute out ./program random 7").says(0, &["verified"]);
+    scene.ledgerline("verify out ./program random 8").says(1, &[]);
+    fs::write(scene.path("out/tiles.bin"), "edited").unwrap();
+    scene.ledgerline("verify --recompute out ./program random 7").says(1, &["tiles.bin has other bytes"]);
+}

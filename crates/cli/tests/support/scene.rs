@@ -1,0 +1,83 @@
+//! A test's own folder, in which it runs the command.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use super::{Ended, List, Run};
+
+const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
+
+/// A folder in which commands run. A run's results are in `out`, and its state in `state`.
+///
+/// Command lines are given as one string and split at spaces, so paths in them are relative to the folder.
+pub struct Scene {
+    dir: TempDir,
+}
+
+impl Scene {
+    /// A new folder, in which `./program` is `examples/test_programs.rs`.
+    pub fn new() -> Self {
+        let scene = Self { dir: tempfile::tempdir().unwrap() };
+        let program = Path::new(COMMAND).with_file_name("examples").join("test_programs");
+        assert!(program.exists(), "the test programs are not built: add --examples to the test command");
+        std::os::unix::fs::symlink(program, scene.path("program")).unwrap();
+        scene
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// Writes a list, and returns the words that run it.
+    pub fn tasks(&self, list: &List) -> &'static str {
+        fs::write(self.path("list.jsonl"), list.text()).unwrap();
+        "tasks list.jsonl"
+    }
+
+    /// Like [`Scene::tasks`], but each task after the first `free` takes up to half a second until
+    /// [`Scene::release`]. The run all but stands still there, and still saves.
+    pub fn braked(&self, list: &List, free: u64) -> String {
+        self.tasks(list);
+        ledgerline_tasks::compile(&self.path("list.jsonl"), &self.path("list.compiled")).unwrap();
+        fs::create_dir(self.path("brake")).unwrap();
+        format!("./program braked list.compiled {free}")
+    }
+
+    pub fn release(&self) {
+        fs::remove_dir(self.path("brake")).unwrap();
+    }
+
+    /// `ledgerline` with these arguments.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(COMMAND);
+        command.current_dir(self.dir.path()).args(line.split_whitespace());
+        command
+    }
+
+    /// Runs any subcommand to its end.
+    pub fn ledgerline(&self, line: &str) -> Ended {
+        Run::start(self, self.command(line)).wait()
+    }
+
+    /// Starts `ledgerline run` with a state folder, so that it can be watched and resumed.
+    pub fn start(&self, options: &str, what: &str) -> Run<'_> {
+        Run::start(self, self.command(&format!("run --out out --state state {options} {what}")))
+    }
+
+    /// Runs `ledgerline run` to its end.
+    pub fn run(&self, options: &str, what: &str) -> Ended {
+        self.ledgerline(&format!("run --out out {options} {what}"))
+    }
+}
+
+/// Runs a list without faults, and checks its results and its exact traffic.
+impl List {
+    #[track_caller]
+    pub fn run_exactly(&self, options: &str) -> Ended {
+        let scene = Scene::new();
+        scene.run(options, scene.tasks(self)).exact(self)
+    }
+}
