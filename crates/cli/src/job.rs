@@ -8,7 +8,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use ledgerline_cluster::host::{self, is_python};
-use ledgerline_flood_io::Scenario;
+use ledgerline_flood::Model;
+use ledgerline_flood::io::Scenario;
 
 use crate::exit::bad_input;
 
@@ -64,7 +65,9 @@ fn tasks(list: &Path, scratch: &Path) -> Result<Job> {
 fn flood(path: &Path) -> Result<Job> {
     let scenario = Scenario::open(path).map_err(bad_input)?;
     scenario.check().map_err(bad_input)?;
-    built_in("flood", path, scenario.inputs().to_vec())
+    let inputs = scenario.inputs().to_vec();
+    Model::new(scenario).map_err(bad_input)?;
+    built_in("flood", path, inputs)
 }
 
 fn built_in(name: &str, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {

@@ -16,12 +16,14 @@ pub struct Args {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Program {
     Tasks,
+    Flood,
 }
 
 /// Runs the program, as a node or as the sequential reference.
 pub fn run(Args { program, input }: Args) -> anyhow::Result<()> {
     let code = ledgerline::main(|flow| match program {
         Program::Tasks => ledgerline_tasks::program(flow, &input),
+        Program::Flood => ledgerline_flood::program(flow, &input),
     });
     // The library has printed the error already.
     match code {

@@ -127,3 +127,16 @@ fn verify_takes_a_users_program_and_compares_its_files() {
     fs::write(scene.path("out/tiles.bin"), "edited").unwrap();
     scene.ledgerline("verify --recompute out ./program random 7").says(1, &["tiles.bin has other bytes"]);
 }
+
+#[test]
+fn a_flood_on_nodes_has_the_sequential_bytes() {
+    let scene = Scene::new();
+    let scenario = "terrain = { seed = 1, rows = 200, cols = 300, cell_m = 30 }\nduration_s = 600\nmanning = 0.05\n\
+                    edges = \"free\"\nrain_mm_h = [[0, 50]]\n[solver]\nblock = 64\n";
+    fs::write(scene.path("basin.toml"), scenario).unwrap();
+    fs::write(scene.path("wetter.toml"), scenario.replace("50]]", "51]]")).unwrap();
+    assert!(scene.run("--nodes 5", "flood basin.toml").complete().count("transfers") > 0);
+    scene.ledgerline("verify out flood basin.toml").says(0, &["verified"]);
+    scene.ledgerline("verify --recompute out flood basin.toml").says(0, &["files"]);
+    scene.ledgerline("verify out flood wetter.toml").says(1, &[]);
+}
