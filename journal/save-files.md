@@ -42,3 +42,18 @@ names the abandoned range in an order of its own.
 If a save trusted its index, rot in a tile that never changes would pass into every later save unseen. Each disk therefore
 reads and hashes what it reuses. The read may be served by the page cache, in which case it says nothing of the medium
 until those pages are evicted.
+
+## What a save costs the keeper
+
+One owner and its backup in one process, over loopback, with the CPU time of both:
+
+| tiles | pinned | until saved | CPU | restore to an empty disk |
+| --- | --- | --- | --- | --- |
+| 133 of 2 MiB, all changed | 30 to 35 ms | 0.2 to 0.35 s | 0.25 s | 0.7 s |
+| the same, none changed | 39 ms | 0.07 s | 0.07 s | |
+| the same, a run's first two saves | 0.06 to 0.7 s | 0.25 to 2 s | 0.3 to 1.7 s | |
+| 80,000 of 8 bytes, blobs in a B-tree | 94 to 110 ms | 0.4 s | 0.48 s | 0.17 s |
+| the same, in a hash map | 56 to 64 ms | 0.2 s | 0.29 s | 0.12 s |
+
+The first two saves fill pages that the file has never had. This virtual machine hands its free pages back to the host, and
+touching one again costs up to 2.5 ms a MiB, twenty times a copy into a page that it already has.

@@ -71,7 +71,7 @@ impl Draft {
             failed_syncs: shelf.failed_syncs(),
             shelf,
             rules,
-            blobs: Blobs::new(),
+            blobs: Blobs::default(),
             written: BTreeSet::new(),
             failure: None,
             arriving: None,
@@ -173,10 +173,9 @@ impl Draft {
     pub(crate) fn finish(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
         self.failure.take().map_or(Ok(()), Err)?;
         self.flush()?;
-        let keys = stored_keys(&manifest);
-        let blobs: Blobs = keys.iter().filter_map(|key| self.blobs.remove_entry(key)).collect();
+        let (keys, blobs) = (stored_keys(&manifest), self.blobs);
         let strict = self.rules.on(Rule::DiskHoldsAll);
-        if strict && blobs.len() < keys.len() {
+        if strict && !(blobs.len() == keys.len() && keys.iter().all(|key| blobs.contains_key(key))) {
             return Err(StoreError::Damaged);
         }
         // Even with nothing written, the sync shows that the file that was read back is still there.

@@ -19,7 +19,7 @@ use crate::space::{Extent, Extents, Space};
 pub(crate) const CHUNK: usize = 256 << 10;
 
 /// The address of some bytes, by their content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
     /// Their digest.
     pub digest: Digest,

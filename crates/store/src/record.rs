@@ -1,8 +1,8 @@
 //! The names of a disk's files, and the format of a manifest file.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use foldhash::{HashSet, HashSetExt};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::names::MAX_TILE_BYTES;
 use ledgerline_core::{Digest, NodeId, SaveId};
@@ -37,7 +37,7 @@ pub(crate) fn parse_name(name: &str) -> Option<(NodeId, bool)> {
 
 /// The keys of the bytes that a disk must hold for a manifest, each once, in the order of the entries.
 pub(crate) fn stored_keys(manifest: &Manifest) -> Vec<Key> {
-    let mut seen = BTreeSet::new();
+    let mut seen = HashSet::with_capacity(manifest.entries.len());
     manifest.entries.iter().filter_map(Key::of).filter(|key| seen.insert(*key) && !key.is_zeros()).collect()
 }
 

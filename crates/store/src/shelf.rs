@@ -1,10 +1,11 @@
 //! One owner's saves on one disk: a tiles file, and a manifest file for each save.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use foldhash::fast::FixedState;
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{NodeId, SaveId};
 use parking_lot::Mutex;
@@ -13,7 +14,8 @@ use crate::heap::{Blob, Heap};
 use crate::record::{self, Record, Unreadable};
 use crate::{Fs, Key, StoreError};
 
-pub(crate) type Blobs = BTreeMap<Key, Arc<Blob>>;
+/// The hasher is fixed, so that the simulator writes the same files every time.
+pub(crate) type Blobs = HashMap<Key, Arc<Blob>, FixedState>;
 
 /// A manifest on the disk, and the synced bytes that it keeps there.
 pub(crate) struct Kept {
