@@ -14,9 +14,11 @@ use super::valley::Valley;
 const POINTS_ACROSS: f64 = 240.0;
 /// Lattice points beyond each edge, which the bending of the lattice may bring into view.
 const MARGIN: f64 = 4.0;
-const ROUNDS: usize = 6;
+const ROUNDS: usize = 7;
 /// The slope of a hillside that drains nothing but itself.
 const STEEPEST: f64 = 0.42;
+/// The steepest slope between two lattice points.
+const CLIFF: f64 = 0.6;
 
 pub(super) struct Hills {
     /// Cells between lattice points.
@@ -58,6 +60,8 @@ impl Hills {
             hills.cut(&downstream, spacing * cell_m);
             downstream = hills.steepest_descent();
         }
+        hills.cut(&downstream, spacing * cell_m);
+        hills.slump(spacing * cell_m);
         hills
     }
 
@@ -117,6 +121,17 @@ impl Hills {
             best.1
         };
         (0..self.outlet.len()).map(from).collect()
+    }
+
+    /// Lowers the cliffs that are left where a long, high catchment borders a short one. A point that is lowered is
+    /// still above the neighbour that it fell towards, so this makes no pit.
+    fn slump(&mut self, spacing_m: f64) {
+        let points = 0..self.heights_m.len();
+        for point in points.clone().chain(points.rev()) {
+            let limits =
+                self.neighbours(point).map(|(other, distance)| self.heights_m[other] + CLIFF * distance * spacing_m);
+            self.heights_m[point] = limits.fold(self.heights_m[point], f64::min);
+        }
     }
 
     /// Sets every height from the one downstream, by the slope that suits the area drained.

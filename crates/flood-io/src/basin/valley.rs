@@ -51,9 +51,9 @@ impl Valley {
         let along = x.max(0.0) / self.reach;
         let wander = |which: u64, length: f64| self.noise.other(which).at(along / length, 0.0);
         // The bends fade out to the west, so that the river enters at the middle of that edge for every seed.
-        let middle = 0.5 * self.rows + ease(along / 4.0) * self.reach * (2.2 * wander(1, 5.0) + 0.4 * wander(2, 1.9));
+        let middle = 0.5 * self.rows + ease(along / 4.0) * self.reach * (2.2 * wander(1, 6.5) + 0.3 * wander(2, 2.3));
         let half_width = self.reach * (1.0 + 0.35 * wander(3, 2.3));
-        let meander = libm::sin(3.1 * along + 2.0 * wander(4, 1.7)) * (0.4 + 0.15 * wander(5, 1.1));
+        let meander = libm::sin(2.6 * along + 1.2 * wander(4, 2.1)) * (0.38 + 0.12 * wander(5, 1.1));
         (middle, half_width, middle + ease(along - 0.2) * half_width * meander)
     }
 }

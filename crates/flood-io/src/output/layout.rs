@@ -3,7 +3,6 @@
 
 use std::io::Cursor;
 
-use geotiff_core::geokeys::{self, GeoKeyValue};
 use geotiff_core::tags as geo;
 use tiff_reader::{ByteOrder, Tag, TagValue, constants as tiff};
 use tiff_writer::encoder;
@@ -15,7 +14,6 @@ use crate::{Grid, Window};
 pub(super) const NODATA: f32 = -9999.0;
 /// The side of a TIFF tile, called a chunk here to tell it from the runtime's tiles.
 pub(super) const CHUNK_SIDE: usize = 256;
-const PIXEL_IS_AREA: u16 = 1;
 /// Chunks start on page boundaries, so that no two owners write to one page.
 const PAGE: u64 = 4096;
 
@@ -71,7 +69,7 @@ impl Layout {
     fn encode(&self, crs: &Crs, is_big: bool) -> ledgerline::Result<Vec<u8>> {
         // Chunks are tiles' bytes as they are in memory.
         let order = if cfg!(target_endian = "big") { ByteOrder::BigEndian } else { ByteOrder::LittleEndian };
-        let mut tags = [self.image_tags(is_big), self.map_tags(crs)?].concat();
+        let mut tags = [self.image_tags(is_big), self.map_tags(), crs.tags.clone()].concat();
         tags.sort_by_key(|tag| tag.code);
         let mut out = Cursor::new(Vec::new());
         let start = encoder::write_header(&mut out, order, is_big)?;
@@ -115,23 +113,13 @@ impl Layout {
         ]
     }
 
-    fn map_tags(&self, crs: &Crs) -> ledgerline::Result<Vec<Tag>> {
+    fn map_tags(&self) -> Vec<Tag> {
         let Grid { west, north, cell_width, cell_height, .. } = self.grid;
-        let mut tags = vec![
+        vec![
             Tag::new(geo::TAG_MODEL_PIXEL_SCALE, TagValue::Double(vec![cell_width, cell_height, 0.0])),
             Tag::new(geo::TAG_MODEL_TIEPOINT, TagValue::Double(vec![0.0, 0.0, 0.0, west, north, 0.0])),
             Tag::new(geo::TAG_GDAL_NODATA, TagValue::Ascii(NODATA.to_string())),
-        ];
-        if !crs.keys.keys.is_empty() {
-            // The tie point above is a corner, even if the terrain's was a centre.
-            let mut keys = crs.keys.clone();
-            keys.set(geokeys::GT_RASTER_TYPE, GeoKeyValue::Short(PIXEL_IS_AREA));
-            let (directory, doubles, text) = keys.serialize()?;
-            tags.push(Tag::new(geo::TAG_GEO_KEY_DIRECTORY, TagValue::Short(directory)));
-            tags.extend((!doubles.is_empty()).then(|| Tag::new(geo::TAG_GEO_DOUBLE_PARAMS, TagValue::Double(doubles))));
-            tags.extend((!text.is_empty()).then(|| Tag::new(geo::TAG_GEO_ASCII_PARAMS, TagValue::Ascii(text))));
-        }
-        Ok(tags)
+        ]
     }
 }
 

@@ -43,7 +43,11 @@ struct Mask {
 
 pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
     let options = OpenOptions { block_cache_bytes: CACHE_BYTES, block_cache_slots: 4096, ..OpenOptions::default() };
-    let file = GeoTiffFile::open_with_options(path, options).map_err(|error| damaged(path, error))?;
+    let file = GeoTiffFile::open_with_options(path, options).map_err(|error| match error {
+        geotiff_reader::Error::NotGeoTiff => unplaced(path),
+        error => damaged(path, error),
+    })?;
+    refuse_sidecars(path, &file)?;
     let image = &file.tiff().ifds()[file.base_ifd_index()];
     let layout = image.raster_layout().map_err(|error| damaged(path, error))?;
     let block = match (image.tile_height(), image.tile_width()) {
@@ -58,7 +62,7 @@ pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
         let what = format!("its strips or tiles are over {} MiB each, so it can't be read in parts", CACHE_BYTES >> 20);
         return Err(Error::with_command(path, what, RETILE));
     }
-    let crs = Crs::from_keys(file.geokeys().clone(), gdal_item(image, "unittype"));
+    let crs = Crs::from_keys(file.geokeys(), image, gdal_item(image, "unittype"));
     let header = Header { grid: grid(path, &file, crs.unit_m)?, crs };
     let number =
         |text: Option<&str>| text.map(|text| text.trim().parse::<f64>().map_err(|e| damaged(path, e))).transpose();
@@ -85,11 +89,24 @@ fn damaged(path: &Path, cause: impl std::fmt::Display) -> Error {
     )
 }
 
+fn unplaced(path: &Path) -> Error {
+    let what = "this TIFF doesn't say where its cells are, and a .tfw or .aux.xml beside it is not read";
+    Error::with_command(path, what, "gdal_translate")
+}
+
+/// GDAL may keep a mask, nodata or a scale in a file beside the TIFF. To ignore it would give wrong heights.
+fn refuse_sidecars(path: &Path, file: &GeoTiffFile) -> Result<()> {
+    let notes = std::fs::read_to_string(path.with_added_extension("aux.xml")).unwrap_or_default();
+    let adds_nodata = notes.contains("<NoDataValue") && file.nodata().is_none();
+    if adds_nodata || notes.contains("<Scale>") || path.with_added_extension("msk").exists() {
+        let what = "its mask, nodata value or scale is in a .msk or .aux.xml file beside it, which is not read";
+        return Err(Error::with_command(path, what, "gdal_translate --config GDAL_TIFF_INTERNAL_MASK YES"));
+    }
+    Ok(())
+}
+
 fn grid(path: &Path, file: &GeoTiffFile, unit_m: f64) -> Result<Grid> {
-    let Some(to_map) = file.transform() else {
-        let what = "this TIFF doesn't say where its cells are (a .tfw or .aux.xml beside it is not read)";
-        return Err(Error::with_command(path, what, "gdal_translate"));
-    };
+    let to_map = file.transform().ok_or_else(|| unplaced(path))?;
     if to_map.skew_x != 0.0 || to_map.skew_y != 0.0 || to_map.pixel_width <= 0.0 || to_map.pixel_height >= 0.0 {
         return Err(Error::with_command(path, "the grid is rotated or flipped, and must be north-up", "gdalwarp"));
     }

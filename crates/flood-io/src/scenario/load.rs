@@ -45,6 +45,10 @@ impl Scenario {
     /// Reads the cells of the gauges and inflows, and small rasters whole, so that a fault in them refuses a run before
     /// it starts. For the launcher to call once.
     pub fn check(&self) -> Result<()> {
+        if self.inputs.len() <= 1 {
+            // The terrain is generated, and there is no other raster.
+            return Ok(());
+        }
         for cell in self.inflows.iter().map(|inflow| inflow.cell).chain(self.gauges.iter().map(|gauge| gauge.cell)) {
             self.terrain.at(cell)?;
         }

@@ -79,14 +79,20 @@ fn rows(text: &str, separator: u8) -> csv::Result<Vec<Row>> {
             rows.push(Row { line, cells });
         }
     }
-    // A comment sign may also stand before the heading, as NumPy writes it.
-    rows.retain(|row| !row.cell(0).starts_with('#') || time_unit_s(row.cell(0)).is_some());
+    rows.retain(|row| !row.is_comment());
     Ok(rows)
 }
 
 impl Row {
     fn cell(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", String::as_str)
+    }
+
+    /// NumPy puts a comment sign before the heading too, and a spreadsheet's errors, such as #N/A, start with one.
+    fn is_comment(&self) -> bool {
+        let Some(rest) = self.cell(0).strip_prefix('#') else { return false };
+        let is_error = self.numbers() > 0 && rest.starts_with(|c: char| c.is_ascii_uppercase() || c == '#');
+        !is_error && time_unit_s(rest).is_none()
     }
 
     fn numbers(&self) -> usize {
@@ -99,11 +105,12 @@ impl Row {
 fn layout<'a>(rows: &'a [Row], quantity: &Quantity) -> Result<(Columns, &'a [Row]), (usize, String)> {
     let expected = format!("Head the columns `time_s` and `{}`, with values in those units", quantity.key);
     let above = &rows[..rows.iter().position(|row| row.numbers() >= 2).unwrap_or(rows.len())];
-    let time_in = |row: &Row| row.cells.iter().position(|cell| time_unit_s(cell).is_some());
+    let names_time = |row: &Row| row.cells.iter().any(|cell| time_unit_s(cell).is_some());
     let heading = |at: usize| {
         let units = above.get(at + 1).filter(|row| row.numbers() == 0);
         let headings = headings(&above[at], units);
-        let time = time_in(&above[at])?;
+        let time = only(&above[at].cells, |name| name == ["time", "s"])
+            .or_else(|| only(&above[at].cells, |name| time_unit_s(&name.join(" ")).is_some()))?;
         let columns = Columns {
             time,
             value: quantity.column(&headings)?,
@@ -116,7 +123,7 @@ fn layout<'a>(rows: &'a [Row], quantity: &Quantity) -> Result<(Columns, &'a [Row
         Some(found) => found,
         None => {
             let titles = rows.iter().take_while(|row| row.numbers() == 0).count();
-            let unknown = above.iter().rfind(|row| time_in(row).is_some() && row.cells.len() > 1);
+            let unknown = above.iter().rfind(|row| names_time(row) && row.cells.len() > 1);
             if let Some(row) = unknown.or(rows[..titles].iter().rfind(|row| row.cells.len() > 1)) {
                 let what = format!("can't tell the columns or their units from `{:.80}`", row.cells.join(", "));
                 return Err((row.line, format!("{what}. {expected}")));
@@ -145,6 +152,12 @@ fn words(heading: &str) -> Vec<String> {
     heading.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_owned).collect()
 }
 
+/// The column whose heading's words fit, if there is exactly one.
+fn only(headings: &[String], fits: impl Fn(&[String]) -> bool) -> Option<usize> {
+    let mut found = (0..headings.len()).filter(|&column| fits(&words(&headings[column])));
+    found.next().filter(|_| found.next().is_none())
+}
+
 /// Seconds in the unit of a time column with this heading.
 fn time_unit_s(heading: &str) -> Option<f64> {
     let words = words(heading);
@@ -163,12 +176,8 @@ fn time_unit_s(heading: &str) -> Option<f64> {
 impl Quantity {
     /// The one column whose heading is the key, or failing that a name of the quantity, or ends in its unit.
     fn column(&self, headings: &[String]) -> Option<usize> {
-        let only = |fits: &dyn Fn(&[String]) -> bool| {
-            let mut found = (0..headings.len()).filter(|&column| fits(&words(&headings[column])));
-            found.next().filter(|_| found.next().is_none())
-        };
         let in_unit = |words: &[String]| (0..words.len()).any(|from| self.units.contains(&&*words[from..].concat()));
-        only(&|heading| heading == words(self.key))
-            .or_else(|| only(&|heading| in_unit(heading) || self.names.contains(&&*heading.concat())))
+        only(headings, |heading| heading == words(self.key))
+            .or_else(|| only(headings, |heading| in_unit(heading) || self.names.contains(&&*heading.concat())))
     }
 }

@@ -1,0 +1,94 @@
+use ledgerline::{Flow, Group};
+use ledgerline_flood_io::{Cell, Gauge, Grid, Map, Plane, Raster, Window, gauges_csv, snapshot_file, write_maps};
+
+use crate::{Folder, assert_refused, fixture, known};
+
+/// The square of a depth: dry in the west, and NaN in one cell.
+fn stored(row: isize, col: isize) -> f32 {
+    match (row, col) {
+        (17, 203) => f32::NAN,
+        (_, ..200) => 0.0,
+        _ => ((row + col) as f32 / 64.0).powi(2),
+    }
+}
+
+/// Writes `d.tif` and `d.png` from blocks with a rim, leaving out the dry ones.
+fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
+    let folder = Folder::new();
+    let mut flow = Flow::sequential(Some(&folder.path("out")));
+    let mut planes = Vec::new();
+    for row in (0..terrain.grid().rows).step_by(rows) {
+        for col in (0..terrain.grid().cols).step_by(cols).filter(|col| col + cols > 200) {
+            let (cells, group) = (Window::new(row, col, rows, cols), Group::from(planes.len() as u64));
+            let all = cells.grown(1);
+            let values: Vec<f32> =
+                all.row_range().flat_map(|row| all.col_range().map(move |col| stored(row, col))).collect();
+            let tile =
+                flow.tile_with(&format!("{row} {col}"), all.cells(), group, move |tile| tile.copy_from_slice(&values));
+            planes.push(Plane { tile, group, cells, start: all.cols + 1, stride: all.cols });
+        }
+    }
+    let map = Map { file: "d.tif".into(), planes, absent: 0.0, convert: f32::sqrt, picture: Some("d.png".into()) };
+    let written = write_maps(&mut flow, terrain, &[map]);
+    flow.close(written).unwrap();
+    folder
+}
+
+fn slope_with_a_hole(rows: usize, cols: usize) -> Raster {
+    Raster::from_fn(
+        Grid::new(rows, cols, 5.0),
+        |cell| if cell.row < 8 && cell.col < 8 { f64::NAN } else { cell.row as f64 },
+    )
+}
+
+#[test]
+fn maps_hold_every_cell_and_are_the_same_bytes_for_any_blocks() {
+    let terrain = slope_with_a_hole(300, 530);
+    let runs = [(256, 256), (37, 91), (1000, 1000)].map(|block| write(&terrain, block));
+    for file in ["out/d.tif", "out/d.png"] {
+        let bytes = runs.each_ref().map(|run| std::fs::read(run.path(file)).unwrap());
+        assert!(bytes[0] == bytes[1] && bytes[0] == bytes[2], "{file}");
+    }
+    let depth = |row, col| if row < 8 && col < 8 { f64::NAN } else { stored(row, col).sqrt().into() };
+    let expected = (0..300).flat_map(|row| (0..530).map(move |col| depth(row, col))).collect();
+    let map = Raster::open(&runs[0].path("out/d.tif")).unwrap();
+    assert!(known(map.read(map.grid().window()).unwrap()) == known(expected));
+}
+
+#[test]
+fn maps_keep_the_grid_and_the_coordinate_system() {
+    for form in ["strips.tif", "pixel_is_point.tif", "own_projection.tif", "feet.tif", "ascii.asc"] {
+        let terrain = Raster::open(&fixture(form)).unwrap();
+        let run = write(&terrain, (16, 16));
+        let grid = *Raster::open(&run.path("out/d.tif")).unwrap().grid();
+        assert_eq!(Grid { unit_m: terrain.grid().unit_m, ..grid }, *terrain.grid(), "{form}");
+        let in_mercator = format!("vertical_unit = 'm'\ninitial_depth = {:?}", fixture("web_mercator.tif"));
+        assert_refused(run.scenario_on("out/d.tif", &in_mercator), "its coordinate system is not the terrain's");
+        run.scenario_on(fixture(form), "vertical_unit = 'm'\ninitial_depth = 'out/d.tif'").unwrap();
+    }
+}
+
+#[test]
+fn a_large_grid_is_shrunk_into_a_picture_of_water_on_land() {
+    let run = write(&slope_with_a_hole(300, 3000), (256, 512));
+    let file = std::io::BufReader::new(std::fs::File::open(run.path("out/d.png")).unwrap());
+    let mut reader = png::Decoder::new(file).read_info().unwrap();
+    let mut bytes = vec![0; reader.output_buffer_size().unwrap()];
+    assert_eq!(reader.next_frame(&mut bytes).unwrap().width, 750);
+    let [nodata, land, shallow, deep] =
+        [(1, 1), (20, 49), (20, 50), (74, 749)].map(|(y, x)| bytes.as_chunks::<3>().0[y * 750 + x]);
+    assert_eq!(nodata, [255; 3]);
+    assert!(land[1] > land[2] && shallow[2] > shallow[1] && deep[1] < shallow[1], "{land:?} {shallow:?} {deep:?}");
+}
+
+#[test]
+fn gauge_names_stay_text() {
+    let gauges = ["a, \"b\"", "=1+1", "Brücke"].map(|name| Gauge { name: name.into(), cell: Cell { row: 0, col: 0 } });
+    let csv = gauges_csv(&gauges, &[0.0, 0.5], |time, gauge| (time * gauge) as f32 * 0.1);
+    assert_eq!(String::from_utf8(csv).unwrap(), "time_s,\"a, \"\"b\"\"\",'=1+1,Brücke\n0,0,0,0\n0.5,0,0.1,0.2\n");
+}
+
+#[test]
+fn snapshot_names_sort_by_time() {
+    assert_eq!([600.0, 86_400.0].map(snapshot_file), ["depth_000600s.tif", "depth_086400s.tif"]);
+}

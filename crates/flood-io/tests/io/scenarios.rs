@@ -1,0 +1,111 @@
+use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Placement, Scenario, Window};
+
+use crate::{Folder, TERRAIN, assert_refused, fixture, known};
+
+const ALL: Window = Window { row: 0, col: 0, rows: 2, cols: 3 };
+
+fn grid_of(values: &str) -> String {
+    TERRAIN.replace("1 2 3\n4 -9999 6.5", values)
+}
+
+#[test]
+fn every_key_reaches_the_solver_in_metres_and_seconds() {
+    let coarse = "ncols 2\nnrows 1\nxllcorner 90\nyllcorner 200\ncellsize 20\n3600000e-3 7200\n";
+    let folder = Folder::new()
+        .with("t.prj", "PROJCS[\"P\",UNIT[\"Meter\",1.0]]")
+        .with("land/n.asc", grid_of("0.03 0.04 0.05\n0.06 -9999 0.08"))
+        .with("h.asc", grid_of("-9999 0.5 0\n0 0 0"))
+        .with("radar.asc", coarse)
+        .with("tide.csv", "time_h,level_m\n0,-1\n1,2\n");
+    let keys = r#"version = 1
+        manning = 'land\n.asc'
+        edges = "closed"
+        rain_mm_h = [[0, 36], [600, "radar.asc"], [900, "radar.asc"]]
+        infiltration_mm_h = 3.6
+        initial_depth = "h.asc"
+        output_every_s = 1000
+        snapshots_s = [1800, 60]
+        snapshot_every_s = 1800
+        inflow = [{ x = 130, y = 200, m3_s = [[0, 0], [600, 100]] }]
+        gauge = [{ name = "Brücke", x = 110.0, y = 215.0 }]
+        level = [{ edge = "north", from = 130, to = 110, level_m = "tide.csv" }, { edge = "east", level_m = 7 }]
+        solver = { block = 64, placement = "scattered" }"#;
+    let scenario = folder.scenario(keys).unwrap();
+
+    assert_eq!(
+        known(scenario.manning.read(ALL).unwrap()),
+        [Some(0.03), Some(0.04), Some(0.05), Some(0.06), None, Some(0.08)]
+    );
+    let mm_s = |spell: usize| {
+        scenario.rain[spell].m_s.read(ALL).unwrap().iter().map(|m_s| (m_s * 1e3) as f32).collect::<Vec<_>>()
+    };
+    assert_eq!((mm_s(0), mm_s(1)), (vec![0.01; 6], vec![1.0, 2.0, 2.0, 1.0, 2.0, 2.0]));
+    assert_eq!((scenario.rain[1].from_s, scenario.infiltration_m_s as f32), (600.0, 1e-6));
+    let Initial::Depth(depth) = &scenario.initial else { panic!("no initial depth") };
+    assert_eq!(depth.read(ALL).unwrap(), [0.0, 0.5, 0.0, 0.0, 0.0, 0.0]);
+    assert_eq!(scenario.gauge_times_s(), [0.0, 1000.0, 2000.0, 3000.0, 3600.0]);
+    assert_eq!(scenario.snapshots_s, [60.0, 1800.0, 3600.0]);
+    assert_eq!((scenario.inflows[0].cell, scenario.inflows[0].m3_s.at(300.0)), (Cell { row: 1, col: 2 }, 50.0));
+    assert_eq!((&*scenario.gauges[0].name, scenario.gauges[0].cell), ("Brücke", Cell { row: 0, col: 1 }));
+    let levels: Vec<_> =
+        scenario.levels.iter().map(|level| (level.edge, level.cells, level.level_m.at(1800.0))).collect();
+    assert_eq!(levels, [(Edge::North, Window::new(0, 1, 1, 2), 0.5), (Edge::East, Window::new(0, 2, 2, 1), 7.0)]);
+    assert_eq!((scenario.edges, scenario.solver.block), (Edges::Closed, Some(64)));
+    assert_eq!(scenario.solver.placement, Some(Placement::Scattered));
+    let inputs = ["s.toml", "t.asc", "t.prj", "land/n.asc", "radar.asc", "h.asc", "tide.csv"];
+    assert_eq!(scenario.inputs(), inputs.map(|name| folder.path(name)));
+}
+
+#[test]
+fn gauge_times_do_not_drift() {
+    let times = Folder::new().scenario("output_every_s = 0.1").unwrap().gauge_times_s();
+    assert_eq!(times, (0..=36_000).map(|tenths| f64::from(tenths) / 10.0).collect::<Vec<_>>());
+}
+
+#[test]
+fn faults_are_named_with_their_line() {
+    let folder = Folder::new()
+        .with("holes.asc", grid_of("0.03 -9999 0.03\n0.03 0.03 0.03"))
+        .with("classes.asc", grid_of("41 42 43\n21 22 23"))
+        .with("beside.asc", TERRAIN.replace("xllcorner 100", "xllcorner 110"));
+    let gauge = |name: &str, x, y| format!("[[gauge]]\nname = {name:?}\nx = {x}\ny = {y}\n");
+    for (keys, words) in [
+        ("maning = 0.03", "s.toml: line 3: unknown field `maning`"),
+        ("version = 2", "line 3: this Ledgerline reads only `version = 1`"),
+        ("edges = “free”", "U+201C"),
+        ("manning = 0", "line 3: `manning` is 0, and must be from 0.001 to 10"),
+        ("manning = '0.03'", "Write a number without quotes"),
+        ("manning = \"land\\n.asc\"", "write paths with /"),
+        ("manning = 'holes.asc'", "holes.asc: `manning` is nodata at x = 115, y = 215"),
+        ("manning = 'classes.asc'", "`manning` is 41"),
+        ("manning = 'beside.asc'", "must cover the terrain"),
+        ("rain_mm_h = [0, 50]", "line 3: `rain_mm_h` has 0, and takes"),
+        ("rain_mm_h = [[60, 1], [0, 2]]", "Put the times in rising order"),
+        ("rain_mm_h = nan", "`rain_mm_h` has nan"),
+        ("output_every_s = 0", "`output_every_s` is 0"),
+        ("snapshots_s = [4000]", "`snapshots_s` is 4000"),
+        ("initial_level_m = 1\ninitial_depth = 't.asc'", "not both"),
+        ("[solver]\nalpha = 7", "`alpha` is 7"),
+        (&gauge("bridge", 99, 205), "line 5: gauge \"bridge\", at x = 99, y = 205, is outside the terrain"),
+        (&gauge("bridge", 205, 105), "Swap x and y"),
+        (&gauge("bridge", 115, 205), "line 5: gauge \"bridge\", at x = 115, y = 205, is on a nodata cell"),
+        (&gauge("a", 105, 205).repeat(2), "line 8: the gauge's name \"a\" is empty or taken"),
+        ("[[inflow]]\nx = 115\ny = 205\nm3_s = 1", "inflow 1, at x = 115, y = 205, is on a nodata cell"),
+        ("[[inflow]]\nx = 0\ny = 0\nm3_s = 1\nname = 'weir'", "inflow \"weir\", at x = 0, y = 0, is outside"),
+        ("level = [{ edge = 'west', from = 100, to = 130, level_m = 1 }]", "this stretch has no cell"),
+        ("level = [{ edge = 'west', level_m = 1 }, { edge = 'west', to = 210, level_m = 2 }]", "overlaps"),
+    ] {
+        assert_refused(folder.scenario(keys), words);
+    }
+    let other_system = format!("manning = {:?}", fixture("web_mercator.tif"));
+    assert_refused(folder.scenario_on(fixture("strips.tif"), &other_system), "gdalwarp -t_srs EPSG:32611");
+}
+
+#[test]
+fn opening_reads_no_cell_but_a_gauge_on_nodata_still_fails_its_window() {
+    let scenario = "\u{feff}terrain = 't.asc'\r\nduration_s = 1\r\n[[gauge]]\r\nname = 'g'\r\nx = 115\r\ny = 205\r\n";
+    let folder = Folder::new().with("s.toml", scenario);
+    let terrain = Scenario::open(&folder.path("s.toml")).unwrap().terrain;
+    assert_eq!(terrain.read(Window::new(0, 0, 1, 3)).unwrap(), [1.0, 2.0, 3.0]);
+    assert_refused(terrain.read(ALL), "gauge \"g\"");
+}
