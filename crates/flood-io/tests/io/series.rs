@@ -45,7 +45,7 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("m3_s,time_s\n1,0\n#N/A,300\n2,600\n", "line 3: m3_s: `#N/A` is not a number"),
         ("time_s,m3_s\n00:00,1\n00:10,2\n", "line 2: the time: `00:00` is not a number"),
         ("time_s,flow_cfs\n0,0\n", "line 1: can't tell the columns or their units"),
-        ("time,flow\ns,l/s\n0,0\n", "line 1: can't tell the columns or their units"),
+        ("time,flow\ns,l/s\n0,0\n", "line 2: can't tell the columns or their units from `s, l/s`"),
         ("day,hour,flow\n1,0,5\n1,1,6\n", "line 1: can't tell the columns or their units"),
         ("Stunden;Abfluss\n0;0\n", "line 1: can't tell the columns or their units"),
         ("# hours,cfs\n0,0\n", "line 1: can't tell the columns or their units"),
