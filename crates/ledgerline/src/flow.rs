@@ -28,7 +28,7 @@ pub struct Flow {
 impl Flow {
     /// Joins the run that started this process, or else begins a sequential one. [`main`](crate::main) calls this.
     pub fn open() -> Self {
-        Self::alone(Sequential::from_env())
+        crate::node::join().unwrap_or_else(|| Self::alone(Sequential::from_env()))
     }
 
     /// Begins a sequential run whatever the environment says, with results in `out` if it is given. For tests.

@@ -26,6 +26,7 @@ mod error;
 mod flow;
 pub mod grid;
 mod kernel;
+mod node;
 pub mod npy;
 mod outputs;
 mod placement;
@@ -34,6 +35,7 @@ mod reduce;
 mod sequential;
 mod tiling;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
 pub use access::{Accesses, Read, Tile, Written};
@@ -55,7 +57,8 @@ pub use tiling::{Block, Tiling};
 /// `ledgerline-out`, if the program exports anything.
 pub fn main(program: impl FnOnce(&mut Flow) -> Result<()>) -> ExitCode {
     let mut flow = Flow::open();
-    let outcome = program(&mut flow);
+    let outcome = catch_unwind(AssertUnwindSafe(|| program(&mut flow)))
+        .unwrap_or_else(|panic| Err(anyhow::anyhow!("the program panicked: {}", kernel::panic_message(&*panic))));
     match flow.close(outcome) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

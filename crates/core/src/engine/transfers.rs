@@ -122,6 +122,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         !(self.transfers.outbox.is_empty() && self.transfers.listed.is_empty())
     }
 
+    /// About how many bytes of tiles [`Engine::poll_messages`] would hand out, going by the newest few.
+    pub fn bytes_to_send(&self) -> u64 {
+        let size = |message: &Message| if let Message::Have(_, buffer) = message { buffer.bytes().len() } else { 0 };
+        self.transfers.outbox.iter().rev().take(4).map(|(_, message, _)| size(message) as u64).sum()
+    }
+
     /// Hands out every message that is due. The longer between calls, the more each one covers.
     ///
     /// Send a `Have`, `Gone` or `Ask` only on a link that is up; the others open one. Give each pin back with

@@ -1,0 +1,217 @@
+//! The node process: the threads, sockets and files around one [`Engine`].
+//!
+//! The program's own thread walks ([`walker`]). Workers run kernels ([`worker`]). One thread waits on the sockets
+//! ([`pump`]), one on the agent ([`control`]), and one spills ([`disk`]). They all work on the engine under one lock,
+//! and whoever has changed it does what has become due, so a task or a message seldom passes between threads.
+//!
+//! Locks are taken in this order: the links, the walk's batch, the state.
+
+mod control;
+mod crash;
+mod disk;
+mod link;
+mod links;
+mod missing;
+mod pump;
+mod start;
+mod walker;
+mod worker;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use ledgerline_core::control::{Launch, Report};
+use ledgerline_core::engine::{Action, Fault};
+use ledgerline_core::walk::Batch;
+use ledgerline_core::{TileId, job::Writer};
+use ledgerline_results::PartWriter;
+use ledgerline_store::{Keeper, Spilled};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+pub(crate) use start::join;
+
+use crate::kernel::{Kernel, panic_message};
+use crate::outputs::Outputs;
+
+type Engine = ledgerline_core::Engine<Kernel, Arc<Spilled>>;
+
+/// How long a thread with a core of its own tries for the state's lock before it sleeps.
+const LOCK_SPIN: Duration = Duration::from_micros(100);
+
+/// Everything that a node's threads share. It lives as long as the process.
+struct Node {
+    launch: Launch,
+    born: Instant,
+    agent: &'static control::Agent,
+    keeper: Keeper,
+    disk: disk::Disk,
+    pump: pump::Pump,
+    /// What the walk has found and the engine has yet to take in.
+    batch: Mutex<Batch<Kernel>>,
+    state: Mutex<State>,
+    wake_worker: Condvar,
+    wake_walker: Condvar,
+    /// Whether the engine has work, for a polling worker to look at without the lock.
+    has_work: AtomicBool,
+    /// Whether borrowed workers may go on.
+    borrowing: AtomicBool,
+    busy_nanos: AtomicU64,
+    /// The program's own progress in millionths, or `u32::MAX`.
+    progress: AtomicU32,
+    /// The names of this node's tiles, ascending by number.
+    names: RwLock<Vec<(TileId, String)>>,
+    delivery: OnceLock<(Outputs, PartWriter)>,
+}
+
+struct State {
+    engine: Engine,
+    /// What the walker sleeps for, if it does.
+    walker_waits: Option<Wait>,
+    sleeping_workers: usize,
+    /// Whether a worker is polling, and so will notice new work by itself.
+    polling_worker: bool,
+    start: Option<ledgerline_core::control::Start>,
+    go: bool,
+}
+
+/// Something that the walker waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Start,
+    Go,
+    Drained,
+    Window,
+    /// The log of reads is this long.
+    Reads(usize),
+    Computed,
+    /// The end of the process.
+    End,
+}
+
+impl State {
+    fn has_come(&self, wait: Wait) -> bool {
+        match wait {
+            Wait::Start => self.start.is_some(),
+            Wait::Go => self.go,
+            Wait::Drained => self.engine.is_drained(),
+            Wait::Window => self.engine.window_has_room(),
+            Wait::Reads(bytes) => self.engine.reads().len() >= bytes,
+            Wait::Computed => self.engine.is_computed(),
+            Wait::End => false,
+        }
+    }
+}
+
+impl Node {
+    /// Locks the state. It is held for microseconds, while waking a sleeper takes tens of them.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        if let Some(state) = self.state.try_lock() {
+            return state;
+        }
+        let began = Instant::now();
+        while self.launch.spin && began.elapsed() < LOCK_SPIN {
+            if !self.state.is_locked()
+                && let Some(state) = self.state.try_lock()
+            {
+                return state;
+            }
+            std::hint::spin_loop();
+        }
+        self.state.lock()
+    }
+
+    /// Changes the state from a thread that leaves the sending of messages to the pump.
+    fn update<T>(&'static self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.lock();
+        let result = change(&mut state);
+        self.dispatch(&mut state);
+        if state.engine.has_messages() {
+            drop(state);
+            self.pump.wake();
+        }
+        result
+    }
+
+    /// Carries out the engine's actions, and wakes the threads that can go on. Call it after every change.
+    fn dispatch(&'static self, state: &mut State) {
+        while let Some(action) = state.engine.poll_action() {
+            match action {
+                Action::Spill(pin, buffer) => self.spill(pin, buffer),
+                Action::Load(pin, spilled) => self.load(pin, spilled),
+                Action::Save { number, cut, items } => self.save(number, cut, items),
+                Action::Gone { owner, name } => self.agent.report(Report::Gone { owner, tile: name.tile }),
+                Action::Fault(fault) => self.agent.report(self.explain(fault)),
+            }
+        }
+        let has_work = state.engine.has_work();
+        if self.has_work.load(Relaxed) != has_work {
+            self.has_work.store(has_work, Relaxed);
+        }
+        if has_work && state.sleeping_workers > 0 && !state.polling_worker {
+            self.wake_worker.notify_one();
+        }
+        if state.walker_waits.is_some_and(|wait| state.has_come(wait)) {
+            state.walker_waits = None;
+            self.wake_walker.notify_one();
+        }
+    }
+
+    /// The one place where the program's thread sleeps.
+    fn wait_for(&self, wait: Wait) {
+        let mut state = self.lock();
+        while !state.has_come(wait) {
+            state.walker_waits = Some(wait);
+            self.wake_walker.wait(&mut state);
+        }
+        state.walker_waits = None;
+    }
+
+    fn name_of(&self, tile: TileId) -> Option<String> {
+        let names = self.names.read();
+        names.binary_search_by_key(&tile, |(tile, _)| *tile).ok().map(|index| names[index].1.clone())
+    }
+
+    fn explain(&self, fault: Fault<Kernel>) -> Report {
+        let (me, memory) = (self.launch.node, self.launch.settings.memory);
+        let too_big = |what: String, bytes: u64| {
+            format!(
+                "{what} needs {bytes} bytes in memory at once, and node {me} may hold {memory}. Raise --memory, or use \
+                 smaller tiles"
+            )
+        };
+        let error = match fault {
+            Fault::TaskTooBig { number, kernel, bytes } => too_big(kernel.describe(Writer::Task(number)), bytes),
+            Fault::TileTooBig(tile, bytes) => too_big(format!("tile {tile}"), bytes),
+            Fault::NotInSave(name) => format!(
+                "node {me} needs version {} of tile {}, which its save doesn't hold: the program's walk differs from \
+                 the one that was saved. {SAME_CALLS}",
+                name.version, name.tile
+            ),
+            Fault::WrongSize(peer, name) => format!(
+                "the nodes' walks differ: nodes {me} and {peer} declared tile {} with different sizes. {SAME_CALLS}",
+                name.tile
+            ),
+        };
+        Report::Failed { error, bad_input: false }
+    }
+
+    /// Starts one of the runtime's threads. If it panics the node exits, because the others would wait for ever.
+    fn spawn(&'static self, name: &str, stack_bytes: usize, body: impl FnOnce() + Send + 'static) {
+        let guarded = move || {
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(body)) {
+                self.agent.exit_with(Report::Broken(format!("a bug in Ledgerline: {}", panic_message(&*panic))));
+            }
+        };
+        if let Err(error) = std::thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(guarded) {
+            self.agent.exit_with(Report::Broken(format!("can't start a thread: {error}")));
+        }
+    }
+}
+
+/// The stack of a thread that runs none of the user's code.
+const SMALL_STACK: usize = 512 << 10;
+
+const SAME_CALLS: &str = "A program must make the same calls in the same order on every node and at every start: look \
+                          for iteration over a hash map or set, clocks, random seeds and files that change";

@@ -1,0 +1,175 @@
+//! The program's own thread on a node: it walks the list and feeds the engine.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{anyhow, bail};
+use ledgerline_core::TileId;
+use ledgerline_core::control::{Mark, PART_FILE, Report};
+use ledgerline_core::walk::{Batch, Step, Walk};
+use ledgerline_results::PartWriter;
+use parking_lot::MutexGuard;
+
+use super::{Node, SAME_CALLS, Wait};
+use crate::backend::{Backend, Shape};
+use crate::error::is_bad_input;
+use crate::kernel::Kernel;
+use crate::outputs::Outputs;
+use crate::{Error, Result};
+
+/// The engine takes in this many of the walk's findings at a time: enough to pay for its lock, and few enough not
+/// to hold the workers up.
+const BATCH: usize = 64;
+
+pub(super) struct Walker {
+    node: &'static Node,
+    /// Whether the first task must wait until all nodes have filled their tiles.
+    wait_for_go: bool,
+}
+
+impl Walker {
+    pub fn new(node: &'static Node, wait_for_go: bool) -> Self {
+        Self { node, wait_for_go }
+    }
+
+    #[inline]
+    fn begin(&mut self) {
+        if std::mem::take(&mut self.wait_for_go) {
+            let node = self.node;
+            self.hand_over(node.batch.lock(), None);
+            node.update(|state| state.engine.fill());
+            node.wait_for(Wait::Drained);
+            node.agent.report(Report::Ready);
+            node.wait_for(Wait::Go);
+        }
+    }
+
+    /// Hands the batch over if it is large enough.
+    fn gather(&self, batch: MutexGuard<Batch<Kernel>>) {
+        if batch.len() >= BATCH {
+            self.hand_over(batch, None);
+        } else {
+            drop(batch);
+            self.node.pump.remind();
+        }
+    }
+
+    /// Gives the engine the batch, and waits for `wait`, or else for room in the window.
+    fn hand_over(&self, mut batch: MutexGuard<Batch<Kernel>>, wait: Option<Wait>) {
+        let node = self.node;
+        let mut state = node.lock();
+        state.engine.apply(&mut batch);
+        drop(batch);
+        node.dispatch(&mut state);
+        let wait = wait.or(state.engine.window_is_full().then_some(Wait::Window)).filter(|&wait| !state.has_come(wait));
+        let to_send = state.engine.has_messages();
+        drop(state);
+        if to_send {
+            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Instant::now());
+        }
+        if let Some(wait) = wait {
+            node.wait_for(wait);
+        }
+    }
+
+    fn deliver(&self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+        let (node, launch) = (self.node, &self.node.launch);
+        let part = PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?;
+        let (outputs, part) = node.delivery.get_or_init(|| (outputs.clone(), part));
+        let own: Vec<TileId> = node.names.read().iter().map(|&(tile, _)| tile).collect();
+        let reads = node.update(|state| {
+            own.into_iter().for_each(|tile| state.engine.collect(walk.current(tile)));
+            state.engine.reads().to_vec()
+        });
+        outputs.deliver_rest(part, &reads)?;
+        node.wait_for(Wait::Drained);
+        Ok(part.finish()?)
+    }
+}
+
+impl Backend for Walker {
+    fn declare(
+        &mut self,
+        walk: &mut Walk,
+        shape: Shape,
+        local: &mut dyn FnMut() -> (String, Option<Kernel>),
+    ) -> Result<TileId> {
+        let (node, tile) = (self.node, walk.tiles());
+        let mut batch = node.batch.lock();
+        walk.declare(shape.bytes, shape.group, shape.fingerprint, &mut batch, || {
+            let (name, recipe) = local();
+            node.names.write().push((tile, name));
+            recipe
+        })?;
+        if walk.owner(tile) == node.launch.node {
+            self.gather(batch);
+        }
+        Ok(tile)
+    }
+
+    fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()> {
+        self.begin();
+        let mut batch = self.node.batch.lock();
+        walk.task(step, &mut batch, kernel)?;
+        self.gather(batch);
+        Ok(())
+    }
+
+    fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        self.begin();
+        let mut batch = self.node.batch.lock();
+        let place = walk.read(tile, &mut batch)?;
+        self.hand_over(batch, Some(Wait::Reads(place.end)));
+        Ok(self.node.lock().engine.reads()[place].to_vec())
+    }
+
+    fn stop(&mut self, walk: &mut Walk, what: &dyn Fn() -> String) -> Result<()> {
+        self.begin();
+        let mut batch = self.node.batch.lock();
+        let stop = walk.stop(&mut batch);
+        if let Some(hash) = stop.mark {
+            self.node.agent.mark(Mark { position: walk.position(), hash, what: what() });
+        }
+        if stop.differs_from_save {
+            let node = self.node.launch.node;
+            bail!("node {node}'s walk differs from the one that it saved, at or before {}. {SAME_CALLS}", what());
+        }
+        // An empty batch is never picked up, and yet it says how far the walk has got.
+        if batch.is_empty() {
+            self.hand_over(batch, None)
+        } else {
+            self.gather(batch)
+        }
+        Ok(())
+    }
+
+    fn progress(&mut self, share: f64) {
+        self.node.progress.store((share.clamp(0.0, 1.0) * 1e6) as u32, Relaxed);
+    }
+
+    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+        self.begin();
+        let node = self.node;
+        let mut batch = node.batch.lock();
+        let end = walk.end(&mut batch).ok_or_else(|| {
+            let (node, tasks) = (node.launch.node, walk.tasks());
+            anyhow!(
+                "node {node}'s walk differs from the one that it saved: it ends early, after task {tasks}. {SAME_CALLS}"
+            )
+        })?;
+        node.agent.report(Report::Walked(end));
+        self.hand_over(batch, Some(Wait::Computed));
+        node.report_computed();
+        if let Err(error) = self.deliver(walk, outputs) {
+            node.disk_failed("write the results", format_args!("{error:#}"));
+        }
+        node.report_delivered();
+        // Rule 6: the node goes on serving versions and keeping saves until its agent ends it.
+        node.wait_for(Wait::End);
+        Ok(())
+    }
+
+    fn fail(&mut self, _walk: &Walk, error: &Error) {
+        self.node.agent.exit_with(Report::Failed { error: format!("{error:#}"), bad_input: is_bad_input(error) })
+    }
+}

@@ -1,0 +1,133 @@
+//! A thread that runs kernels.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use ledgerline_core::control::Report;
+use ledgerline_core::engine::{Ticket, Work};
+use ledgerline_core::job::{Job, Outputs, Writer};
+use ledgerline_core::{Buffer, Name};
+use parking_lot::MutexGuard;
+
+use super::{Node, State, crash};
+use crate::kernel::{Failure, Kernel, Runner};
+
+/// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
+pub(super) const STACK: usize = 64 << 20;
+
+/// How long an idle worker with a core of its own polls before it sleeps.
+const POLL_FOR: Duration = Duration::from_millis(1);
+
+/// With this much to send, a worker that has more to do leaves the copying to the pump's thread.
+const SEND_HERE_UP_TO: u64 = 256 << 10;
+
+/// Finished work, which the engine has yet to hear of.
+struct Done {
+    ticket: Ticket,
+    outputs: Outputs,
+    /// Memory set aside for an audit.
+    borrowed: u64,
+}
+
+impl Node {
+    /// Runs tasks for as long as the process lives or, if `borrowed`, until the node has caught up.
+    pub(super) fn work(&'static self, borrowed: bool) {
+        let mut runner = Runner::new(self.launch.settings.audit);
+        let mut state = self.lock();
+        while !borrowed || self.borrowing.load(Relaxed) {
+            let work = state.engine.next_work();
+            let audit = match &work {
+                Some(Work::Run(_, Some(kernel), job)) if runner.audit_is_due(kernel, job) => job.output_bytes() as u64,
+                _ => 0,
+            };
+            let audit = if audit > 0 && state.engine.borrow(audit) { audit } else { 0 };
+            self.dispatch(&mut state);
+            let to_send = state.engine.has_messages().then(|| state.engine.bytes_to_send());
+            let Some(work) = work else {
+                state = self.idle(state, to_send.is_some());
+                continue;
+            };
+            drop(state);
+            match (to_send, &work) {
+                (None, _) => {}
+                (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
+                (Some(_), Work::Run(_, Some(kernel), _)) => {
+                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), Instant::now());
+                }
+                (Some(_), _) => self.flush(),
+            }
+            let Done { ticket, outputs, borrowed } = self.perform(&mut runner, work, audit);
+            state = self.lock();
+            if borrowed > 0 {
+                state.engine.give_back(borrowed);
+            }
+            state.engine.finish(ticket, outputs);
+        }
+        drop(state);
+        self.update(|_| ());
+    }
+
+    /// Sends what is due, and waits until there may be work.
+    fn idle(&'static self, mut state: MutexGuard<'static, State>, to_send: bool) -> MutexGuard<'static, State> {
+        let poll = self.launch.spin && !std::mem::replace(&mut state.polling_worker, true);
+        if to_send || poll {
+            drop(state);
+            if to_send {
+                self.flush();
+            }
+            let began = Instant::now();
+            let mut now = began;
+            while poll && !self.has_work.load(Relaxed) && now - began < POLL_FOR {
+                self.poll_sockets(now);
+                now = Instant::now();
+            }
+            state = self.lock();
+            state.polling_worker &= !poll;
+        }
+        if !state.engine.has_work() {
+            if poll {
+                self.pump.end_lease();
+            }
+            state.sleeping_workers += 1;
+            self.wake_worker.wait(&mut state);
+            state.sleeping_workers -= 1;
+        }
+        state
+    }
+
+    fn perform(&self, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
+        match work {
+            Work::Run(ticket, kernel, job) => {
+                Done { ticket, outputs: self.run(runner, kernel, job, borrowed > 0), borrowed }
+            }
+            Work::Collect(ticket, name, buffer) => {
+                self.deliver(name, &buffer);
+                Done { ticket, outputs: Outputs::new(), borrowed }
+            }
+        }
+    }
+
+    fn run(&self, runner: &mut Runner, kernel: Option<Kernel>, job: Job, audited: bool) -> Outputs {
+        let Some(kernel) = kernel else {
+            let Ok(zeros) = job.run(|_| Ok::<_, std::convert::Infallible>(()));
+            return zeros;
+        };
+        let task = if let Writer::Task(number) = job.writer { number } else { 0 };
+        match crash::blaming(task, kernel.name, || runner.run(&kernel, job, audited)) {
+            Ok((outputs, took)) => {
+                self.busy_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+                outputs
+            }
+            Err(Failure::Panic(error)) => self.agent.exit_with(Report::Panicked { task, error }),
+            Err(Failure::Final(error)) => self.agent.exit_with(Report::Failed { error, bad_input: false }),
+        }
+    }
+
+    fn deliver(&self, name: Name, buffer: &Buffer) {
+        let (outputs, part) = self.delivery.get().expect("tiles are collected once the part is open");
+        let label = self.name_of(name.tile).expect("a node knows its own tiles' names");
+        if let Err(error) = outputs.deliver_tile(part, name, &label, buffer, self.launch.settings.dump) {
+            self.disk_failed("write the results", format_args!("{error:#}"));
+        }
+    }
+}
