@@ -177,17 +177,14 @@ fn stretch(grid: &Grid, level: &LevelKeys) -> Option<Window> {
     })
 }
 
+/// Only what no scheme could work with is refused here. The solver knows its own limits.
 fn settings(document: &Document, table: &Spanned<Settings>) -> Result<Settings> {
     let settings = table.get_ref();
-    let limits = [
-        ("block", settings.block.map(|cells| cells as f64), 4.0..=4096.0),
-        ("steps_per_task", settings.steps_per_task.map(|steps| steps as f64), 1.0..=256.0),
-        ("alpha", settings.alpha, 0.01..=1.0),
-        ("theta", settings.theta, 0.5..=1.0),
-        ("max_dt_s", settings.max_dt_s, 0.0001..=3600.0),
-    ];
-    for (key, value, range) in limits {
-        value.map(|value| document.within(table, key, value, range)).transpose()?;
+    if let Some(cells) = settings.block {
+        document.within(table, "block", cells as f64, 4.0..=4096.0)?;
+    }
+    if let Some(max_dt_s) = settings.max_dt_s {
+        document.within(table, "max_dt_s", max_dt_s, 0.0001..=3600.0)?;
     }
     Ok(settings.clone())
 }

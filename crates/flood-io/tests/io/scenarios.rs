@@ -85,7 +85,7 @@ fn faults_are_named_with_their_line() {
         ("output_every_s = 0", "`output_every_s` is 0"),
         ("snapshots_s = [4000]", "`snapshots_s` is 4000"),
         ("initial_level_m = 1\ninitial_depth = 't.asc'", "not both"),
-        ("[solver]\nalpha = 7", "`alpha` is 7"),
+        ("[solver]\nmax_dt_s = 0", "`max_dt_s` is 0"),
         (&gauge("bridge", 99, 205), "line 5: gauge \"bridge\", at x = 99, y = 205, is outside the terrain"),
         (&gauge("bridge", 205, 105), "Swap x and y"),
         (&gauge("bridge", 115, 205), "line 5: gauge \"bridge\", at x = 115, y = 205, is on a nodata cell"),
