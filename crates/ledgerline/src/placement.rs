@@ -16,6 +16,7 @@ enum Rule {
     Blocks,
     BlockCyclic(usize),
     Weighted(Arc<[f64]>),
+    Listed(Arc<[Group]>),
     ByHand(Arc<dyn Fn(usize, usize) -> Group + Send + Sync>),
 }
 
@@ -42,14 +43,21 @@ impl Placement {
         Self(Rule::ByHand(Arc::new(move |i, j| group(i, j).into())))
     }
 
+    /// Like [`Placement::by_hand`], with one group for each tile, row by row.
+    pub fn listed(groups: impl IntoIterator<Item = Group>) -> Self {
+        Self(Rule::Listed(groups.into_iter().collect()))
+    }
+
     /// The group of each tile of a `grid` of tiles, row by row. Only the groups' nodes depend on `nodes`.
     pub fn groups(&self, grid: [usize; 2], nodes: usize) -> Result<Vec<Group>> {
         let places = (0..grid[0]).flat_map(|i| (0..grid[1]).map(move |j| (i, j)));
         let (kind, owners) = match &self.0 {
             Rule::ByHand(group) => return Ok(places.map(|(i, j)| group(i, j)).collect()),
+            Rule::Listed(groups) => return check_count(groups.len(), "groups", grid).map(|()| groups.to_vec()),
             Rule::Blocks => ("blocks".fold(0), patches(grid, nodes, |_| 1.0)),
             Rule::Weighted(costs) => {
-                check_costs(costs, grid[0] * grid[1])?;
+                check_count(costs.len(), "costs", grid)?;
+check_costs(costs)?;
                 (("weighted", &costs[..]).fold(0), patches(grid, nodes, |tile| costs[tile]))
             }
             Rule::BlockCyclic(0) => return Err(bad_input("a block-cyclic placement needs a side of at least 1 tile")),
@@ -64,10 +72,14 @@ impl Placement {
     }
 }
 
-fn check_costs(costs: &[f64], tiles: usize) -> Result<()> {
-    if costs.len() != tiles {
-        return Err(bad_input(format!("the placement has {} costs for {tiles} tiles; give one each", costs.len())));
+fn check_count(count: usize, what: &str, [rows, cols]: [usize; 2]) -> Result<()> {
+    if count == rows * cols {
+        return Ok(());
     }
+    Err(bad_input(format!("the placement has {count} {what} for {} tiles; give one each", rows * cols)))
+}
+
+fn check_costs(costs: &[f64]) -> Result<()> {
     if let Some(tile) = costs.iter().position(|cost| !(cost.is_finite() && *cost >= 0.0)) {
         return Err(bad_input(format!("cost {tile} of the placement is {}; costs are 0 or more", costs[tile])));
     }

@@ -3,7 +3,10 @@
 //! They are methods of [`Flow`]. Each takes a closure for whatever only the owner needs, so a node that the call
 //! doesn't concern allocates nothing. After an error the flow is spent: pass the error to [`Flow::close`].
 
+use std::collections::BTreeSet;
+
 use anyhow::anyhow;
+use parking_lot::Mutex;
 pub use ledgerline_core::job::View;
 use ledgerline_core::walk::{Step, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
@@ -39,6 +42,17 @@ impl Flow {
             Ok(true) if !self.walk.at_stop() => Ok(()),
             skipped => self.task_slowly(name, step, skipped, &mut once(kernel)),
         }
+    }
+
+    /// Passes a task if that takes no kernel and no waiting, and says whether it did. If not, call
+    /// [`Flow::task_raw`]. For callers that must let go of a lock before they wait.
+    #[inline(always)]
+    pub fn skip_raw(&mut self, name: &str, fingerprint: u64, accesses: &[Access]) -> Result<bool> {
+        if self.walk.before_stop() {
+            return Ok(false);
+        }
+        let skipped = self.walk.skip(Step { fingerprint, accesses });
+        skipped.map_err(|error| misuse(error.into(), || format!("task {} ({name})", self.walk.tasks() + 1)))
     }
 
     /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.
@@ -88,6 +102,15 @@ impl Flow {
         }
         Ok(())
     }
+}
+
+/// A kernel's name that lasts as long as the process. Each distinct name is stored once.
+pub fn intern(name: &str) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&'static str>> = Mutex::new(BTreeSet::new());
+    let mut names = NAMES.lock();
+    let kept = names.get(name).copied().unwrap_or_else(|| name.to_owned().leak());
+    names.insert(kept);
+    kept
 }
 
 /// Says which call broke the model's rules. Other errors already say where they are.

@@ -8,7 +8,7 @@ use bytemuck::Pod;
 use smallvec::SmallVec;
 
 use crate::raw::{Access, Kernel, Mode, Shape, TileId, View};
-use crate::{Arg, Flow, Result, Tile, bad_input};
+use crate::{Arg, Flow, Outcome, Result, Tile, bad_input};
 
 /// How many tiles one task combines. Each level can cost a network hop, and 16 takes 65,536 parts in four. Results
 /// depend on this number.
@@ -71,13 +71,13 @@ impl RawReduction {
 }
 
 /// The kernel for [`RawReduction::combine`] that starts from the first tile and calls `fold(total, next)` for the rest.
-pub fn folding<T: Pod>(name: &'static str, fold: impl Fn(&mut [T], &[T]) + Send + Sync + 'static) -> Kernel {
+pub fn folding<T: Pod, R: Outcome>(name: &'static str, fold: impl Fn(&mut [T], &[T]) -> R + Send + Sync + 'static) -> Kernel {
     Kernel::new(name, move |views| {
         let [View::Input(first), rest @ .., View::Output(total)] = views else { unreachable!("a join has a child") };
         total.copy_from_slice(first);
         for next in rest {
             let View::Input(next) = next else { unreachable!("a join reads its children") };
-            fold(bytemuck::cast_slice_mut(total), bytemuck::cast_slice(next));
+            fold(bytemuck::cast_slice_mut(total), bytemuck::cast_slice(next)).into_result()?;
         }
         Ok(())
     })

@@ -22,10 +22,11 @@ mod layout;
 
 use std::ops::Index;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 
-use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile};
+use crate::raw::Rows;
+use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile, npy};
 pub use layout::{Block, Layout};
 
 /// A grid of `T`s in blocks.
@@ -185,6 +186,32 @@ impl<T: Pod> Grid<T> {
             }
         }
         Ok(all)
+    }
+
+    /// Makes the grid's final value the result file `file`, in the format that `numpy.load` reads. Its shape is rows
+    /// by columns, with layers first if there are several.
+    pub fn export_npy(&self, flow: &mut Flow, file: &str)
+    where
+        T: npy::Number,
+    {
+        flow.attempt(|flow| self.export_npy_raw(flow, T::DESCR, file));
+    }
+
+    /// [`Grid::export_npy`] for items that NumPy describes as `descr`.
+    pub fn export_npy_raw(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
+        let (Layout { cells: (rows, cols), layers, .. }, size) = (self.layout, size_of::<T>());
+        ensure!(self.members.len() == self.places.len(), "grid `{}` can't be exported: it lacks blocks", self.name);
+        let first = flow.write_npy_header(file, descr, &[layers, rows, cols][usize::from(layers == 1)..])?;
+        for Member { block, tile, .. } in &self.members {
+            for layer in 0..layers {
+                let (start, bytes) = (block.at(layer, 0, 0) * size, block.cols * size);
+                let (stride, file_stride) = (block.pitch() * size, cols * size);
+                let offset = first + (((layer * rows + block.row) * cols + block.col) * size) as u64;
+                let lines = Rows { start, count: block.rows, bytes, stride, file_stride };
+                flow.export_rows_raw(tile.id(), lines, file, offset)?;
+            }
+        }
+        Ok(())
     }
 
     fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
