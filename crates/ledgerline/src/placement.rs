@@ -57,7 +57,7 @@ impl Placement {
             Rule::Blocks => ("blocks".fold(0), patches(grid, nodes, |_| 1.0)),
             Rule::Weighted(costs) => {
                 check_count(costs.len(), "costs", grid)?;
-check_costs(costs)?;
+                check_costs(costs)?;
                 (("weighted", &costs[..]).fold(0), patches(grid, nodes, |tile| costs[tile]))
             }
             Rule::BlockCyclic(0) => return Err(bad_input("a block-cyclic placement needs a side of at least 1 tile")),

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use parking_lot::Mutex;
 pub use ledgerline_core::job::View;
 use ledgerline_core::walk::{Step, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
+use parking_lot::Mutex;
 
 pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;

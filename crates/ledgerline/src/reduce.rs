@@ -71,7 +71,10 @@ impl RawReduction {
 }
 
 /// The kernel for [`RawReduction::combine`] that starts from the first tile and calls `fold(total, next)` for the rest.
-pub fn folding<T: Pod, R: Outcome>(name: &'static str, fold: impl Fn(&mut [T], &[T]) -> R + Send + Sync + 'static) -> Kernel {
+pub fn folding<T: Pod, R: Outcome>(
+    name: &'static str,
+    fold: impl Fn(&mut [T], &[T]) -> R + Send + Sync + 'static,
+) -> Kernel {
     Kernel::new(name, move |views| {
         let [View::Input(first), rest @ .., View::Output(total)] = views else { unreachable!("a join has a child") };
         total.copy_from_slice(first);
