@@ -73,6 +73,8 @@ pub struct Clock {
     stops: Peekable<std::vec::IntoIter<f64>>,
     /// The last two soundings, newest last.
     soundings: [Sounding; 2],
+    /// The longest step for now.
+    dt_s: f64,
     /// Steps planned so far.
     pub steps: usize,
 }
@@ -87,7 +89,7 @@ impl Clock {
         stops.sort_by(f64::total_cmp);
         stops.dedup();
         let stops = stops.into_iter().peekable();
-        Self { model: Arc::clone(model), now_s: 0.0, stops, soundings: Default::default(), steps: 0 }
+        Self { model: Arc::clone(model), now_s: 0.0, stops, soundings: Default::default(), dt_s: 0.0, steps: 0 }
     }
 
     /// The next batch, going by the newest survey, or `None` at the end.
@@ -97,7 +99,13 @@ impl Clock {
         self.soundings = [self.soundings[1], sounding];
 
         let (left_s, most) = (stop_s - self.now_s, self.model.settings.steps_per_batch);
-        let to_stop = (left_s / self.longest_step(survey.tally.fastest_m_s, stop_s)).ceil().max(1.0);
+        // Every change of Δt sends out a ripple, which fast flow amplifies. So it changes seldom, and by enough to last.
+        let allowed_s = self.longest_step(survey.tally.fastest_m_s, stop_s);
+        if !(0.8 * allowed_s..=allowed_s).contains(&self.dt_s) {
+            self.dt_s = if allowed_s < self.model.settings.max_dt_s { 0.97 * allowed_s } else { allowed_s };
+        }
+        // Rounding must not add a step where the time left is a whole number of them.
+        let to_stop = (left_s / self.dt_s - 1e-6).ceil().max(1.0);
         let (steps, end_s) = if to_stop <= most as f64 {
             self.stops.next();
             (to_stop as usize, stop_s)

@@ -60,7 +60,7 @@ impl Settings {
             steps_per_batch: steps_per_batch(grid.rows * grid.cols),
             alpha,
             theta,
-            max_dt_s: given.max_dt_s.unwrap_or(10.0),
+            max_dt_s: given.max_dt_s.unwrap_or(5.0),
             placement: given.placement.unwrap_or(if rains { Placement::Compact } else { Placement::Scattered }),
             wet_anywhere: rains || !matches!(scenario.initial, Initial::Dry),
         })

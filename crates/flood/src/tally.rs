@@ -44,6 +44,17 @@ pub struct Fault {
     pub speed_m_s: f64,
 }
 
+impl Fault {
+    /// How many times over it exceeds a limit.
+    pub fn excess(&self) -> f64 {
+        (self.depth_m / crate::MOST_DEPTH_M).max(self.speed_m_s / crate::MOST_SPEED_M_S)
+    }
+
+    fn comes_before(&self, other: &Fault) -> bool {
+        (self.time_s, other.excess()) < (other.time_s, self.excess())
+    }
+}
+
 impl Tally {
     /// Takes in another's figures, except for its wet rectangle.
     pub fn merge(&mut self, other: &Tally) {
@@ -56,7 +67,7 @@ impl Tally {
         self.deepest_m = self.deepest_m.max(other.deepest_m);
         self.fastest_m_s = self.fastest_m_s.max(other.fastest_m_s);
         self.cell_updates += other.cell_updates;
-        if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.time_s < ours.time_s)) {
+        if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.comes_before(&ours))) {
             self.fault = other.fault;
         }
     }

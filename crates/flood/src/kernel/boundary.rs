@@ -2,6 +2,7 @@
 //!
 //! Rows and columns here are the tile's. A task applies the ones in its halo too, but counts only its own.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
@@ -41,8 +42,10 @@ pub struct Source<'a> {
     pub series: &'a Series,
 }
 
-/// A face between a cell and the outside, through which water leaves.
-pub struct Outlet {
+/// A face between a cell and the outside that is no plain wall.
+///
+/// Its discharge is a function of the cells beside it, set before every step, so no tile has to keep it.
+pub struct Opening {
     /// The cell's column.
     pub col: usize,
     /// The layer of the face's discharge.
@@ -53,14 +56,16 @@ pub struct Outlet {
     pub face: usize,
     /// Where the cell's depth is.
     depth: usize,
-    /// Where the depth of the next cell inward is, or the cell's own if there is none.
+    /// Where the depth of the next cell inward is.
     inner_depth: usize,
     /// The slope of the bed from that cell down to this one.
     slope: f32,
     manning: f32,
+    /// If the cell has a source, where the discharge through its opposite face is. Then no water leaves here.
+    fed_through: Option<usize>,
 }
 
-impl Outlet {
+impl Opening {
     /// Whether it is on its cell's north side.
     pub fn is_north(&self) -> bool {
         self.backward && self.layer == QY
@@ -69,6 +74,11 @@ impl Outlet {
     /// Sets the face's discharge to that of uniform flow down the bed's slope. Where the bed is flat or rises, the
     /// water's own slope drives it, at no more than the critical speed.
     pub fn open(&self, cell_m: f32, water: &mut [f32]) {
+        if let Some(opposite) = self.fed_through {
+            // A source at an edge stands for a flow from beyond it. A wall's zero would brake that through the damping.
+            water[self.face] = water[opposite];
+            return;
+        }
         let depth = water[self.depth];
         let uniform = |slope: f32| depth * libm::cbrtf(depth * depth) * slope.sqrt() / self.manning;
         let surface = self.slope + (water[self.inner_depth] - depth) / cell_m;
@@ -91,12 +101,12 @@ pub struct Boundary<'a> {
     pub inflows: ByRow<Source<'a>>,
     /// Cells whose level is given.
     pub levels: ByRow<Source<'a>>,
-    /// Free edges.
-    pub outlets: ByRow<Outlet>,
+    /// Free edges, and the edges beside sources.
+    pub openings: ByRow<Opening>,
 }
 
 impl<'a> Boundary<'a> {
-    /// The sources in a block's tile. It has no outlets yet.
+    /// The sources in a block's tile. It has no openings yet.
     pub fn sources(model: &'a Model, block: &Block, ground: Ground<'_>) -> Self {
         let (scenario, window) = (&model.scenario, ground::window(block));
         let source = |cell: Cell, series: &'a Series| {
@@ -115,8 +125,14 @@ impl<'a> Boundary<'a> {
         Self {
             inflows: ByRow::new(inflows.collect()),
             levels: ByRow::new(levels.collect()),
-            outlets: ByRow(Vec::new()),
+            openings: ByRow(Vec::new()),
         }
+    }
+
+    /// A row's openings through which water can leave.
+    #[inline]
+    pub fn outlets(&self, row: usize) -> impl Iterator<Item = &Opening> {
+        self.openings.row(row).filter(|opening| opening.fed_through.is_none())
     }
 
     /// The row and column of each source.
@@ -124,10 +140,15 @@ impl<'a> Boundary<'a> {
         self.inflows.0.iter().chain(&self.levels.0).map(|(row, source)| (*row, source.col))
     }
 
-    /// Finds the outlets within `spans`, if the scenario's edges are free.
+    /// Finds the openings within `spans`.
     #[inline(always)]
-    pub fn find_outlets(&mut self, model: &Model, block: &Block, ground: Ground<'_>, spans: &[Range<usize>]) {
+    pub fn find_openings(&mut self, model: &Model, block: &Block, ground: Ground<'_>, spans: &[Range<usize>]) {
         if model.scenario.edges == Edges::Closed {
+            let inner = |&(row, col): &(usize, usize)| {
+                (1..spans.len() - 1).contains(&row) && (1..block.stride - 1).contains(&col)
+            };
+            let cells: BTreeSet<_> = self.source_cells().filter(inner).collect();
+            cells.into_iter().for_each(|(row, col)| self.add_openings(model, block, ground, row, col));
             return;
         }
         let bed = |row: usize, cols: Range<usize>| &ground.bed[row * block.stride..][cols];
@@ -136,26 +157,27 @@ impl<'a> Boundary<'a> {
             for start in spans[row].clone().step_by(super::CHUNK) {
                 let cols = start.max(1)..(start + super::CHUNK).min(block.stride - 1);
                 if (row - 1..=row + 1).any(|near| has_outside(bed(near, cols.start - 1..cols.end + 1))) {
-                    cols.for_each(|col| self.add_outlets(model, block, ground, row, col));
+                    cols.for_each(|col| self.add_openings(model, block, ground, row, col));
                 }
             }
         }
     }
 
-    fn add_outlets(&mut self, model: &Model, block: &Block, ground: Ground<'_>, row: usize, col: usize) {
+    fn add_openings(&mut self, model: &Model, block: &Block, ground: Ground<'_>, row: usize, col: usize) {
         let at = row * block.stride + col;
         if ground.bed[at] >= OUTSIDE {
             return;
         }
+        let is_fed = self.inflows.row(row).chain(self.levels.row(row)).any(|source| source.col == col);
         let in_water = |layer: usize| row * block.pitch() + layer * block.stride + col;
         for (layer, in_ground, apart) in [(QX, 1, 1), (QY, block.stride as isize, block.pitch() as isize)] {
             for outward in [-1, 1] {
                 let bed = |cells: isize| ground.bed[at.wrapping_add_signed(cells * in_ground)];
-                if bed(outward) < OUTSIDE || self.levels.row(row).any(|level| level.col == col) {
+                let inward = -outward;
+                if bed(outward) < OUTSIDE || bed(inward) >= OUTSIDE {
                     continue;
                 }
-                let inward = if bed(-outward) < OUTSIDE { -outward } else { 0 };
-                let outlet = Outlet {
+                let opening = Opening {
                     col,
                     layer,
                     backward: outward < 0,
@@ -163,9 +185,10 @@ impl<'a> Boundary<'a> {
                     depth: in_water(DEPTH),
                     inner_depth: in_water(DEPTH).wrapping_add_signed(inward * apart),
                     slope: (bed(inward) - bed(0)) / model.cell_m() as f32,
+                    fed_through: is_fed.then(|| in_water(layer).wrapping_add_signed(inward.min(0) * apart)),
                     manning: ground.n2.get(at).copied().unwrap_or(model.uniform_n2()).sqrt(),
                 };
-                self.outlets.0.push((row, outlet));
+                self.openings.0.push((row, opening));
             }
         }
     }

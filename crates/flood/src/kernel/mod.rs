@@ -78,7 +78,7 @@ fn advance_with<S: Simd>(
     }
     boundary.source_cells().for_each(|(row, col)| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
     let spans = spans::spread(block, &wet, steps.len() + 1);
-    boundary.find_outlets(model, block, tiles.ground, &spans);
+    boundary.find_openings(model, block, tiles.ground, &spans);
 
     let (start_s, end_s) = (batch.time_s(steps.start), batch.time_s(steps.end));
     tiles.tally.rain_m3 += rain_m3_s * (end_s - start_s);
@@ -111,14 +111,13 @@ fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut T
 
 /// The cell whose records are furthest past the limits.
 fn worst_cell(block: &Block, tile: &mut [f32], time_s: f64) -> Fault {
-    let excess = |fault: &Fault| (fault.depth_m / MOST_DEPTH_M).max(fault.speed_m_s / MOST_SPEED_M_S);
     let mut worst = Fault { time_s, row: block.row as u64, col: block.col as u64, depth_m: 0.0, speed_m_s: 0.0 };
     for row in 0..block.rows {
         let peaks = records::row(block, tile, row, 0..block.cols);
         for (col, (&depth, &speed2)) in peaks.depth.iter().zip(peaks.speed2.iter()).enumerate() {
             let (row, col) = ((block.row + row) as u64, (block.col + col) as u64);
             let cell = Fault { time_s, row, col, depth_m: depth.into(), speed_m_s: f64::from(speed2).sqrt() };
-            worst = if excess(&cell) > excess(&worst) { cell } else { worst };
+            worst = if cell.excess() > worst.excess() { cell } else { worst };
         }
     }
     worst

@@ -164,7 +164,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     fn visit(&mut self, step: &mut Step, row: usize) {
         let [even, odd] = &mut step.drafts;
         let (draft, above) = if row.is_multiple_of(2) { (even, odd) } else { (odd, even) };
-        self.open_outlets(row, row + 2 == step.rows.start);
+        self.set_openings(row, row + 2 == step.rows.start);
         self.draft(row, draft, above);
         let row = row - 1;
         if row + 1 >= step.rows.start && !self.spans[row].is_empty() {
@@ -175,13 +175,13 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         }
     }
 
-    /// Sets the discharges of the free edges that drafting `row` reads, from the depths before the step. A north edge
+    /// Sets the discharges of the openings that drafting `row` reads, from the depths before the step. A north edge
     /// depends on the row below its own, which the step before has only just finished.
     #[inline(always)]
-    fn open_outlets(&mut self, row: usize, is_first: bool) {
-        let here = self.boundary.outlets.row(row).filter(|outlet| is_first || outlet.is_north());
-        for outlet in here.chain(self.boundary.outlets.row(row + 1).filter(|outlet| !outlet.is_north())) {
-            outlet.open(self.model.cell_m() as f32, self.tiles.water);
+    fn set_openings(&mut self, row: usize, is_first: bool) {
+        let here = self.boundary.openings.row(row).filter(|opening| is_first || opening.is_north());
+        for opening in here.chain(self.boundary.openings.row(row + 1).filter(|opening| !opening.is_north())) {
+            opening.open(self.model.cell_m() as f32, self.tiles.water);
         }
     }
 
@@ -211,7 +211,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         };
         rows::discharges(self.simd, self.constants, around, draft.qx.part(span.clone()), draft.qy.part(span.clone()));
 
-        for outlet in self.boundary.outlets.row(row) {
+        for outlet in self.boundary.outlets(row) {
             let (line, col) = match (outlet.layer, outlet.backward) {
                 (QX, backward) => (&mut draft.qx, outlet.col - usize::from(backward)),
                 (_, true) => (&mut above.qy, outlet.col),
@@ -274,7 +274,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 self.tiles.tally.inflow_m3 += m3;
             }
         }
-        for outlet in self.boundary.outlets.row(row) {
+        for outlet in self.boundary.outlets(row) {
             if self.owns(row, outlet.col) {
                 let depth_m = f64::from(self.tiles.water[outlet.face].abs()) * f64::from(self.constants.spread);
                 self.tiles.tally.outflow_m3 += depth_m * self.model.cell_m2();
