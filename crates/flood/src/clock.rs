@@ -17,6 +17,8 @@ use crate::survey::Survey;
 pub const GRAVITY: f64 = 9.81;
 /// Δt always suits at least this depth, which is what rain can gather on dry ground before a survey shows it.
 const LEAST_DEPTH_M: f64 = 1.0;
+/// A flood travels at 5/3 of its water's speed. With this share of α, that is just within what the scheme can carry.
+const FAST_SHARE: f64 = 0.75;
 
 /// Equal steps from one time to another.
 #[derive(Debug, Clone, Copy)]
@@ -122,7 +124,8 @@ impl Clock {
         let reach_m = settings.alpha * scenario.terrain.grid().cell_m();
         // Deeper water than this ends the run, so there is no need to plan for it.
         let for_depth = |depth_m: f64| reach_m / (GRAVITY * depth_m.clamp(LEAST_DEPTH_M, crate::MOST_DEPTH_M)).sqrt();
-        let mut dt_s = for_depth(self.soundings[1].depth_m).min(reach_m / fastest_m_s).min(settings.max_dt_s);
+        let mut dt_s =
+            for_depth(self.soundings[1].depth_m).min(FAST_SHARE * reach_m / fastest_m_s).min(settings.max_dt_s);
         // A shorter step also brings the batch's end nearer, and so lowers the depth to expect.
         loop {
             let allowed_s = for_depth(self.depth_by(stop_s.min(self.now_s + dt_s * settings.steps_per_batch as f64)));

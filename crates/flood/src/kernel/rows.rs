@@ -12,6 +12,9 @@ use crate::ground::OUTSIDE;
 pub const FILM_M: f32 = 1e-3;
 /// Speeds are recorded only in water this deep: in a film they are an artefact of the threshold above.
 const SPEED_DEPTH_M: f32 = 0.01;
+/// Once a flood's own speed, 5/3 of its water's, passes that of its waves, every ripple grows without bound. So waves
+/// travel at least as if the depth were this times the water's speed squared: a little over (5/3)² / g.
+const FAST: f32 = 0.33;
 
 /// What is the same for every cell during one step.
 #[derive(Debug, Clone, Copy)]
@@ -24,7 +27,7 @@ pub struct Constants {
     pub spread: f32,
     /// The weight of a face's own discharge against its neighbours'.
     pub theta: f32,
-    /// The greatest flow depth for which this step is stable.
+    /// The greatest depth whose waves this step can carry. Deeper water's are slowed until the step catches up.
     pub depth_cap: f32,
     /// Δt.
     pub dt: f32,
@@ -73,19 +76,19 @@ fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
     (0..len / S::f32s::LEN).map(|vector| vector * S::f32s::LEN)
 }
 
-/// h^(7/3) to 0.013%, without a division or a table.
+/// h^(−10/3) to 0.03% and h^(−2) to 25%, without a division or a table.
 ///
-/// A third of the bits of h, taken from a constant, gives y ≈ h^(−1/3) to 4%. With t = h·y³, the power is exactly
-/// h·(h·y)²·t^(−2/3), and t is so near to 1 that a parabola does for the last factor.
+/// A third of the bits of h, taken from a constant, gives y ≈ h^(−1/3) to 4%. With t = h·y³, the first power is exactly
+/// y¹⁰·t^(−10/3), and t is so near to 1 that a cubic does for the last factor.
 #[inline(always)]
-fn power_7_3<S: Simd>(simd: S, h: S::f32s) -> S::f32s {
+fn inverse_powers<S: Simd>(simd: S, h: S::f32s) -> [S::f32s; 2] {
     let bits: S::f32s = h.to_bits().cast_signed().to_float();
     let guess: S::i32s = bits.mul_add_precise(-1.0 / 3.0, 0x54a0_0000 as f32).to_int();
     let y = S::f32s::from_bits(guess.cast_unsigned());
-    let hy = h * y;
-    let t = hy * (y * y);
-    let correction = S::f32s::splat(simd, 0.603_565_75).mul_add_precise(t, -1.876_147_4).mul_add_precise(t, 2.272_489);
-    h * (hy * hy) * correction
+    let y3 = y * y * y;
+    let (t, y6) = (h * y3, y3 * y3);
+    let cubic = S::f32s::splat(simd, -15.483_913).mul_add_precise(t, 53.788_21);
+    [y6 * (y3 * y) * cubic.mul_add_precise(t, -64.448_71).mul_add_precise(t, 27.144_27), y6]
 }
 
 /// One face of each cell in a vector. Index 0 is the cell, and 1 its neighbour beyond the face.
@@ -110,16 +113,27 @@ impl<S: Simd> Face<S> {
         let step = self.bed[1] - self.bed[0];
         let (here, there) = (self.depth[0] - step.max(zero), self.depth[1] + step.min(zero));
         let rise = there - here;
-        let depth = here.max(there).min(constants.depth_cap);
+        let depth = here.max(there);
+        let [power, inverse_square] = inverse_powers(simd, depth);
+        let (along, across) = (self.in_line * 0.5, self.crosswise * 0.25);
+        let across2 = across * across;
 
-        let pull = depth * -constants.gravity;
-        let mixed = self.q.mul_add_precise(constants.theta, self.in_line * (0.5 * (1.0 - constants.theta)));
+        // Waves travel as they would in water of this depth. Where it is not the real one, the water has less inertia
+        // or more, which changes no steady flow. See `FAST` and `Constants::depth_cap`.
+        let speed2 = along.mul_add_precise(along, across2) * inverse_square;
+        let wave_depth = (speed2 * FAST).max(depth).min(constants.depth_cap);
+
+        let pull = wave_depth * -constants.gravity;
+        let mixed = (along - self.q).mul_add_precise(1.0 - constants.theta, self.q);
         let (damped, plain) = (pull.mul_add_precise(rise, mixed), pull.mul_add_precise(rise, self.q));
         let driven = (damped * rise).simd_gt(zero).select(plain, damped);
 
-        let magnitude = (self.crosswise * self.crosswise).mul_add_precise(1.0 / 16.0, self.q * self.q).sqrt();
-        let power = power_7_3(simd, depth);
-        depth.simd_ge(FILM_M).select(driven * power / self.drag.mul_add_precise(magnitude, power), zero)
+        // Friction is implicit in the face's own discharge: q·(1 + resistance·(|q| + sideways)) = driven.
+        let resistance = self.drag * wave_depth * power;
+        let sideways = self.q.mul_add_precise(self.q, across2).sqrt() - self.q.abs();
+        let half = (resistance * 0.5).mul_add_precise(sideways, 0.5);
+        let divisor = half + half.mul_add_precise(half, resistance * driven.abs()).sqrt();
+        depth.simd_ge(FILM_M).select(driven / divisor, zero)
     }
 }
 
@@ -332,7 +346,7 @@ mod tests {
     use super::*;
 
     fn power<S: Simd>(simd: S, h: f32) -> f32 {
-        power_7_3(simd, S::f32s::splat(simd, h)).as_slice()[0]
+        inverse_powers(simd, S::f32s::splat(simd, h))[0].as_slice()[0]
     }
 
     #[test]
@@ -340,7 +354,7 @@ mod tests {
         for step in 0..20_000 {
             let h = FILM_M * 1.000_85_f32.powi(step);
             let got = dispatch!(Level::new(), simd => power(simd, h));
-            assert!((f64::from(got) / f64::from(h).powf(7.0 / 3.0) - 1.0).abs() < 1.3e-4, "at {h} m");
+            assert!((f64::from(got) / f64::from(h).powf(-10.0 / 3.0) - 1.0).abs() < 3e-4, "at {h} m");
         }
     }
 }

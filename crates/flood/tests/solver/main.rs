@@ -1,0 +1,106 @@
+//! The solver, run sequentially and judged by the files that it leaves.
+
+mod known_answers;
+mod ledger;
+mod same_bits;
+mod shipped_faults;
+
+use std::path::PathBuf;
+
+use ledgerline::{Flow, Result};
+use ledgerline_flood::io::{Cell, Edges, Field, Gauge, Grid, Inflow, Rain, Raster, Scenario, Series};
+use ledgerline_flood::{Model, solve};
+use tempfile::TempDir;
+
+const MAPS: [&str; 4] = ["depth.tif", "max_depth.tif", "max_speed.tif", "arrival_s.tif"];
+
+/// A finished run's folder.
+#[derive(Debug)]
+struct Run(TempDir);
+
+impl Run {
+    fn of(scenario: &Scenario) -> Run {
+        Run::try_model(Model::new(scenario.clone()).unwrap()).unwrap()
+    }
+
+    fn try_model(model: Model) -> Result<Run> {
+        let run = Run(tempfile::tempdir()?);
+        let mut flow = Flow::sequential(Some(run.0.path()));
+        let outcome = solve(&mut flow, model);
+        let closed = flow.close(outcome);
+        assert_eq!(MAPS.map(|map| run.path(map).exists()), [closed.is_ok(); 4]);
+        closed.map(|()| run)
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.0.path().join(file)
+    }
+
+    fn bytes(&self, file: &str) -> Vec<u8> {
+        std::fs::read(self.path(file)).unwrap()
+    }
+
+    /// A map's cells, row by row, with NaN for nodata.
+    fn map(&self, file: &str) -> Vec<f64> {
+        let raster = Raster::open(&self.path(file)).unwrap();
+        raster.read(raster.grid().window()).unwrap()
+    }
+
+    fn number(&self, file: &str, key: &str) -> f64 {
+        serde_json::from_slice::<serde_json::Value>(&self.bytes(file)).unwrap()[key].as_f64().unwrap()
+    }
+
+    fn m3(&self, term: &str) -> f64 {
+        self.number("volume.json", &format!("{term}_m3"))
+    }
+
+    /// The rows of `gauges.csv`.
+    fn readings(&self) -> Vec<Vec<f64>> {
+        let text = String::from_utf8(self.bytes("gauges.csv")).unwrap();
+        text.lines().skip(1).map(|line| line.split(',').map(|field| field.parse().unwrap()).collect()).collect()
+    }
+
+    /// Checks the ledger to 1e-5 of the water that entered.
+    fn assert_balanced(&self) {
+        let entered = self.m3("rain") + self.m3("inflow");
+        let error = self.m3("stored") + self.m3("outflow") + self.m3("infiltration") - self.m3("initial") - entered;
+        assert!(error.abs() <= 1e-5 * entered, "{error} m³ made, of {entered} m³ that entered");
+    }
+}
+
+/// A closed scenario in blocks of 16 cells, so that there are seams everywhere.
+fn scenario(grid: Grid, duration_s: f64, bed: impl Fn(Cell) -> f64 + Send + Sync + 'static) -> Scenario {
+    let mut scenario = Scenario::new(Raster::from_fn(grid, bed), duration_s);
+    scenario.edges = Edges::Closed;
+    scenario.solver.block = Some(16);
+    scenario
+}
+
+/// From 0 to 1, with no pattern.
+fn noise(cell: Cell) -> f64 {
+    let mixed = ((cell.row * 65_537 + cell.col) as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    ((mixed ^ mixed >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9) >> 40) as f64 / (1 << 24) as f64
+}
+
+/// A rough valley that falls to the east, with a hole of nodata and a clipped corner.
+fn valley(cell: Cell) -> f64 {
+    let (row, col) = (cell.row as f64, cell.col as f64);
+    let outside = (row - 30.0).hypot(col - 47.0) < 4.5 || row + col < 12.0;
+    if outside { f64::NAN } else { 2000.0 + 0.15 * (row - 33.0).abs() - 0.08 * col + 0.6 * noise(cell) }
+}
+
+fn rain(from_s: f64, mm_h: f64) -> Rain {
+    Rain { from_s, m_s: Field::Uniform(mm_h / 3.6e6) }
+}
+
+fn inflow(row: usize, col: usize, points: &[(f64, f64)]) -> Inflow {
+    Inflow { cell: Cell { row, col }, m3_s: Series::new(points.to_vec()) }
+}
+
+fn gauge(cell: Cell) -> Gauge {
+    Gauge { name: format!("at {} {}", cell.row, cell.col), cell }
+}
+
+fn greatest(values: impl IntoIterator<Item = f64>) -> f64 {
+    values.into_iter().fold(0.0, f64::max)
+}

@@ -1,0 +1,81 @@
+//! Results don't depend on the CPU, the block size, the steps in a task, or which dry cells are skipped.
+
+use ledgerline_flood::Level;
+use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Window};
+
+use crate::*;
+
+/// Uses every feature at once.
+fn storm() -> Scenario {
+    let grid = Grid::new(70, 90, 10.0);
+    let mut scenario = scenario(grid, 500.0, valley);
+    let shower = Raster::from_fn(grid, |cell| if cell.row < 40 { 1e-4 * noise(cell) } else { 0.0 });
+    scenario.rain = vec![Rain { from_s: 50.0, m_s: Field::Raster(shower) }, rain(200.0, 300.0), rain(400.0, 0.0)];
+    scenario.manning = Field::Raster(Raster::from_fn(grid, |cell| 0.03 + 0.05 * noise(cell)));
+    scenario.initial = Initial::Depth(Raster::from_fn(grid, |cell| if cell.row > 60 { 0.5 } else { 0.0 }));
+    scenario.inflows = vec![inflow(32, 15, &[(0.0, 0.0), (100.0, 80.0)]), inflow(31, 32, &[(0.0, 20.0)])];
+    let level_m = Series::new(vec![(0.0, 1995.0), (300.0, 1993.0)]);
+    scenario.levels = vec![LevelBoundary { edge: Edge::East, cells: Window::new(25, 89, 12, 1), level_m }];
+    (scenario.edges, scenario.infiltration_m_s, scenario.output_every_s) = (Edges::Free, 1e-5, 70.0);
+    scenario.gauges = vec![gauge(Cell { row: 32, col: 48 + 16 })];
+    scenario
+}
+
+/// A river that runs into a grid of which most stays dry, and leaves by a free edge.
+fn river() -> Scenario {
+    let bed =
+        |cell: Cell| 0.3 * (cell.row as f64 - 0.5 * cell.col as f64 - 20.0).abs() - 0.2 * cell.col as f64 + noise(cell);
+    let mut scenario = scenario(Grid::new(330, 250, 10.0), 1500.0, bed);
+    (scenario.edges, scenario.inflows) = (Edges::Free, vec![inflow(22, 3, &[(0.0, 300.0)])]);
+    scenario
+}
+
+fn assert_same(one: &Run, other: &Run, files: &[&str], case: &str) {
+    for file in MAPS.iter().chain(&["gauges.csv"]).chain(files) {
+        assert!(one.bytes(file) == other.bytes(file), "{file} differs with {case}");
+    }
+}
+
+#[test]
+fn every_vector_width_gives_the_scalar_bits() {
+    let mut levels = vec![Level::baseline(), Level::new()];
+    #[cfg(target_arch = "x86_64")]
+    levels.extend(Level::new().as_avx2().map(Level::Avx2));
+    let mut scenario = storm();
+    scenario.solver.block = Some(48);
+    let run = |level| Run::try_model(Model::new(scenario.clone()).unwrap().with_level(level)).unwrap();
+    let scalar = run(Level::fallback());
+    for level in levels {
+        assert_same(&scalar, &run(level), &["volume.json", "tiles.jsonl", "max_depth.png"], &format!("{level:?}"));
+    }
+}
+
+#[test]
+fn every_cut_gives_the_same_maps() {
+    for mut scenario in [storm(), river()] {
+        scenario.solver.block = Some(400);
+        let whole = Run::of(&scenario);
+        whole.assert_balanced();
+        assert!(whole.m3("outflow") > 0.0);
+        for (block, steps) in [(Some(16), 7), (Some(16), 1), (Some(37), 4), (Some(32), 15), (None, 7)] {
+            (scenario.solver.block, scenario.solver.steps_per_task) = (block, Some(steps));
+            let cut = Run::of(&scenario);
+            assert_same(&whole, &cut, &[], &format!("blocks of {block:?} and {steps} steps a task"));
+            cut.assert_balanced();
+        }
+    }
+}
+
+#[test]
+fn skipping_dry_cells_changes_nothing_but_the_work() {
+    let mut scenario = river();
+    let skipping = Run::of(&scenario);
+    // A rate that is zero as a 32-bit float adds no water, and has every cell computed.
+    scenario.rain = vec![rain(0.0, 1e-60)];
+    let computing = Run::of(&scenario);
+    assert_same(&skipping, &computing, &[], "no cell skipped");
+    let all = computing.number("report.json", "steps") * 330.0 * 250.0;
+    assert_eq!(computing.number("report.json", "cell_updates"), all);
+    assert!(skipping.number("report.json", "cell_updates") < 0.2 * all);
+    assert!(skipping.number("report.json", "tasks") < 0.8 * computing.number("report.json", "tasks"));
+}
