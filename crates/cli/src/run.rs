@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use ledgerline_cluster::host::{Exec, Machine, kill_group};
 use ledgerline_cluster::local::{self, Notice, Request, State};
 use ledgerline_cluster::plan::Size;
-use ledgerline_coordinator::Outcome;
+use ledgerline_coordinator::{Outcome, SaveEvery};
 use ledgerline_results::{Folder, Report, TILES_FILE};
 
 use crate::exit;
@@ -97,6 +97,9 @@ impl Launch {
 
     async fn on_nodes(&mut self, job: Job) -> Result<()> {
         let plan = self.args.options.plan();
+        if plan.nodes == 1 && plan.save_every != SaveEvery::Never {
+            eprintln!("one node has no backup: it saves to its own disk only");
+        }
         let request = Request {
             exec: Exec::of(&job.command()),
             program: job.program,
