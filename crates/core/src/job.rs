@@ -136,10 +136,18 @@ impl Job {
     /// Runs `kernel` twice on the same inputs. Returns `None` if the two runs differ in any byte.
     ///
     /// Outputs that the kernel promises to fill start with different bytes each time, so a gap shows too.
-    pub fn audit<E>(mut self, mut kernel: impl FnMut(&mut [View]) -> Result<(), E>) -> Result<Option<Outputs>, E> {
+    /// `affordable` is asked after the first run, whose outputs stand unchecked if it says no.
+    pub fn audit<E>(
+        mut self,
+        mut kernel: impl FnMut(&mut [View]) -> Result<(), E>,
+        affordable: impl FnOnce() -> bool,
+    ) -> Result<Option<Outputs>, E> {
         let mut twin = self.clone();
         twin.soil(0xA5);
         let first = twin.run(&mut kernel)?;
+        if !affordable() {
+            return Ok(Some(first));
+        }
         self.soil(0x5A);
         let second = self.run(&mut kernel)?;
         Ok(first.iter().zip(&second).all(|(a, b)| a.bytes() == b.bytes()).then_some(second))

@@ -101,14 +101,20 @@ impl Runner {
         self.audit >= 1.0 || (self.audit > 0.0 && self.records.get(kernel.name).is_some_and(affordable))
     }
 
-    /// Runs a job, twice if `audited`, and says how long it took.
-    pub fn run(&mut self, kernel: &Kernel, job: Job, audited: bool) -> Result<(Outputs, Duration), Failure> {
-        let (writer, began) = (job.writer, Instant::now());
+    /// Runs a job, twice if an audit is `due` and the first run shows that it is affordable, and says how long it took.
+    pub fn run(&mut self, kernel: &Kernel, job: Job, due: bool) -> Result<(Outputs, Duration), Failure> {
+        let (writer, began, mut audited) = (job.writer, Instant::now(), false);
         let function = |views: &mut [View]| {
             reset_floating_point();
             (kernel.function)(views)
         };
-        let run = || if audited { job.audit(function) } else { job.run(function).map(Some) };
+        let affordable = || {
+            // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
+            let credit = self.records.get(kernel.name).map_or(0.0, |record| record.credit);
+            audited = self.audit >= 1.0 || began.elapsed().as_secs_f64() <= 2.0 * credit;
+            audited
+        };
+        let run = || if due { job.audit(function, affordable) } else { job.run(function).map(Some) };
         let what = || kernel.describe(writer);
         let outputs = match catch_unwind(AssertUnwindSafe(run)) {
             Ok(Ok(Some(outputs))) => outputs,
@@ -125,6 +131,10 @@ impl Runner {
         let took = began.elapsed();
         let first = || Record { recent: Duration::ZERO, credit: FIRST_CREDIT.as_secs_f64() };
         let record = self.records.entry(kernel.name).or_insert_with(first);
+        if due && !audited {
+            // Without this charge a kernel whose copies cost more than foreseen would be copied at every task.
+            record.credit = 0.0;
+        }
         if audited {
             record.credit -= took.saturating_sub(record.recent).max(took / 2).as_secs_f64();
         } else {
