@@ -54,7 +54,22 @@ impl Record {
         self.save
     }
 
-    /// How many tasks are in that save.
+    /// How many saves have committed.
+    pub fn saves(&self) -> u64 {
+        self.saves
+    }
+
+    /// The machine that has a node's folder.
+    pub fn machine(&self, node: NodeId) -> Option<MachineId> {
+        self.seats.get(usize::from(node))?.machine
+    }
+
+    /// The other nodes whose disks may hold a node's part of the save.
+    pub fn holders(&self, node: NodeId) -> &[NodeId] {
+        self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.holders)
+    }
+
+    /// How many tasks are in the save.
     pub fn tasks_saved(&self) -> u64 {
         self.seats.iter().map(|seat| seat.tasks).sum()
     }

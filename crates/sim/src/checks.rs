@@ -1,0 +1,215 @@
+//! The judges. They know the sequential run, and can look at every disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ledgerline_coordinator::{Cause, Outcome, Record};
+use ledgerline_core::manifest::{Cut, Entry, Manifest};
+use ledgerline_core::{Buffer, Name, NodeId, Position, Rules, SaveId};
+use ledgerline_store::{Caller, Store};
+
+use crate::agent::Folder;
+use crate::dice::{Micros, SECOND};
+use crate::faults::Moment;
+use crate::plan::AMPLE;
+use crate::program::Program;
+use crate::world::{Pid, World};
+
+/// What the judges remember.
+#[derive(Default)]
+pub struct Ledger {
+    pub faults: u32,
+    /// The nodes of which a fault has destroyed part of some folder.
+    pub harmed: BTreeSet<NodeId>,
+    /// Whether the registry has lost its record or been given an old one, and whether the latter.
+    pub registry_harmed: bool,
+    pub registry_lied: bool,
+    /// Every version sent as an input, with its receiver.
+    pub transfers: Vec<(Name, NodeId)>,
+    /// When each save was announced, by epoch and number.
+    announced: BTreeMap<(u64, u64), Micros>,
+    /// Every manifest that an owner has begun to seal, by epoch, number and owner.
+    pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
+    tasks_saved: u64,
+    deadlock_verdicts: u32,
+}
+
+fn includes(cut: &Cut, position: Position) -> bool {
+    position <= cut.walked && cut.pending.binary_search(&position).is_err()
+}
+
+/// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
+fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), String> {
+    let held: BTreeMap<Name, &Entry> = manifests.iter().flat_map(|manifest| &manifest.entries).map(|entry| (entry.name, entry)).collect();
+    for (name, entry) in &held {
+        let right = &program.versions[name];
+        if entry.stamp != right.stamp || entry.digest.is_some_and(|digest| digest != right.digest) {
+            return Err(format!("holds a false value of {name:?}"));
+        }
+    }
+    let cut = |node: NodeId| &manifests[usize::from(node)].cut;
+    let can_have = |name: Name, bytes: bool| {
+        let made_again = name.version == 0 || !includes(cut(program.owner(name.tile)), program.versions[&name].written_at);
+        let saved = held.get(&name).is_some_and(|entry| !bytes || entry.digest.is_some());
+        if made_again || saved { Ok(()) } else { Err(format!("lacks {name:?}")) }
+    };
+    let mut tasks = 0;
+    for (position, step) in (1..).zip(&program.steps) {
+        if program.runners(step).all(|node| includes(cut(node), position)) {
+            tasks += u64::from(step.task.is_some());
+        } else {
+            step.accesses.iter().zip(&step.inputs).try_for_each(|(access, &name)| can_have(name, access.mode.reads()))?;
+        }
+    }
+    program.finals.iter().try_for_each(|&name| can_have(name, true))?;
+    let claimed: u64 = manifests.iter().map(|manifest| manifest.cut.tasks).sum();
+    if claimed == tasks { Ok(()) } else { Err(format!("claims {claimed} tasks, and has {tasks}")) }
+}
+
+/// A disk as it would be after a power loss now.
+fn after_power_loss(folder: &Folder, node: NodeId, seed: u64) -> Option<Store> {
+    let fs = folder.fs.snapshot();
+    fs.power_loss(seed);
+    Store::open(Arc::new(fs), Caller { epoch: 0, node, incarnation: 0 }, Rules::ALL).ok()
+}
+
+/// Whether these disks together hold all of `owner`'s part of a save.
+fn hold<'a>(disks: impl IntoIterator<Item = &'a Store>, owner: NodeId, save: SaveId) -> bool {
+    let disks: Vec<_> = disks.into_iter().filter_map(|disk| Some((disk, disk.manifest(owner, save)?))).collect();
+    let readable = |entry: &Entry| entry.digest.is_none() || disks.iter().any(|(disk, _)| disk.load_from(owner, entry).is_ok());
+    disks.first().is_some_and(|(_, manifest)| manifest.entries.iter().all(readable))
+}
+
+impl World {
+    pub fn check_value(&mut self, name: Name, buffer: &Buffer, place: &str) {
+        let right = self.program.versions.get(&name);
+        if right.is_none_or(|right| right.stamp != buffer.stamp() || right.bytes != buffer.bytes()) {
+            self.violation(format!("{name:?} has a wrong value or stamp {place}"));
+        }
+    }
+
+    pub fn announced(&mut self, epoch: u64, number: u64) {
+        if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() && !self.ledger.registry_lied {
+            self.violation(format!("save number {number} is used twice"));
+        }
+        self.moment(Moment::Announce);
+        // This is as good a time as any for the copies that a fault may later put back.
+        let folders = self.machines.iter_mut().flat_map(|machine| machine.folders.values_mut());
+        folders.filter(|_| self.dice.one_in(6)).for_each(|folder| folder.old = Some(folder.fs.snapshot()));
+    }
+
+    /// Looks at a record as it becomes durable.
+    pub fn check_record(&mut self, record: &Record) {
+        let last = self.registry.records.last();
+        let Some(save) = record.save().filter(|&save| last.and_then(Record::save) != Some(save)) else { return };
+        let committed = record.saves() > last.map_or(0, Record::saves);
+        // Only a registry that has lost its memory, with a disk gone or away besides, may fall back.
+        let excused = self.ledger.registry_lied || self.ledger.registry_harmed && self.ledger.faults > 1;
+        if record.tasks_saved() < self.ledger.tasks_saved && !excused {
+            self.violation(format!("tasks_saved fell from {} to {}", self.ledger.tasks_saved, record.tasks_saved()));
+        }
+        self.ledger.tasks_saved = record.tasks_saved();
+        self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
+        let sealed = |node| self.ledger.manifests.get(&(save.epoch, save.number, node)).cloned();
+        let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
+            return self.violation(format!("save {} committed before every node had sealed it", save.number));
+        };
+        let verdict = check_save(&self.program, &manifests);
+        let verdict = verdict.and_then(|()| if committed { self.check_copies(record, save) } else { Ok(()) });
+        verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
+    }
+
+    /// Each node's part of a newly committed save must be durable on its own disk and each backup's.
+    fn check_copies(&mut self, record: &Record, save: SaveId) -> Result<(), String> {
+        let announced = self.ledger.announced[&(save.epoch, save.number)];
+        let disks: Vec<Option<Store>> = (0..self.program.nodes)
+            .map(|node| {
+                let folders = &self.machines[record.machine(node)? as usize].folders;
+                let folder = folders.get(&node).filter(|folder| folder.harmed_until.is_none_or(|time| time < announced))?;
+                after_power_loss(folder, node, self.dice.any())
+            })
+            .collect();
+        // A node may have been moved between the commit and its record.
+        let stayed = |node| self.registry.records.last().is_some_and(|last| last.machine(node) == record.machine(node));
+        for owner in 0..self.program.nodes {
+            let holders = record.holders(owner);
+            if holders.is_empty() && self.program.nodes > 1 {
+                return Err(format!("has no backup of node {owner}"));
+            }
+            for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
+                if disks[usize::from(holder)].as_ref().is_some_and(|disk| !hold([disk], owner, save)) {
+                    return Err(format!("of node {owner} is not whole on the disk of node {holder}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
+    pub fn check_log(&mut self, line: &str) {
+        if line.starts_with("all nodes are idle") {
+            self.ledger.deadlock_verdicts += 1;
+            self.tally.note("deadlock verdicts on half-broken links");
+            let slow = self.machines.iter().map(|machine| machine.muffled_until).fold(self.net.half_broken_until, Micros::max);
+            if self.ledger.faults == 0 || self.clock.now > slow + SECOND / 2 {
+                self.violation(format!("deadlock: {line}"));
+            }
+        }
+    }
+
+    pub fn check_results(&mut self, pids: &[Pid]) {
+        let mut results: Vec<Name> = pids.iter().flat_map(|&pid| &self.nodes[pid]).flat_map(|node| node.results()).collect();
+        results.sort_by_key(|name| name.tile);
+        if results != self.program.finals {
+            self.violation(format!("the results are {results:?}, and not {:?}", self.program.finals));
+        }
+    }
+
+    pub fn check_outcome(&mut self, outcome: &Outcome) {
+        let Some(view) = self.view() else { return };
+        self.tally.add("recoveries", view.recoveries);
+        self.tally.add("roll-backs", view.roll_backs);
+        match outcome {
+            Outcome::Complete => self.tally.note("runs complete"),
+            Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. } if !missing_tiles.is_empty() && self.is_destroyed() => {
+                return self.tally.note("runs stopped with every copy destroyed");
+            }
+            _ => return self.violation(format!("the run ended with {outcome:?}")),
+        }
+        let engine = &self.plan.engine;
+        let must_replay = engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.plan.coordinator.force_roll_back;
+        if must_replay && view.roll_backs > self.ledger.deadlock_verdicts.into() && !self.ledger.registry_lied {
+            self.violation("the run rolled back although nothing limited replay".into());
+        }
+        if view.tasks_done != self.program.tasks {
+            self.violation(format!("{} of {} tasks are said to be done", view.tasks_done, self.program.tasks));
+        }
+        if self.ledger.faults == 0 {
+            self.tally.note("runs without a fault");
+            self.ledger.transfers.sort_unstable();
+            if !self.ledger.transfers.iter().eq(&self.program.transfers()) {
+                self.violation("the transfers are not one for each version and reading node".into());
+            }
+            if view.recoveries > 0 || view.counters.tasks_executed != self.program.tasks {
+                self.violation("work was redone without a fault".into());
+            }
+        }
+    }
+
+    /// Whether faults have hit every disk to which some node's save was written, and what is left doesn't add up.
+    fn is_destroyed(&self) -> bool {
+        let Some(save) = self.registry.records.last().and_then(Record::save) else { return false };
+        let folders = self.machines.iter().flat_map(|machine| &machine.folders);
+        let disks: Vec<Store> = folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect();
+        let of_save = self.ledger.manifests.range((save.epoch, save.number, 0)..=(save.epoch, save.number, NodeId::MAX));
+        of_save.into_iter().any(|(_, manifest)| {
+            manifest.disks.iter().all(|disk| self.ledger.harmed.contains(disk)) && !hold(&disks, manifest.node, save)
+        })
+    }
+
+    pub fn describe_run(&self) -> String {
+        let Some(view) = self.view() else { return "there is no leader".into() };
+        let nodes: Vec<_> = view.nodes.iter().map(|node| (node.state, &node.waits_for)).collect();
+        format!("{:?} with {} of {} tasks done: {nodes:?}", view.state, view.tasks_done, self.program.tasks)
+    }
+}

@@ -1,0 +1,294 @@
+//! The faults: which, when, and how each one ends.
+
+use std::collections::VecDeque;
+
+use ledgerline_coordinator as coordinator;
+use ledgerline_core::NodeId;
+use ledgerline_store::MemFs;
+
+use crate::agent::Folder;
+use crate::dice::{Dice, MS, Micros, SECOND};
+use crate::plan::SILENCE;
+use crate::program::Program;
+use crate::world::{Event, Pid, World};
+
+/// Points in a run after which a fault is most likely to find something half done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    Spawn,
+    Restore,
+    Announce,
+    Commit,
+    Computed,
+    Collect,
+}
+
+/// A fault comes this many steps after its moment, or else after the fault before it.
+#[derive(Debug)]
+pub struct Planned {
+    moment: Option<Moment>,
+    steps: u64,
+    kind: usize,
+}
+
+/// The end of a fault.
+#[derive(Debug)]
+pub enum Cure {
+    /// The agent kills a process that is silent, or that has stopped in the middle of a write.
+    Kill(Pid),
+    PowerOff(usize),
+    Space(usize),
+}
+
+/// A random live process, at which a fault is aimed.
+#[derive(Clone, Copy)]
+struct Target {
+    machine: usize,
+    pid: Pid,
+    node: NodeId,
+    /// When the fault ends, if it is one that lasts.
+    until: Micros,
+}
+
+type Fault = (&'static str, fn(&mut World, Target));
+
+const FAULTS: [Fault; 26] = [
+    ("fault: crash", World::crash),
+    ("fault: crash", World::crash),
+    ("fault: crash", World::crash),
+    ("fault: crash inside a disk operation", World::crash_in_disk),
+    ("fault: crash and empty disk", World::wipe),
+    ("fault: crash and empty disk", World::wipe),
+    ("fault: crash and old disk", World::put_old_disk_back),
+    ("fault: bit rot or lost file", World::rot),
+    ("fault: full disk", World::fill_disk),
+    ("fault: failed sync", World::fail_syncs),
+    ("fault: pause", World::pause),
+    ("fault: machine paused", World::pause_machine),
+    ("fault: power loss", |world, target| world.cut_power(target.machine, target.until)),
+    ("fault: power loss everywhere", World::blackout),
+    ("fault: machine destroyed", World::destroy),
+    ("fault: cut off from the registry", |world, target| world.disconnect(target.machine, target.until)),
+    ("fault: cut off from all", World::isolate),
+    ("fault: slow orders or reports", World::lag),
+    ("fault: partition", |world, target| world.partition(target, true)),
+    ("fault: one-way partition", |world, target| world.partition(target, false)),
+    ("fault: reset", World::reset_links),
+    ("fault: leader change", |world, target| world.depose(target.until - world.clock.now)),
+    ("fault: registry lost", World::lose_registry),
+    ("fault: registry put back", World::put_old_registry_back),
+    ("fault: node moved", |world, target| world.inform(coordinator::Event::Move(target.node))),
+    ("fault: machine drained", World::drain),
+];
+
+/// Each seed uses only a few kinds of fault, so that each kind gets to meet itself and every other.
+pub fn plan(dice: &mut Dice, program: &Program) -> VecDeque<Planned> {
+    use Moment::*;
+    let kinds: Vec<usize> = (0..dice.between(1, 5)).map(|_| dice.index(FAULTS.len())).collect();
+    let count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
+    let length = (program.steps.len() as u64 + 10) * 30;
+    let one = |_| {
+        let moment = dice.one_in(2).then(|| dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Computed, Collect]));
+        let soon = moment.is_some() || dice.one_in(4);
+        let longest = if soon { dice.pick(&[3, 20, 100]) } else { 2 * length / count };
+        Planned { moment, steps: dice.between(0, longest), kind: dice.pick(&kinds) }
+    };
+    (0..count).map(one).collect()
+}
+
+impl World {
+    pub fn moment(&mut self, moment: Moment) {
+        if let Some(next) = self.faults.front_mut() {
+            // A moment that never comes must not take the later faults with it.
+            next.moment.take_if(|awaited| *awaited == moment || moment == Moment::Collect);
+        }
+    }
+
+    pub fn inject_due_fault(&mut self) {
+        let Some(next) = self.faults.front_mut().filter(|next| next.moment.is_none()) else { return };
+        next.steps = next.steps.saturating_sub(1);
+        if next.steps > 0 {
+            return;
+        }
+        let (name, inject) = FAULTS[next.kind];
+        let live: Vec<_> = self.nodes.iter().flatten().map(|node| (node.machine, node.pid, node.me.node)).collect();
+        if live.is_empty() {
+            return;
+        }
+        let (machine, pid, node) = self.dice.pick(&live);
+        let longest = self.dice.pick(&[30 * MS, 400 * MS, SILENCE + 300 * MS, 6 * SECOND]);
+        let until = self.clock.now + self.dice.between(longest * 3 / 4, longest);
+        self.say(|| format!("{name}: node {node}, process {pid}, machine {machine}, until {until}"));
+        self.faults.pop_front();
+        self.tally.note(name);
+        self.ledger.faults += 1;
+        inject(self, Target { machine, pid, node, until });
+    }
+
+    pub fn cure(&mut self, cure: Cure) {
+        match cure {
+            Cure::Kill(pid) => self.kill(self.net.homes[pid], pid),
+            Cure::PowerOff(machine) => self.cut_power(machine, self.clock.now + SECOND),
+            Cure::Space(index) => {
+                let machine = &self.machines[index];
+                machine.folders.values().for_each(|folder| folder.fs.set_full(machine.full_until > self.clock.now));
+            }
+        }
+    }
+
+    fn folder(&mut self, target: Target) -> &mut Folder {
+        self.machines[target.machine].folders.entry(target.node).or_default()
+    }
+
+    fn harm(&mut self, target: Target, until: Micros) -> &mut Folder {
+        self.ledger.harmed.insert(target.node);
+        let folder = self.folder(target);
+        folder.harmed_until = folder.harmed_until.max(Some(until));
+        folder
+    }
+
+    fn crash(&mut self, target: Target) {
+        self.kill(target.machine, target.pid);
+    }
+
+    fn crash_in_disk(&mut self, target: Target) {
+        let changes = self.dice.between(0, 6);
+        self.folder(target).fs.halt_after(Some(changes));
+        let end = if self.dice.one_in(2) { Cure::Kill(target.pid) } else { Cure::PowerOff(target.machine) };
+        self.clock.after(self.dice.delay(40 * MS), Event::Cure(end));
+    }
+
+    fn wipe(&mut self, target: Target) {
+        self.crash(target);
+        self.harm(target, self.clock.now).fs = MemFs::new();
+    }
+
+    fn put_old_disk_back(&mut self, target: Target) {
+        self.crash(target);
+        let folder = self.harm(target, self.clock.now);
+        folder.fs = folder.old.take().unwrap_or_default();
+        folder.fs.halt_after(None);
+    }
+
+    fn rot(&mut self, target: Target) {
+        let (seed, whole_file) = (self.dice.any(), self.dice.one_in(4));
+        let fs = &self.harm(target, Micros::MAX).fs;
+        let _ = if whole_file { fs.lose_file(seed) } else { fs.rot(seed) };
+        if self.dice.one_in(2) {
+            self.crash(target);
+        }
+    }
+
+    fn fill_disk(&mut self, target: Target) {
+        let machine = &mut self.machines[target.machine];
+        machine.full_until = machine.full_until.max(target.until);
+        self.cure(Cure::Space(target.machine));
+        self.clock.at(target.until, Event::Cure(Cure::Space(target.machine)));
+    }
+
+    fn fail_syncs(&mut self, target: Target) {
+        let count = self.dice.between(1, 2) as u32;
+        self.folder(target).fs.fail_syncs(count);
+    }
+
+    fn freeze(&mut self, pid: Pid, until: Micros) {
+        if let Some(node) = &mut self.nodes[pid] {
+            node.paused_until = node.paused_until.max(until);
+        }
+        self.net.half_broken_until = self.net.half_broken_until.max(until);
+    }
+
+    fn pause(&mut self, target: Target) {
+        self.freeze(target.pid, target.until);
+        if target.until > self.clock.now + 2 * SILENCE {
+            self.clock.after(2 * SILENCE, Event::Cure(Cure::Kill(target.pid)));
+        }
+    }
+
+    /// If it lasts, the machine's nodes are replaced, and wake as zombies some time before their agent reconnects.
+    fn pause_machine(&mut self, target: Target) {
+        for pid in self.machines[target.machine].children.keys().copied().collect::<Vec<_>>() {
+            self.freeze(pid, target.until);
+        }
+        let until = target.until + self.dice.delay(100 * MS);
+        self.disconnect(target.machine, until);
+    }
+
+    fn blackout(&mut self, target: Target) {
+        for machine in 0..self.machines.len() {
+            let until = target.until + self.dice.delay(20 * MS);
+            self.cut_power(machine, until);
+        }
+        self.depose(target.until - self.clock.now + 40 * MS);
+    }
+
+    fn destroy(&mut self, target: Target) {
+        if self.machines.iter().filter(|machine| machine.away_until < Micros::MAX).count() > 1 {
+            self.cut_power(target.machine, Micros::MAX);
+            self.ledger.harmed.extend(std::mem::take(&mut self.machines[target.machine].folders).keys());
+        }
+    }
+
+    fn block(&mut self, from: usize, to: usize, until: Micros) {
+        let blocked = &mut self.net.blocked[from][to];
+        *blocked = until.max(*blocked);
+        self.net.half_broken_until = self.net.half_broken_until.max(until);
+    }
+
+    fn isolate(&mut self, target: Target) {
+        for other in (0..self.machines.len()).filter(|&other| other != target.machine) {
+            self.block(target.machine, other, target.until);
+            self.block(other, target.machine, target.until);
+        }
+        self.disconnect(target.machine, target.until);
+    }
+
+    fn partition(&mut self, target: Target, both_ways: bool) {
+        let count = self.machines.len();
+        let side: Vec<bool> = (0..count).map(|machine| machine == target.machine || self.dice.one_in(4)).collect();
+        let outward = self.dice.one_in(2);
+        for (from, to) in (0..count).flat_map(|from| (0..count).map(move |to| (from, to))) {
+            if side[from] != side[to] && (both_ways || side[from] == outward) {
+                self.block(from, to, target.until);
+            }
+        }
+    }
+
+    fn lag(&mut self, target: Target) {
+        let machine = &mut self.machines[target.machine];
+        let held = if self.dice.one_in(2) { &mut machine.lagging_until } else { &mut machine.muffled_until };
+        *held = target.until.max(*held);
+    }
+
+    fn reset_links(&mut self, target: Target) {
+        let longest = self.dice.pick(&[MS, 50 * MS, SILENCE]);
+        for conn in self.net.open(self.dice.one_in(2).then_some(target.pid)) {
+            if !self.dice.one_in(3) {
+                self.reset(conn, longest);
+            }
+        }
+    }
+
+    /// The leader goes, and half the time everything else with it.
+    fn restart_registry(&mut self, target: Target) {
+        if self.dice.one_in(2) { self.blackout(target) } else { self.depose(target.until - self.clock.now) }
+        self.ledger.registry_harmed = true;
+    }
+
+    fn lose_registry(&mut self, target: Target) {
+        self.restart_registry(target);
+        self.registry.records.clear();
+    }
+
+    fn put_old_registry_back(&mut self, target: Target) {
+        self.restart_registry(target);
+        self.ledger.registry_lied = true;
+        let keep = self.dice.index(self.registry.records.len() + 1);
+        self.registry.records.truncate(keep.max(1));
+    }
+
+    fn drain(&mut self, target: Target) {
+        self.machines[target.machine].draining = true;
+        self.inform(coordinator::Event::MachineDraining(target.machine as u64));
+    }
+}

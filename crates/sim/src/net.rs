@@ -1,0 +1,135 @@
+//! Connections between processes. Like TCP, each delivers in order until it breaks, and its ends learn of that
+//! at different times.
+
+use ledgerline_core::control::Peer;
+use ledgerline_core::engine::Message;
+use ledgerline_store::{Caller, Request, Response};
+
+use crate::dice::Micros;
+use crate::node::Input;
+use crate::plan::SILENCE;
+use crate::world::{Event, Pid, World};
+
+/// A connection's number.
+pub type Conn = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Tiles,
+    Saves,
+}
+
+#[derive(Debug)]
+pub enum Packet {
+    Hello(Caller, Pid, Purpose),
+    Welcome,
+    Tiles(Message),
+    Request(Request),
+    Response(Response),
+    /// The other end has closed it, or has died on a machine that is still up.
+    Closed,
+}
+
+struct Connection {
+    ends: [Pid; 2],
+    /// The latest arrival at each end.
+    arrival: [Micros; 2],
+    /// Whether it has been reset, losing whatever was on its way.
+    reset: bool,
+    closed: bool,
+}
+
+pub struct Net {
+    connections: Vec<Connection>,
+    /// Each process's machine.
+    pub homes: Vec<usize>,
+    /// Until when packets from one machine to another are held up.
+    pub blocked: Vec<Vec<Micros>>,
+    /// Until when some connection may be broken at one end only.
+    pub half_broken_until: Micros,
+}
+
+impl Net {
+    pub fn new(machines: usize) -> Self {
+        Self { connections: Vec::new(), homes: Vec::new(), blocked: vec![vec![0; machines]; machines], half_broken_until: 0 }
+    }
+
+    fn other_end(&self, conn: Conn, pid: Pid) -> Pid {
+        let [a, b] = self.connections[conn].ends;
+        if a == pid { b } else { a }
+    }
+
+    pub fn blocked_until(&self, to: Pid, input: &Input) -> Micros {
+        match input {
+            Input::Packet(conn, _) => self.blocked[self.homes[self.other_end(*conn, to)]][self.homes[to]],
+            _ => 0,
+        }
+    }
+
+    pub fn is_lost(&self, input: &Input) -> bool {
+        matches!(input, Input::Packet(conn, _) if self.connections[*conn].reset)
+    }
+
+    /// The connections that still work, of one process or of all.
+    pub fn open(&self, of: Option<Pid>) -> Vec<Conn> {
+        let wanted = |c: &Connection| !c.reset && !c.closed && of.is_none_or(|pid| c.ends.contains(&pid));
+        (0..self.connections.len()).filter(|&conn| wanted(&self.connections[conn])).collect()
+    }
+}
+
+impl World {
+    /// Opens a connection after a pause. What is sent on it waits behind the handshake.
+    pub fn dial(&mut self, pid: Pid, caller: Caller, to: Peer, purpose: Purpose, pause: Micros) -> Conn {
+        let (ends, arrival) = ([pid, to.address.port().into()], [0, self.clock.now + pause]);
+        self.net.connections.push(Connection { ends, arrival, reset: false, closed: false });
+        let conn = self.net.connections.len() - 1;
+        self.send(conn, pid, Packet::Hello(caller, pid, purpose));
+        conn
+    }
+
+    pub fn send(&mut self, conn: Conn, from: Pid, packet: Packet) {
+        let delay = self.dice.delay(self.plan.network);
+        let connection = &mut self.net.connections[conn];
+        let end = usize::from(connection.ends[0] == from);
+        if !connection.reset {
+            let event = Event::Node(connection.ends[end], Input::Packet(conn, packet));
+            self.clock.in_order(&mut connection.arrival[end], delay, event);
+        }
+    }
+
+    pub fn close(&mut self, conn: Conn, by: Pid) {
+        if !std::mem::replace(&mut self.net.connections[conn].closed, true) {
+            self.send(conn, by, Packet::Closed);
+            let [a, b] = self.net.connections[conn].ends.map(|pid| self.net.homes[pid]);
+            let arrival = self.net.connections[conn].arrival.into_iter().chain([self.net.blocked[a][b], self.net.blocked[b][a]]);
+            self.net.half_broken_until = arrival.fold(self.net.half_broken_until, Micros::max);
+        }
+    }
+
+    /// Loses what is on a connection. Each end notices within `longest`.
+    pub fn reset(&mut self, conn: Conn, longest: Micros) {
+        if !std::mem::replace(&mut self.net.connections[conn].reset, true) {
+            for pid in self.net.connections[conn].ends {
+                let time = self.clock.now + self.dice.between(longest / 4, longest);
+                self.net.half_broken_until = self.net.half_broken_until.max(time);
+                self.clock.at(time, Event::Node(pid, Input::Broken(conn)));
+            }
+        }
+    }
+
+    /// A packet that is held up for long makes its connection time out.
+    pub fn time_out_if_blocked(&mut self, to: Pid, input: &Input) {
+        if let Input::Packet(conn, _) = input
+            && self.net.blocked_until(to, input) > self.clock.now + SILENCE / 2
+        {
+            self.reset(*conn, SILENCE / 2);
+        }
+    }
+
+    /// Refuses a connection to a process that is dead.
+    pub fn bounce(&mut self, dead: Pid, input: &Input) {
+        if let Input::Packet(conn, Packet::Hello(..)) = input {
+            self.close(*conn, dead);
+        }
+    }
+}

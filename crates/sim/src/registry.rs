@@ -1,0 +1,210 @@
+//! The registry: a durable record, and a leader that drives the coordinator. Consensus itself is not simulated.
+
+use ledgerline_coordinator::{self as coordinator, Action, Config, Coordinator, Instance, MachineId, Record, Time};
+use ledgerline_core::control::Order;
+
+use crate::dice::{MS, Micros};
+use crate::faults::Moment;
+use crate::plan::SILENCE;
+use crate::world::{Event, World};
+
+#[derive(Debug)]
+pub enum Chore {
+    Elect,
+    Poll,
+    Persist(Box<Record>),
+    Collect(Vec<(MachineId, Instance)>),
+}
+
+#[derive(Default)]
+pub struct Registry {
+    pub leader: Option<Coordinator>,
+    term: u64,
+    /// Every record that has been durable. The last one is the truth.
+    pub records: Vec<Record>,
+    /// When the next poll is scheduled.
+    poll_at: Option<Micros>,
+    /// The parts that the leader is gathering. A later call for them replaces an earlier one.
+    collecting: Vec<(MachineId, Instance)>,
+}
+
+impl World {
+    fn time(&self) -> Time {
+        Time::from_micros(self.clock.now)
+    }
+
+    fn chore(&mut self, delay: Micros, chore: Chore) {
+        self.clock.after(delay, Event::Leader { term: self.registry.term, chore });
+    }
+
+    /// A new leader takes over, with the machines that it can reach.
+    pub fn elect(&mut self) {
+        let config = Config { seed: self.dice.any(), ..self.plan.coordinator.clone() };
+        let record = self.registry.records.last().cloned();
+        // With a record, the leader need not wait for the agents before it decides anything.
+        let patient = record.is_none() || self.dice.one_in(2);
+        self.registry.leader = Some(Coordinator::new(config, record, self.time()));
+        for machine in 0..self.machines.len() {
+            let delay = self.dice.delay(20 * MS);
+            if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
+        }
+        self.poll_soon();
+    }
+
+    /// The leader dies, along with whatever it had not sent or persisted. There is none for a while.
+    pub fn depose(&mut self, interregnum: Micros) {
+        self.registry = Registry { term: self.registry.term + 1, records: std::mem::take(&mut self.registry.records), ..Registry::default() };
+        self.machines.iter_mut().for_each(|machine| machine.connected = false);
+        self.chore(interregnum, Chore::Elect);
+    }
+
+    pub fn connect(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if machine.connected || self.registry.leader.is_none() || machine.away_until == Micros::MAX {
+            return;
+        }
+        if machine.away_until > self.clock.now {
+            return self.clock.at(machine.away_until, Event::Connect(index));
+        }
+        (machine.connected, machine.session) = (true, machine.session + 1);
+        let draining = machine.draining;
+        self.inform(coordinator::Event::MachineUp(self.introduce(index)));
+        if draining {
+            self.inform(coordinator::Event::MachineDraining(index as u64));
+        }
+    }
+
+    /// Breaks a machine's connection to the leader, losing what is on it.
+    pub fn disconnect(&mut self, index: usize, until: Micros) {
+        let machine = &mut self.machines[index];
+        (machine.connected, machine.away_until) = (false, machine.away_until.max(until));
+        self.clock.after(SILENCE, Event::Silent { machine: index, session: machine.session });
+        self.clock.after(1, Event::Connect(index));
+    }
+
+    pub fn give_up_if_silent(&mut self, machine: usize, session: u64) {
+        if self.machines[machine].session == session {
+            self.tally.note("machines given up");
+            self.inform(coordinator::Event::MachineLost(machine as u64));
+        }
+    }
+
+    pub fn tell_leader(&mut self, index: usize, event: coordinator::Event) {
+        let machine = &mut self.machines[index];
+        if machine.connected {
+            let (delay, session) = (self.dice.delay(self.plan.control), machine.session);
+            self.clock.in_order(&mut machine.last_up, delay, Event::ToLeader { machine: index, session, event });
+        }
+    }
+
+    fn tell_agent(&mut self, index: usize, action: Action) {
+        let machine = &mut self.machines[index];
+        if machine.connected {
+            let (delay, session) = (self.dice.delay(self.plan.control), machine.session);
+            self.clock.in_order(&mut machine.last_down, delay, Event::ToAgent { machine: index, session, action });
+        }
+    }
+
+    pub fn hear(&mut self, machine: usize, session: u64, event: coordinator::Event) {
+        if self.machines[machine].connected && self.machines[machine].session == session {
+            self.inform(event);
+        }
+    }
+
+    pub fn inform(&mut self, event: coordinator::Event) {
+        let now = self.time();
+        if let Some(leader) = &mut self.registry.leader {
+            leader.handle(now, event);
+            self.poll_soon();
+        }
+    }
+
+    fn poll_soon(&mut self) {
+        let delay = self.dice.between(0, self.plan.control);
+        self.poll_by(self.clock.now + delay);
+    }
+
+    fn poll_by(&mut self, time: Micros) {
+        if self.registry.poll_at.is_none_or(|at| time < at) {
+            self.registry.poll_at = Some(time);
+            self.chore(time.saturating_sub(self.clock.now), Chore::Poll);
+        }
+    }
+
+    pub fn do_chore(&mut self, term: u64, chore: Chore) {
+        match chore {
+            _ if term != self.registry.term => {}
+            Chore::Elect => self.elect(),
+            Chore::Poll if self.registry.poll_at.is_some_and(|at| at <= self.clock.now) => self.poll(),
+            Chore::Poll => {}
+            Chore::Persist(record) => {
+                self.check_record(&record);
+                self.registry.records.push(*record);
+                self.inform(coordinator::Event::Persisted);
+            }
+            Chore::Collect(parts) if parts == self.registry.collecting => self.collect(&parts),
+            Chore::Collect(_) => {}
+        }
+    }
+
+    fn poll(&mut self) {
+        let now = self.time();
+        self.registry.poll_at = None;
+        let Some(leader) = &mut self.registry.leader else { return };
+        let (actions, deadline) = (leader.poll(now), leader.deadline());
+        if let Some(deadline) = deadline {
+            self.poll_by(deadline.as_nanos().div_ceil(1000) as Micros);
+        }
+        actions.into_iter().for_each(|action| self.act(action));
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Persist(record) => {
+                let delay = self.dice.delay(self.plan.control);
+                self.chore(delay, Chore::Persist(Box::new(record)));
+            }
+            Action::Spawn { machine, .. } | Action::Kill(machine, _) | Action::Discard(machine, _) | Action::Order(machine, ..) => {
+                self.tell_agent(machine as usize, action);
+            }
+            Action::Broadcast(epoch, ref order) => {
+                match *order {
+                    Order::Save(number) => self.announced(epoch, number),
+                    Order::Committed(_) => self.moment(Moment::Commit),
+                    _ => {}
+                }
+                (0..self.machines.len()).for_each(|machine| self.tell_agent(machine, action.clone()));
+            }
+            Action::Collect(parts) => {
+                self.moment(Moment::Collect);
+                self.registry.collecting.clone_from(&parts);
+                let delay = self.dice.delay(10 * MS);
+                self.chore(delay, Chore::Collect(parts));
+            }
+            Action::Log(line) => {
+                self.say(|| format!("LOG {line}"));
+                self.check_log(&line);
+            }
+            Action::End(outcome) => self.outcome = Some(outcome),
+        }
+    }
+
+    /// Takes each node's part from its live process. It tries again while one is out of reach.
+    fn collect(&mut self, parts: &[(MachineId, Instance)]) {
+        let within_reach = |&(machine, instance): &(MachineId, Instance)| {
+            let machine = &self.machines[machine as usize];
+            machine.find(instance).filter(|_| machine.connected)
+        };
+        match parts.iter().map(within_reach).collect::<Option<Vec<_>>>() {
+            Some(pids) => {
+                self.check_results(&pids);
+                self.inform(coordinator::Event::Collected);
+            }
+            None => self.chore(SILENCE / 4, Chore::Collect(parts.to_vec())),
+        }
+    }
+
+    pub fn view(&self) -> Option<coordinator::View> {
+        Some(self.registry.leader.as_ref()?.view(self.time()))
+    }
+}
