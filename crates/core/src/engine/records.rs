@@ -69,6 +69,8 @@ pub(super) struct Version<K, S> {
     pub successor_needs: u32,
     /// This node's last position to read it.
     pub last_read: Position,
+    /// For a copy, the position for which its room was reserved.
+    pub asked_for: Position,
     /// Tasks that wait for it to be held, or loaded.
     pub waiters: SmallVec<[TaskKey; 4]>,
     /// The other nodes that read it, ascending, each with its last position to do so.
@@ -84,6 +86,8 @@ pub(super) struct Version<K, S> {
     pub loading: bool,
     /// It counts against the receive buffer.
     pub unused: bool,
+    /// Its want has been withdrawn, so any answer but the version itself gives its room back.
+    pub withdrawn: bool,
     /// It counts against the copy budget.
     pub leftover: bool,
     /// The task for which room is being made needs it.
@@ -136,6 +140,7 @@ impl<K, S> Versions<K, S> {
             successor: None,
             successor_needs: 0,
             last_read: 0,
+            asked_for: 0,
             waiters: SmallVec::new(),
             readers: SmallVec::new(),
             owed: 0,
@@ -144,6 +149,7 @@ impl<K, S> Versions<K, S> {
             overwritten: false,
             loading: false,
             unused: false,
+            withdrawn: false,
             leftover: false,
             guarded: false,
             awaited: false,

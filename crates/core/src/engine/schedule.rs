@@ -222,11 +222,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.load_inputs(task, true);
             return Admission::Later;
         }
-        let mut bytes = loads + fresh;
         if self.tasks[task].footprint + self.memory.in_flight > self.config.memory {
             if matches!(self.tasks[task].kind, Kind::Serve) {
-                // What is in flight may depend on this very send, so the send uses its room.
-                bytes = bytes.saturating_sub(self.memory.in_flight);
+                // What is in flight may depend on this very send, so its room has to be got back.
+                self.withdraw_wants();
             } else if !fits && self.config.rules.on(Rule::LeaveRoom) {
                 self.schedule.deferred.push(task);
                 return Admission::Later;
@@ -234,7 +233,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
         self.schedule.staged = Some(task);
         self.guard(task, true);
-        if !self.make_room(bytes) {
+        if !self.make_room(loads + fresh) {
             return Admission::Staged;
         }
         self.load_inputs(task, false);

@@ -17,6 +17,8 @@ pub enum Route {
     OwnerOnly,
     /// Another reader, who passes it on if it has it or expects it.
     Relay,
+    /// Whoever was asked before: the sender needs the room back. An open want is answered with [`Message::Ask`].
+    Withdraw,
 }
 
 /// From one node to another. Each is safe to repeat, and a link delivers them in order until it breaks.
@@ -151,6 +153,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// Takes a message from the newest known incarnation of `peer`.
     pub fn receive(&mut self, peer: NodeId, message: Message) {
         match message {
+            Message::Want(Route::Withdraw, names) => names.into_iter().for_each(|name| self.unwanted(name, peer)),
             Message::Want(route, names) => {
                 self.transfers.links[usize::from(peer)].active = true;
                 names.into_iter().for_each(|name| self.wanted(name, peer, route));
@@ -234,6 +237,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.transfers.peak_receive = self.transfers.peak_receive.max(self.transfers.receiving);
             let version = &mut self.versions[key];
             (version.state, version.unused) = (State::Asked(version.owner), true);
+            (version.asked_for, version.withdrawn) = (position, false);
             let link = self.transfers.list(version.owner);
             link.active = true;
             link.wants.push(version.name);
@@ -251,6 +255,48 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let earliest = || self.tasks.earliest().is_some_and(|task| task.position == position);
         let leaves_room = memory.in_flight == 0 || memory.in_flight + size + memory.largest_tile <= self.config.memory;
         total <= self.config.receive_buffer.min(spare / 2) || (leaves_room && earliest())
+    }
+
+    /// Takes back every open want. Each is then answered at once, with the version or without.
+    pub(super) fn withdraw_wants(&mut self) {
+        for key in self.versions.select(|version| !version.withdrawn) {
+            let version = &mut self.versions[key];
+            if let State::Asked(peer) = version.state {
+                version.withdrawn = true;
+                self.transfers.say(peer, Message::Want(Route::Withdraw, vec![version.name]));
+            }
+        }
+    }
+
+    /// `peer` has withdrawn its want. If that has been answered already, it needs no second answer.
+    fn unwanted(&mut self, name: Name, peer: NodeId) {
+        let mut was_open = false;
+        let mut stays = |wanted: Name, by: NodeId| {
+            was_open |= (wanted, by) == (name, peer);
+            (wanted, by) != (name, peer)
+        };
+        self.transfers.early.retain(|want| stays(want.0.0, want.0.1));
+        self.transfers.undeclared.retain(|want| stays(want.0.0, want.0.1));
+        if let Some(key) = self.versions.find(name) {
+            self.versions[key].wanted_by.retain(|node| stays(name, *node));
+        }
+        if was_open {
+            self.transfers.say(peer, Message::Ask(name, self.config.me));
+        }
+    }
+
+    /// Gives back the room of a withdrawn want, and queues the copy to be asked for again in its turn.
+    fn unreserve(&mut self, key: Key) {
+        self.mark_used(key);
+        let version = &mut self.versions[key];
+        version.state = State::Unasked;
+        self.memory.in_flight -= version.size();
+        let turn = self.transfers.unasked.partition_point(|&(_, position)| position < version.asked_for);
+        self.transfers.unasked.insert(turn, (key, version.asked_for));
+        for relayed_to in std::mem::take(&mut version.wanted_by) {
+            self.transfers.say(relayed_to, Message::Gone(version.name));
+        }
+        self.retry_deferred();
     }
 
     /// A task is about to use this version, which gives its room in the receive buffer back.
@@ -344,6 +390,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn ask_again(&mut self, key: Key, peer: NodeId, route: Route) {
+        if self.versions[key].withdrawn {
+            return self.unreserve(key);
+        }
         let name = self.versions[key].name;
         self.versions[key].state = State::Asked(peer);
         self.transfers.links[usize::from(peer)].active = true;

@@ -29,7 +29,7 @@ const WANT: u16 = 1;
 const PROGRESS: u16 = 2;
 const GONE: u16 = 3;
 const ASK: u16 = 4;
-const ROUTES: [Route; 3] = [Route::Owner, Route::OwnerOnly, Route::Relay];
+const ROUTES: [Route; 4] = [Route::Owner, Route::OwnerOnly, Route::Relay, Route::Withdraw];
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
