@@ -42,6 +42,8 @@ pub struct Coordinator {
     timed_until: Time,
     /// When the last task ended, unless work has been lost since.
     pub(crate) computed_at: Option<Time>,
+    /// Whether the nodes have been asked for their final counters, and then for their parts.
+    pub(crate) counting: bool,
     pub(crate) collecting: bool,
     pub(crate) outcome: Option<Outcome>,
     deadline: Option<Time>,
@@ -72,6 +74,7 @@ impl Coordinator {
             unprobed: 0,
             timed_until: now,
             computed_at: None,
+            counting: false,
             collecting: false,
             outcome: None,
             deadline: Some(now),
@@ -178,7 +181,14 @@ impl Coordinator {
     }
 
     fn collect(&mut self) {
-        if !self.collecting && self.nodes.tally.delivered == self.nodes.count() {
+        if self.collecting || !self.nodes.all_computed() {
+            return;
+        }
+        // A node goes on sending after its own last task, so its counters are final only once all have finished.
+        if !std::mem::replace(&mut self.counting, true) {
+            self.probe();
+        }
+        if self.unprobed == 0 && self.nodes.tally.delivered == self.nodes.count() {
             self.collecting = true;
             let parts = self.nodes.ids().filter_map(|node| Some((self.seat(node).machine?, self.instance(node))));
             self.outbox.push(Action::Collect(parts.collect()));

@@ -56,7 +56,10 @@ impl Coordinator {
         self.recovery.unheard.remove(&machine.id);
         self.recovery.hosts_changed = true;
         self.recovery.repeat_orders = true;
+        // It may have missed a probe.
         self.saves.interrupt();
+        self.deadlock.disturb();
+        self.counting = false;
         for node in machine.folders.into_iter().filter(|&node| node < self.config.nodes) {
             self.history[usize::from(node)].folders.insert(machine.id);
             self.survey.folder_seen(node, machine.id);
@@ -119,18 +122,28 @@ impl Coordinator {
             return;
         }
         let in_use: Vec<&Host> = self.hosts.values().filter(|host| !host.nodes.is_empty()).collect();
-        let mut welcoming = self.hosts.values().filter(|host| host.welcomes(self.now));
+        let is_vacant = |host: &Host| host.welcomes(self.now) && host.nodes.is_empty() && host.share > 0;
         let leaving: Vec<NodeId> = match in_use[..] {
-            [only] if !only.draining && welcoming.clone().any(|host| host.nodes.is_empty() && host.share > 0) => {
-                only.nodes.iter().rev().take(only.nodes.len() / 2).copied().collect()
+            [only] if !only.draining && self.hosts.values().any(is_vacant) => {
+                only.nodes.iter().copied().skip(1).step_by(2).collect()
             }
-            _ if welcoming.next().is_some() => {
-                in_use.iter().filter(|host| host.draining).flat_map(|host| &host.nodes).copied().collect()
-            }
-            _ => Vec::new(),
+            _ => in_use.iter().filter(|host| host.draining).flat_map(|host| &host.nodes).copied().collect(),
         };
-        for node in leaving {
-            self.restart(node, Destination::Elsewhere);
+        self.move_some(leaving);
+    }
+
+    /// Moves as many of `nodes` as it can without taking two copies of one save out of reach.
+    pub(crate) fn move_some(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let (mut moved, mut stay) = (BTreeSet::new(), BTreeSet::new());
+        for node in nodes {
+            let backups = &self.seat(node).backups;
+            let alone = self.record.save.is_none()
+                || !stay.contains(&node) && !backups.iter().any(|backup| moved.contains(backup));
+            if alone && self.has_elsewhere(node) {
+                moved.insert(node);
+                stay.extend(backups.iter().copied());
+                self.restart(node, Destination::Elsewhere);
+            }
         }
     }
 
@@ -139,13 +152,17 @@ impl Coordinator {
             self.log(format!("moving {}", self.describe(node)));
             self.restart(node, Destination::Elsewhere);
         } else {
-            self.log(format!("{} stays: the run has no other machine to move it to", self.describe(node)));
+            self.log(format!(
+                "{} stays: it has no other machine to go to, or no backup to restore from",
+                self.describe(node)
+            ));
         }
     }
 
-    /// Whether a good machine other than the node's own could take it.
+    /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
     pub(crate) fn has_elsewhere(&self, node: NodeId) -> bool {
-        self.hosts.iter().any(|(&id, host)| Some(id) != self.seat(node).machine && host.welcomes(self.now))
+        (self.record.save.is_none() || self.config.nodes > 1)
+            && self.hosts.iter().any(|(&id, host)| Some(id) != self.seat(node).machine && host.welcomes(self.now))
     }
 
     /// Makes the node's machine the last choice for a while.

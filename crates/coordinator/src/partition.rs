@@ -6,7 +6,6 @@ use ledgerline_core::control::Order;
 use ledgerline_core::{NodeId, TileId};
 
 use crate::coordinator::{doubled, some_of};
-use crate::recovery::Destination;
 use crate::{Coordinator, MachineId, Time};
 
 #[derive(Default)]
@@ -100,7 +99,7 @@ impl Coordinator {
         let Some(&first) = nodes.first().filter(|&&node| self.has_elsewhere(node)) else { return false };
         self.log(format!("moving {} and any others there that are cut off from their peers", self.describe(first)));
         self.shun_host_of(first);
-        nodes.into_iter().for_each(|node| self.restart(node, Destination::Elsewhere));
+        self.move_some(nodes);
         self.partition.moves += 1;
         self.partition.stalled = false;
         self.partition.names.clear();

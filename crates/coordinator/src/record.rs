@@ -49,6 +49,22 @@ pub(crate) struct Seat {
 }
 
 impl Record {
+    /// The record for a new command that resumes the run: its counters and its clock start from zero.
+    #[must_use]
+    pub fn resumed(mut self) -> Self {
+        self.seats.iter_mut().for_each(|seat| seat.counters = Counters::default());
+        let ran_for = self.ran_for.map(|_| Duration::ZERO);
+        Self {
+            saves: 0,
+            recoveries: 0,
+            roll_backs: 0,
+            ran_for,
+            retired: Counters::default(),
+            suspect_tasks: Vec::new(),
+            ..self
+        }
+    }
+
     /// The save that lost nodes restart from.
     pub fn save(&self) -> Option<SaveId> {
         self.save

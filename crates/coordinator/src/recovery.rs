@@ -78,7 +78,7 @@ impl Coordinator {
         let seat = self.seat_mut(node);
         seat.incarnation += 1;
         seat.counters = Counters::default();
-        (self.computed_at, self.collecting) = (None, false);
+        (self.computed_at, self.counting, self.collecting) = (None, false, false);
         self.saves.interrupt();
         self.partition.forget(node);
         self.deadlock.disturb();

@@ -57,7 +57,8 @@ impl Coordinator {
         match report {
             Report::Up(acks) => self.up(node, acks),
             Report::Restored => {
-                self.nodes.edit(node, |life| life.phase = Phase::Running);
+                // An earlier leader may have started it without the wait, and then it never says that it is ready.
+                self.nodes.edit(node, |life| (life.phase, life.ready) = (Phase::Running, life.ready || life.inherited));
                 self.recovery.to_copy.insert(node);
                 self.stall.found(node);
             }

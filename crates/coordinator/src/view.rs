@@ -107,6 +107,10 @@ impl Coordinator {
         let mut counters = Counters { tasks_done: self.nodes.tally.tasks_done, ..self.record.retired };
         nodes.iter().for_each(|node| add_counters(&mut counters, &node.counters));
         let (state, error) = self.state();
+        if let (State::Complete, Some((_, end))) = (state, self.walks.end) {
+            // A node may have been lost after its part was taken.
+            counters.tasks_done = end.tasks;
+        }
         let progress = self.nodes.ids().filter_map(|node| self.nodes[node].status.progress).min();
         let copies_wait = self.nodes.tally.short_of_copies > 0;
         let mut machines: Vec<MachineId> = self.record.seats.iter().filter_map(|seat| seat.machine).collect();
