@@ -111,7 +111,8 @@ impl World {
             self.kill(index, older);
         }
         let pid = self.nodes.len();
-        let process = Process { instance, address: ([127, 0, 0, 1], pid as u16).into(), pid: pid as u32, dir: "".into() };
+        let process =
+            Process { instance, address: ([127, 0, 0, 1], pid as u16).into(), pid: pid as u32, dir: "".into() };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];
         machine.children.insert(pid, Child { process, sticky: Sticky::default(), last_order: 0 });

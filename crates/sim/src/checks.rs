@@ -40,7 +40,8 @@ fn includes(cut: &Cut, position: Position) -> bool {
 
 /// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
 fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), String> {
-    let held: BTreeMap<Name, &Entry> = manifests.iter().flat_map(|manifest| &manifest.entries).map(|entry| (entry.name, entry)).collect();
+    let held: BTreeMap<Name, &Entry> =
+        manifests.iter().flat_map(|manifest| &manifest.entries).map(|entry| (entry.name, entry)).collect();
     for (name, entry) in &held {
         let right = &program.versions[name];
         if entry.stamp != right.stamp || entry.digest.is_some_and(|digest| digest != right.digest) {
@@ -49,7 +50,8 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), Stri
     }
     let cut = |node: NodeId| &manifests[usize::from(node)].cut;
     let can_have = |name: Name, bytes: bool| {
-        let made_again = name.version == 0 || !includes(cut(program.owner(name.tile)), program.versions[&name].written_at);
+        let made_again =
+            name.version == 0 || !includes(cut(program.owner(name.tile)), program.versions[&name].written_at);
         let saved = held.get(&name).is_some_and(|entry| !bytes || entry.digest.is_some());
         if made_again || saved { Ok(()) } else { Err(format!("lacks {name:?}")) }
     };
@@ -58,7 +60,10 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), Stri
         if program.runners(step).all(|node| includes(cut(node), position)) {
             tasks += u64::from(step.task.is_some());
         } else {
-            step.accesses.iter().zip(&step.inputs).try_for_each(|(access, &name)| can_have(name, access.mode.reads()))?;
+            step.accesses
+                .iter()
+                .zip(&step.inputs)
+                .try_for_each(|(access, &name)| can_have(name, access.mode.reads()))?;
         }
     }
     program.finals.iter().try_for_each(|&name| can_have(name, true))?;
@@ -76,7 +81,8 @@ fn after_power_loss(folder: &Folder, node: NodeId, seed: u64) -> Option<Store> {
 /// Whether these disks together hold all of `owner`'s part of a save.
 fn hold<'a>(disks: impl IntoIterator<Item = &'a Store>, owner: NodeId, save: SaveId) -> bool {
     let disks: Vec<_> = disks.into_iter().filter_map(|disk| Some((disk, disk.manifest(owner, save)?))).collect();
-    let readable = |entry: &Entry| entry.digest.is_none() || disks.iter().any(|(disk, _)| disk.load_from(owner, entry).is_ok());
+    let readable =
+        |entry: &Entry| entry.digest.is_none() || disks.iter().any(|(disk, _)| disk.load_from(owner, entry).is_ok());
     disks.first().is_some_and(|(_, manifest)| manifest.entries.iter().all(readable))
 }
 
@@ -125,7 +131,8 @@ impl World {
         let disks: Vec<Option<Store>> = (0..self.program.nodes)
             .map(|node| {
                 let folders = &self.machines[record.machine(node)? as usize].folders;
-                let folder = folders.get(&node).filter(|folder| folder.harmed_until.is_none_or(|time| time < announced))?;
+                let folder =
+                    folders.get(&node).filter(|folder| folder.harmed_until.is_none_or(|time| time < announced))?;
                 after_power_loss(folder, node, self.dice.any())
             })
             .collect();
@@ -150,7 +157,8 @@ impl World {
         if line.starts_with("all nodes are idle") {
             self.ledger.deadlock_verdicts += 1;
             self.tally.note("deadlock verdicts on half-broken links");
-            let slow = self.machines.iter().map(|machine| machine.muffled_until).fold(self.net.half_broken_until, Micros::max);
+            let slow =
+                self.machines.iter().map(|machine| machine.muffled_until).fold(self.net.half_broken_until, Micros::max);
             if self.ledger.faults == 0 || self.clock.now > slow + SECOND / 2 {
                 self.violation(format!("deadlock: {line}"));
             }
@@ -158,7 +166,8 @@ impl World {
     }
 
     pub fn check_results(&mut self, pids: &[Pid]) {
-        let mut results: Vec<Name> = pids.iter().flat_map(|&pid| &self.nodes[pid]).flat_map(|node| node.results()).collect();
+        let mut results: Vec<Name> =
+            pids.iter().flat_map(|&pid| &self.nodes[pid]).flat_map(|node| node.results()).collect();
         results.sort_by_key(|name| name.tile);
         if results != self.program.finals {
             self.violation(format!("the results are {results:?}, and not {:?}", self.program.finals));
@@ -171,13 +180,16 @@ impl World {
         self.tally.add("roll-backs", view.roll_backs);
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),
-            Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. } if !missing_tiles.is_empty() && self.is_destroyed() => {
+            Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }
+                if !missing_tiles.is_empty() && self.is_destroyed() =>
+            {
                 return self.tally.note("runs stopped with every copy destroyed");
             }
             _ => return self.violation(format!("the run ended with {outcome:?}")),
         }
         let engine = &self.plan.engine;
-        let must_replay = engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.plan.coordinator.force_roll_back;
+        let must_replay =
+            engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.plan.coordinator.force_roll_back;
         if must_replay && view.roll_backs > self.ledger.deadlock_verdicts.into() && !self.ledger.registry_lied {
             self.violation("the run rolled back although nothing limited replay".into());
         }
@@ -201,7 +213,8 @@ impl World {
         let Some(save) = self.registry.records.last().and_then(Record::save) else { return false };
         let folders = self.machines.iter().flat_map(|machine| &machine.folders);
         let disks: Vec<Store> = folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect();
-        let of_save = self.ledger.manifests.range((save.epoch, save.number, 0)..=(save.epoch, save.number, NodeId::MAX));
+        let of_save =
+            self.ledger.manifests.range((save.epoch, save.number, 0)..=(save.epoch, save.number, NodeId::MAX));
         of_save.into_iter().any(|(_, manifest)| {
             manifest.disks.iter().all(|disk| self.ledger.harmed.contains(disk)) && !hold(&disks, manifest.node, save)
         })

@@ -88,7 +88,9 @@ pub fn plan(dice: &mut Dice, program: &Program) -> VecDeque<Planned> {
     let count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
     let length = (program.steps.len() as u64 + 10) * 30;
     let one = |_| {
-        let moment = dice.one_in(2).then(|| dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Computed, Collect]));
+        let moment = dice
+            .one_in(2)
+            .then(|| dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Computed, Collect]));
         let soon = moment.is_some() || dice.one_in(4);
         let longest = if soon { dice.pick(&[3, 20, 100]) } else { 2 * length / count };
         Planned { moment, steps: dice.between(0, longest), kind: dice.pick(&kinds) }
@@ -271,7 +273,11 @@ impl World {
 
     /// The leader goes, and half the time everything else with it.
     fn restart_registry(&mut self, target: Target) {
-        if self.dice.one_in(2) { self.blackout(target) } else { self.depose(target.until - self.clock.now) }
+        if self.dice.one_in(2) {
+            self.blackout(target)
+        } else {
+            self.depose(target.until - self.clock.now)
+        }
         self.ledger.registry_harmed = true;
     }
 

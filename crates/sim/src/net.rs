@@ -21,7 +21,7 @@ pub enum Purpose {
 
 #[derive(Debug)]
 pub enum Packet {
-    Hello(Caller, Pid, Purpose),
+    Hello(Caller, Purpose),
     Welcome,
     Tiles(Message),
     Request(Request),
@@ -51,7 +51,12 @@ pub struct Net {
 
 impl Net {
     pub fn new(machines: usize) -> Self {
-        Self { connections: Vec::new(), homes: Vec::new(), blocked: vec![vec![0; machines]; machines], half_broken_until: 0 }
+        Self {
+            connections: Vec::new(),
+            homes: Vec::new(),
+            blocked: vec![vec![0; machines]; machines],
+            half_broken_until: 0,
+        }
     }
 
     fn other_end(&self, conn: Conn, pid: Pid) -> Pid {
@@ -83,7 +88,7 @@ impl World {
         let (ends, arrival) = ([pid, to.address.port().into()], [0, self.clock.now + pause]);
         self.net.connections.push(Connection { ends, arrival, reset: false, closed: false });
         let conn = self.net.connections.len() - 1;
-        self.send(conn, pid, Packet::Hello(caller, pid, purpose));
+        self.send(conn, pid, Packet::Hello(caller, purpose));
         conn
     }
 
@@ -101,7 +106,8 @@ impl World {
         if !std::mem::replace(&mut self.net.connections[conn].closed, true) {
             self.send(conn, by, Packet::Closed);
             let [a, b] = self.net.connections[conn].ends.map(|pid| self.net.homes[pid]);
-            let arrival = self.net.connections[conn].arrival.into_iter().chain([self.net.blocked[a][b], self.net.blocked[b][a]]);
+            let arrival =
+                self.net.connections[conn].arrival.into_iter().chain([self.net.blocked[a][b], self.net.blocked[b][a]]);
             self.net.half_broken_until = arrival.fold(self.net.half_broken_until, Micros::max);
         }
     }

@@ -124,7 +124,10 @@ impl Program {
 
     fn draw_task(&self, dice: &mut Dice, shape: Shape) -> Vec<Access> {
         let any_tile = |dice: &mut Dice| dice.index(self.tiles.len()) as TileId;
-        let output = |dice: &mut Dice, tile| Access { tile, mode: dice.pick(&[Mode::Update, Mode::Update, Mode::Write, Mode::Fill]) };
+        let output = |dice: &mut Dice, tile| Access {
+            tile,
+            mode: dice.pick(&[Mode::Update, Mode::Update, Mode::Write, Mode::Fill]),
+        };
         let first = any_tile(dice);
         let runner = self.owner(first);
         let mut accesses = Vec::new();
@@ -181,7 +184,10 @@ impl Program {
 
     /// Every version that must cross the network, with the node that it goes to.
     pub fn transfers(&self) -> BTreeSet<(Name, NodeId)> {
-        let uses = self.steps.iter().flat_map(|step| self.runners(step).flat_map(|node| step.inputs.iter().map(move |&name| (name, node))));
+        let uses = self
+            .steps
+            .iter()
+            .flat_map(|step| self.runners(step).flat_map(|node| step.inputs.iter().map(move |&name| (name, node))));
         uses.filter(|&(name, node)| self.owner(name.tile) != node).collect()
     }
 

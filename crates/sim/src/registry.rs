@@ -53,7 +53,11 @@ impl World {
 
     /// The leader dies, along with whatever it had not sent or persisted. There is none for a while.
     pub fn depose(&mut self, interregnum: Micros) {
-        self.registry = Registry { term: self.registry.term + 1, records: std::mem::take(&mut self.registry.records), ..Registry::default() };
+        self.registry = Registry {
+            term: self.registry.term + 1,
+            records: std::mem::take(&mut self.registry.records),
+            ..Registry::default()
+        };
         self.machines.iter_mut().for_each(|machine| machine.connected = false);
         self.chore(interregnum, Chore::Elect);
     }
@@ -164,7 +168,10 @@ impl World {
                 let delay = self.dice.delay(self.plan.control);
                 self.chore(delay, Chore::Persist(Box::new(record)));
             }
-            Action::Spawn { machine, .. } | Action::Kill(machine, _) | Action::Discard(machine, _) | Action::Order(machine, ..) => {
+            Action::Spawn { machine, .. }
+            | Action::Kill(machine, _)
+            | Action::Discard(machine, _)
+            | Action::Order(machine, ..) => {
                 self.tell_agent(machine as usize, action);
             }
             Action::Broadcast(epoch, ref order) => {

@@ -7,6 +7,7 @@ use ledgerline_coordinator::{self as coordinator, Outcome};
 use ledgerline_core::Rules;
 use ledgerline_core::stamp::scramble;
 
+use crate::Tally;
 use crate::agent::Machine;
 use crate::checks::Ledger;
 use crate::clock::{Clock, Due};
@@ -17,7 +18,6 @@ use crate::node::{Input, Node};
 use crate::plan::{self, Plan};
 use crate::program::Program;
 use crate::registry::Registry;
-use crate::Tally;
 
 /// A run that takes longer than either of these is taken to hang. Healthy ones need under a hundredth of each.
 const TIME_LIMIT: Micros = 1800 * SECOND;
@@ -30,14 +30,28 @@ pub type Pid = usize;
 pub enum Event {
     Node(Pid, Input),
     /// From the leader to a machine's agent, on one connection.
-    ToAgent { machine: usize, session: u64, action: coordinator::Action },
-    ToLeader { machine: usize, session: u64, event: coordinator::Event },
+    ToAgent {
+        machine: usize,
+        session: u64,
+        action: coordinator::Action,
+    },
+    ToLeader {
+        machine: usize,
+        session: u64,
+        event: coordinator::Event,
+    },
     /// An agent tries to connect to the leader.
     Connect(usize),
     /// The leader gives up on a machine that has not connected since this session.
-    Silent { machine: usize, session: u64 },
+    Silent {
+        machine: usize,
+        session: u64,
+    },
     /// The leader's own business, unless its term is over.
-    Leader { term: u64, chore: crate::registry::Chore },
+    Leader {
+        term: u64,
+        chore: crate::registry::Chore,
+    },
     Cure(Cure),
 }
 

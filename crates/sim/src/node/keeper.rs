@@ -170,7 +170,10 @@ impl Node {
                 }
                 Action::Cancel(job) => {
                     self.keeper.jobs.retain(|other| *other != job);
-                    let cancelled = self.keeper.talks.extract_if(.., |_, (_, talk)| matches!(talk, Talk::Copy(its, _) if *its == job));
+                    let cancelled = self
+                        .keeper
+                        .talks
+                        .extract_if(.., |_, (_, talk)| matches!(talk, Talk::Copy(its, _) if *its == job));
                     cancelled.for_each(|(conn, _)| world.close(conn, self.pid));
                 }
                 Action::Repair(save, holders) => {
@@ -200,8 +203,10 @@ impl Node {
                 self.begin(world, Some(&manifest));
             }
             Err(RestoreError::Missing { tiles, all_answered }) => {
-                let own = (0..world.program.tiles.len() as TileId).filter(|&tile| world.program.owner(tile) == self.me.node);
-                let mut tiles: Vec<String> = tiles.unwrap_or_else(|| own.collect()).iter().map(TileId::to_string).collect();
+                let own =
+                    (0..world.program.tiles.len() as TileId).filter(|&tile| world.program.owner(tile) == self.me.node);
+                let mut tiles: Vec<String> =
+                    tiles.unwrap_or_else(|| own.collect()).iter().map(TileId::to_string).collect();
                 if tiles.is_empty() {
                     tiles.push(format!("none of node {}", self.me.node));
                 }
@@ -224,7 +229,9 @@ impl Node {
             Talk::Copy(job, copying) => {
                 self.drive(world, copying, &mut link).map(|outcome| self.keeper.duties.copied(*job, outcome))
             }
-            Talk::Restore(restoring) => self.drive(world, &mut **restoring, &mut link).map(|outcome| self.restored(world, outcome)),
+            Talk::Restore(restoring) => {
+                self.drive(world, &mut **restoring, &mut link).map(|outcome| self.restored(world, outcome))
+            }
             Talk::Repair(restoring) => self.drive(world, &mut **restoring, &mut link).map(drop),
         };
         match (waits, link) {
@@ -234,7 +241,12 @@ impl Node {
         }
     }
 
-    fn drive<E: Exchange>(&self, world: &mut World, exchange: &mut E, link: &mut Option<(NodeId, Conn)>) -> Option<E::Outcome> {
+    fn drive<E: Exchange>(
+        &self,
+        world: &mut World,
+        exchange: &mut E,
+        link: &mut Option<(NodeId, Conn)>,
+    ) -> Option<E::Outcome> {
         loop {
             match exchange.poll(&self.keeper.store) {
                 Step::Done(outcome) => return Some(outcome),
@@ -245,7 +257,8 @@ impl Node {
                         world.close(other, self.pid);
                     }
                     let peer = self.peers[usize::from(node)].expect("peers are known before the start");
-                    let (_, conn) = *link.get_or_insert_with(|| (node, world.dial(self.pid, self.me, peer, Purpose::Saves, 0)));
+                    let (_, conn) =
+                        *link.get_or_insert_with(|| (node, world.dial(self.pid, self.me, peer, Purpose::Saves, 0)));
                     world.send(conn, self.pid, Packet::Request(request));
                 }
             }
@@ -282,7 +295,8 @@ impl Node {
     /// Ends this node's conversations with a peer's older incarnations. The store itself refuses their writes.
     pub(super) fn fence(&mut self, world: &mut World, peer: Peer) {
         self.keeper.store.fence(peer.node, peer.incarnation);
-        let stale: Vec<Conn> = self.keeper.talks.iter().filter(|(_, (node, _))| *node == peer.node).map(|(&conn, _)| conn).collect();
+        let stale: Vec<Conn> =
+            self.keeper.talks.iter().filter(|(_, (node, _))| *node == peer.node).map(|(&conn, _)| conn).collect();
         for conn in stale {
             world.close(conn, self.pid);
             self.answered(world, conn, None);

@@ -61,7 +61,14 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(world: &mut World, pid: Pid, machine: usize, instance: Instance, fs: MemFs, borrowed_workers: u32) -> io::Result<Self> {
+    pub fn new(
+        world: &mut World,
+        pid: Pid,
+        machine: usize,
+        instance: Instance,
+        fs: MemFs,
+        borrowed_workers: u32,
+    ) -> io::Result<Self> {
         let me = Caller { epoch: instance.epoch, node: instance.node, incarnation: instance.incarnation };
         let store = Store::open(Arc::new(fs), me, world.rules)?;
         world.report(machine, pid, Report::Up(store.acks()));
@@ -109,14 +116,16 @@ impl Node {
     fn take(&mut self, world: &mut World, input: Input) {
         match input {
             Input::Order(order) => self.obey(world, order),
-            Input::Packet(conn, Packet::Hello(caller, _, Purpose::Saves)) => self.accept_saves(world, conn, caller),
+            Input::Packet(conn, Packet::Hello(caller, Purpose::Saves)) => self.accept_saves(world, conn, caller),
             Input::Packet(conn, Packet::Request(request)) => self.answer(world, conn, request),
             Input::Packet(conn, Packet::Response(response)) => self.answered(world, conn, Some(response)),
-            Input::Packet(conn, Packet::Closed) | Input::Broken(conn) if self.keeper.uses(conn) => self.answered(world, conn, None),
+            Input::Packet(conn, Packet::Closed) | Input::Broken(conn) if self.keeper.uses(conn) => {
+                self.answered(world, conn, None)
+            }
             Input::Keeper(chore) => self.keep(world, chore),
             input if self.tasks.is_none() => self.early.push(input),
-            Input::Packet(conn, Packet::Hello(caller, pid, Purpose::Tiles)) => self.accept_tiles(world, conn, caller, pid),
-            Input::Packet(conn, Packet::Welcome) => self.welcomed(conn),
+            Input::Packet(conn, Packet::Hello(caller, Purpose::Tiles)) => self.accept_tiles(world, conn, caller),
+            Input::Packet(conn, Packet::Welcome) => self.welcomed(world, conn),
             Input::Packet(conn, Packet::Tiles(message)) => self.receive(world, conn, message),
             Input::Packet(conn, Packet::Closed) | Input::Broken(conn) => self.link_broke(world, conn),
             Input::Walk => self.walk(world),
@@ -147,7 +156,9 @@ impl Node {
                 self.probe = probe;
                 self.report_status(world, true);
             }
-            Order::Name(tiles) => self.report(world, Report::Names(tiles.into_iter().map(|tile| (tile, tile.to_string())).collect())),
+            Order::Name(tiles) => {
+                self.report(world, Report::Names(tiles.into_iter().map(|tile| (tile, tile.to_string())).collect()))
+            }
         }
     }
 
@@ -157,14 +168,13 @@ impl Node {
         if known.is_some_and(|known| known.incarnation >= peer.incarnation) {
             return;
         }
-        let moved = known.replace(peer).is_some();
+        *known = Some(peer);
         if peer.node == self.me.node {
             self.exited |= peer.incarnation > self.me.incarnation && world.rules.on(Rule::Fencing);
         } else {
             self.fence(world, peer);
-            if moved {
-                self.drop_link(world, peer.node);
-            }
+            self.admit(world, peer.node, peer.incarnation);
+            self.write_queued(world, peer.node);
         }
     }
 
@@ -181,11 +191,11 @@ impl Node {
     fn report_status(&mut self, world: &mut World, always: bool) {
         let mut status = self.tasks.as_ref().map(|tasks| tasks.status(self.go)).unwrap_or_default();
         status.probe = self.probe;
-        status.idle &= !self.links.iter().any(Link::is_opening);
+        status.idle &= self.links.iter().all(Link::is_quiet);
         for (node, link) in (0 as NodeId..).zip(&self.links) {
             status.sent += link.sent;
             status.received += link.received;
-            status.unreachable.extend((link.failures > 0 && link.is_opening()).then_some(node));
+            status.unreachable.extend(link.is_unreachable().then_some(node));
         }
         if always || status != self.reported {
             self.reported = status.clone();

@@ -103,17 +103,25 @@ impl Tasks {
         let held: usize = self.buffers.iter().filter_map(Weak::upgrade).map(|buffer| buffer.bytes().len()).sum();
         let (counters, bound) = (self.engine.counters(), world.plan.engine.memory);
         if counters.peak_memory_bytes > bound || held as u64 > counters.peak_memory_bytes {
-            world.violation(format!("{held} bytes are in memory, with a peak of {} and a bound of {bound}", counters.peak_memory_bytes));
+            world.violation(format!(
+                "{held} bytes are in memory, with a peak of {} and a bound of {bound}",
+                counters.peak_memory_bytes
+            ));
         }
         if counters.peak_receive_bytes > self.receive_bound {
-            world.violation(format!("{} bytes were asked for, with a bound of {}", counters.peak_receive_bytes, self.receive_bound));
+            world.violation(format!(
+                "{} bytes were asked for, with a bound of {}",
+                counters.peak_receive_bytes, self.receive_bound
+            ));
         }
     }
 
     fn declare(&mut self, program: &Program, up_to: usize) {
         for tile in &program.tiles[self.walk.tiles() as usize..up_to] {
             let recipe = || tile.has_recipe.then_some(None);
-            self.walk.declare(tile.bytes, Group::from(u64::from(tile.owner)), 0, &mut self.batch, recipe).expect("the tile is valid");
+            self.walk
+                .declare(tile.bytes, Group::from(u64::from(tile.owner)), 0, &mut self.batch, recipe)
+                .expect("the tile is valid");
         }
     }
 
@@ -123,7 +131,8 @@ impl Tasks {
         let step = &program.steps[index];
         self.declare(program, step.declared);
         if step.task.is_none() {
-            self.walker = Walker::Reading(self.walk.read(step.accesses[0].tile, &mut self.batch).expect("the read is valid"));
+            self.walker =
+                Walker::Reading(self.walk.read(step.accesses[0].tile, &mut self.batch).expect("the read is valid"));
             return;
         }
         let step = walk::Step { fingerprint: index as u64, accesses: &step.accesses };
@@ -139,9 +148,11 @@ fn run(program: &Program, kernel: Option<Kernel>, job: Job) -> (Outputs, Vec<Nam
     let accesses = kernel.flatten().map_or(&[][..], |step| &program.steps[step].accesses);
     let names: Vec<Name> = match writer {
         Writer::Recipe(tile) => vec![Name { tile, version: 0 }],
-        Writer::Task(version) => {
-            accesses.iter().filter(|access| access.mode.is_output()).map(|access| Name { tile: access.tile, version }).collect()
-        }
+        Writer::Task(version) => accesses
+            .iter()
+            .filter(|access| access.mode.is_output())
+            .map(|access| Name { tile: access.tile, version })
+            .collect(),
     };
     let Ok(outputs) = job.run(|views| {
         let read = views.iter().zip(accesses).filter(|(_, access)| access.mode.reads()).map(|(view, _)| match view {
@@ -149,7 +160,8 @@ fn run(program: &Program, kernel: Option<Kernel>, job: Job) -> (Outputs, Vec<Nam
             View::Output(bytes) => &**bytes,
         });
         let mixed = if let Writer::Task(task) = writer { program::mix(task, read) } else { 0 };
-        let outputs = views.iter_mut().filter_map(|view| if let View::Output(bytes) = view { Some(bytes) } else { None });
+        let outputs =
+            views.iter_mut().filter_map(|view| if let View::Output(bytes) = view { Some(bytes) } else { None });
         for (bytes, name) in outputs.zip(&names).filter(|_| kernel.is_some()) {
             program::fill(program::output_seed(mixed, name.tile), bytes);
         }
@@ -208,7 +220,8 @@ impl Node {
         for _ in 0..world.dice.pick(&[1, 1, 3, 8]) {
             if tasks.walk.position() as usize == program.steps.len() {
                 tasks.declare(&program, program.tiles.len());
-                reports.push(Report::Walked(tasks.walk.end(&mut tasks.batch).expect("no save is longer than the list")));
+                reports
+                    .push(Report::Walked(tasks.walk.end(&mut tasks.batch).expect("no save is longer than the list")));
                 tasks.walker = Walker::Ended;
                 break;
             }
@@ -217,7 +230,11 @@ impl Node {
                 let (stop, position) = (tasks.walk.stop(&mut tasks.batch), tasks.walk.position());
                 assert!(!stop.differs_from_save, "the walk differs from its save at {position}");
                 // A few marks are enough to compare, and each is a report to deliver.
-                marks.extend(stop.mark.filter(|_| position % 32 == 0).map(|hash| Mark { position, hash, what: String::new() }));
+                marks.extend(stop.mark.filter(|_| position % 32 == 0).map(|hash| Mark {
+                    position,
+                    hash,
+                    what: String::new(),
+                }));
             }
             if tasks.walker != Walker::Walking {
                 break;
@@ -250,7 +267,8 @@ impl Node {
                     Work::Run(ticket, kernel, job) => Done::Run(ticket, kernel, job),
                     Work::Collect(ticket, name, buffer) => Done::Collected(ticket, name, buffer),
                 };
-                let usual = if matches!(done, Done::Run(_, Some(Some(_)), _)) { world.plan.kernel } else { world.plan.disk };
+                let usual =
+                    if matches!(done, Done::Run(_, Some(Some(_)), _)) { world.plan.kernel } else { world.plan.disk };
                 world.later(self.pid, usual * self.sloth, Input::Done(done));
             } else if let Some(action) = tasks.engine.poll_action() {
                 self.act(world, action);
@@ -284,7 +302,8 @@ impl Node {
             }
             Walker::Ended if tasks.engine.is_computed() => {
                 tasks.walker = Walker::Collecting;
-                let own: Vec<TileId> = (0..tasks.walk.tiles()).filter(|&tile| tasks.walk.owner(tile) == self.me.node).collect();
+                let own: Vec<TileId> =
+                    (0..tasks.walk.tiles()).filter(|&tile| tasks.walk.owner(tile) == self.me.node).collect();
                 own.into_iter().for_each(|tile| tasks.engine.collect(tasks.walk.current(tile)));
                 self.report_status(world, false);
                 self.report(world, Report::Computed);
@@ -302,7 +321,9 @@ impl Node {
 
     fn act(&mut self, world: &mut World, action: Action<Kernel, Spilled>) {
         match action {
-            Action::Spill(pin, buffer) => world.later(self.pid, world.plan.disk, Input::Done(Done::Spilled(pin, buffer))),
+            Action::Spill(pin, buffer) => {
+                world.later(self.pid, world.plan.disk, Input::Done(Done::Spilled(pin, buffer)))
+            }
             Action::Load(pin, place) => world.later(self.pid, world.plan.disk, Input::Done(Done::Loaded(pin, place))),
             Action::Save { number, cut, items } => self.save(world, number, cut, items),
             Action::Gone { owner, name } => {
@@ -318,7 +339,10 @@ impl Node {
         match done {
             Done::Run(ticket, kernel, job) => {
                 let (outputs, names) = run(&world.program, kernel, job);
-                names.into_iter().zip(&outputs).for_each(|(name, buffer)| world.check_value(name, buffer, "from its task"));
+                names
+                    .into_iter()
+                    .zip(&outputs)
+                    .for_each(|(name, buffer)| world.check_value(name, buffer, "from its task"));
                 tasks.buffers.extend(outputs.iter().map(Arc::downgrade));
                 tasks.busy_workers -= 1;
                 tasks.engine.finish(ticket, outputs);
