@@ -1,11 +1,59 @@
 //! Memory for tiles.
+//!
+//! Tiles come in a few sizes, and are freed on another thread than made them. `malloc` fragments badly under that,
+//! and a fresh page costs more than filling it does. So freed blocks wait in lists by size, and new ones are cut
+//! from huge pages. Before the pool takes fresh memory it gives as much idle memory back, so the process stays
+//! close to the most that it has held in tiles at once.
 
-use std::alloc::{self, Layout};
-use std::ptr::NonNull;
+use std::alloc::{Layout, handle_alloc_error};
+use std::ptr::{self, NonNull};
+
+use parking_lot::Mutex;
 
 const ALIGN: usize = 64;
+const PAGE: usize = 4 << 10;
+const HUGE_PAGE: usize = 2 << 20;
+/// Address space is taken in pieces of this size. Only what is touched is memory.
+const REGION: usize = 64 << 20;
+/// The pool's first bytes stay on small pages, so that a node with a few small tiles stays small.
+const SMALL_START: usize = 512 << 10;
+/// From this size, blocks are whole pages, and so can be given back.
+const WHOLE_PAGES: usize = 32 << 10;
+/// This much idle memory is never given back, so that two sizes don't keep taking it from each other.
+const SLACK: usize = 16 << 20;
 
-/// An owned run of initialised bytes.
+/// Eight sizes for each doubling, from 64 bytes to 2 GiB.
+const CLASSES: usize = 8 * 24;
+
+struct Class {
+    /// Free blocks whose pages are in memory, the most recently used last.
+    warm: Vec<usize>,
+    /// Free blocks whose pages have been given back.
+    cold: Vec<usize>,
+}
+
+/// Each class has a cache line of its own.
+#[repr(align(64))]
+struct Padded(Mutex<Class>);
+
+static FREE: [Padded; CLASSES] = [const { Padded(Mutex::new(Class { warm: Vec::new(), cold: Vec::new() })) }; CLASSES];
+
+/// The addresses that are still unused in the newest region.
+static UNUSED: Mutex<std::ops::Range<usize>> = Mutex::new(0..0);
+
+/// The class of blocks that hold `len` bytes.
+fn class_of(len: usize) -> usize {
+    let lines = len.max(1).div_ceil(ALIGN) - 1;
+    let shift = (usize::BITS - lines.leading_zeros()).saturating_sub(4) as usize;
+    8 * shift + (lines >> shift)
+}
+
+fn size_of_class(class: usize) -> usize {
+    let shift = (class / 8).saturating_sub(1);
+    ((class - 8 * shift + 1) << shift) * ALIGN
+}
+
+/// An owned run of initialised bytes, aligned to 64. They are zeros, or left over from an earlier block.
 pub(crate) struct Block {
     start: NonNull<u8>,
     len: usize,
@@ -16,15 +64,12 @@ unsafe impl Send for Block {}
 // SAFETY: as above.
 unsafe impl Sync for Block {}
 
-fn layout(len: usize) -> Layout {
-    Layout::from_size_align(len.max(1), ALIGN).expect("tile sizes are bounded")
-}
-
 impl Block {
     pub(crate) fn new(len: usize) -> Self {
-        // SAFETY: the layout is not empty.
-        let start = NonNull::new(unsafe { alloc::alloc_zeroed(layout(len)) });
-        Self { start: start.unwrap_or_else(|| alloc::handle_alloc_error(layout(len))), len }
+        let class = class_of(len);
+        let warm = FREE[class].0.lock().warm.pop();
+        let address = warm.unwrap_or_else(|| fresh(class));
+        Self { start: NonNull::new(ptr::with_exposed_provenance_mut(address)).expect("nothing is mapped at 0"), len }
     }
 
     #[inline]
@@ -42,7 +87,92 @@ impl Block {
 
 impl Drop for Block {
     fn drop(&mut self) {
-        // SAFETY: `new` allocated it with this layout.
-        unsafe { alloc::dealloc(self.start.as_ptr(), layout(self.len)) }
+        FREE[class_of(self.len)].0.lock().warm.push(self.start.addr().get());
+    }
+}
+
+/// A block whose pages are not in memory yet.
+fn fresh(class: usize) -> usize {
+    let size = size_of_class(class);
+    if size >= WHOLE_PAGES {
+        give_back(size);
+    }
+    if let Some(address) = FREE[class].0.lock().cold.pop() {
+        return address;
+    }
+    let align = match size {
+        _ if size.is_multiple_of(HUGE_PAGE) => HUGE_PAGE,
+        WHOLE_PAGES.. => PAGE,
+        _ => ALIGN,
+    };
+    let mut unused = UNUSED.lock();
+    if unused.start.next_multiple_of(align) + size > unused.end {
+        *unused = map(size.max(REGION), unused.end == 0);
+    }
+    unused.start = unused.start.next_multiple_of(align) + size;
+    unused.start - size
+}
+
+/// Maps a region of at least `size` bytes, with huge pages from a huge page's boundary on.
+fn map(size: usize, first: bool) -> std::ops::Range<usize> {
+    let (length, flags) = (size + 2 * HUGE_PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
+    // SAFETY: a new anonymous mapping touches nothing else, and the advice stays inside it.
+    unsafe {
+        let start = libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+        if start == libc::MAP_FAILED {
+            handle_alloc_error(Layout::from_size_align(size, ALIGN).expect("tile sizes are bounded"));
+        }
+        let huge = (start.expose_provenance() + SMALL_START).next_multiple_of(HUGE_PAGE);
+        libc::madvise(start.with_addr(huge), size, libc::MADV_HUGEPAGE);
+        huge - if first { SMALL_START } else { 0 }..huge + size
+    }
+}
+
+/// Gives about `bytes` of idle blocks back to the system, if more than the slack is idle.
+fn give_back(bytes: usize) {
+    let classes = || (class_of(WHOLE_PAGES)..CLASSES).rev().map(|class| (size_of_class(class), &FREE[class].0));
+    let idle: usize = classes().map(|(size, class)| size * class.lock().warm.len()).sum();
+    let mut excess = idle.saturating_sub(SLACK).min(bytes);
+    for (size, class) in classes() {
+        while excess > 0 {
+            let Some(address) = class.lock().warm.pop() else { break };
+            // SAFETY: the block is free, and is whole pages of a private mapping. It reads as zeros afterwards.
+            unsafe { libc::madvise(ptr::with_exposed_provenance_mut(address), size, libc::MADV_DONTNEED) };
+            class.lock().cold.push(address);
+            excess = excess.saturating_sub(size);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::names::MAX_TILE_BYTES;
+
+    #[test]
+    fn every_size_gets_the_smallest_class_that_holds_it() {
+        let powers = (6..=30).flat_map(|power| [(1 << power) - 1, 1 << power, (1 << power) + 1, 3 << power >> 1]);
+        for len in (1..70_000).chain(powers).filter(|&len| len <= MAX_TILE_BYTES) {
+            let (class, size) = (class_of(len), size_of_class(class_of(len)));
+            assert!(class < CLASSES && size >= len && (class == 0 || size_of_class(class - 1) < len), "{len}");
+            assert!(size <= len + len / 8 + ALIGN && (size < WHOLE_PAGES || size.is_multiple_of(PAGE)), "{len}");
+        }
+    }
+
+    #[test]
+    fn live_blocks_keep_their_bytes_while_others_are_freed_and_given_back() {
+        let sizes = [1, 100, 5000, 40_000, 1 << 20, 3 << 20, REGION + 1];
+        let filled = |(index, &len): (usize, &usize)| {
+            let mut block = Block::new(len);
+            block.bytes_mut().fill(index as u8);
+            (index as u8, block)
+        };
+        let mut blocks: Vec<_> = sizes.iter().cycle().take(21).enumerate().map(filled).collect();
+        blocks.retain(|(index, _)| index % 2 == 0);
+        blocks.extend([50_000, 5 << 20, REGION + 1].iter().cycle().take(6).enumerate().map(filled));
+        for (index, block) in &blocks {
+            assert!(block.bytes().as_ptr().addr().is_multiple_of(ALIGN));
+            assert!(block.bytes().iter().all(|byte| byte == index));
+        }
     }
 }
