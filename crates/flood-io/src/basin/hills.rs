@@ -17,6 +17,8 @@ const MARGIN: f64 = 4.0;
 const ROUNDS: usize = 7;
 /// The slope of a hillside that drains nothing but itself.
 const STEEPEST: f64 = 0.42;
+/// A hillside's usual length. A lattice point that stands for more ground than this drains more, and is less steep.
+const HILLSIDE_M: f64 = 100.0;
 /// The steepest slope between two lattice points.
 const CLIFF: f64 = 0.6;
 
@@ -126,10 +128,9 @@ impl Hills {
     /// Lowers the cliffs that are left where a long, high catchment borders a short one. A point that is lowered is
     /// still above the neighbour that it fell towards, so this makes no pit.
     fn slump(&mut self, spacing_m: f64) {
-        let points = 0..self.heights_m.len();
+        let (points, step_m) = (0..self.heights_m.len(), CLIFF * gentleness(1.0, spacing_m) * spacing_m);
         for point in points.clone().chain(points.rev()) {
-            let limits =
-                self.neighbours(point).map(|(other, distance)| self.heights_m[other] + CLIFF * distance * spacing_m);
+            let limits = self.neighbours(point).map(|(other, distance)| self.heights_m[other] + distance * step_m);
             self.heights_m[point] = limits.fold(self.heights_m[point], f64::min);
         }
     }
@@ -153,8 +154,14 @@ impl Hills {
         }
         for &point in order.iter().rev() {
             let (below, distance) = downstream[point];
-            let slope = self.steepness[point] / (0.85 + 0.15 * area[point]).sqrt();
+            let slope = self.steepness[point] * gentleness(area[point], spacing_m);
             self.heights_m[point] = self.heights_m[below] + slope * distance * spacing_m;
         }
     }
+}
+
+/// A stream's slope as a share of a hillside's, by how many lattice points it drains.
+fn gentleness(points: f64, spacing_m: f64) -> f64 {
+    let across = (spacing_m / HILLSIDE_M).max(1.0);
+    1.0 / (0.85 + 0.15 * points * across * across).sqrt()
 }
