@@ -1,8 +1,8 @@
 //! A run in which all nodes are idle with nothing in flight.
 //!
 //! Two probes that find every node idle and unchanged, with as many messages received as sent, show a deadlock.
-//! The one exception is a link that has broken at one end only. So the first verdict rolls the run back, which
-//! renews every link, and only a run that stops again without getting further fails.
+//! The first verdict rolls the run back, which costs seconds and cures any cause that is not in the program. A run
+//! that stops again without getting further fails.
 
 use std::time::Duration;
 

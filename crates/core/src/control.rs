@@ -183,9 +183,9 @@ pub struct Status {
     pub progress: Option<u32>,
     /// Whether nothing will happen here until a peer's message arrives.
     pub idle: bool,
-    /// Messages sent on links that have not broken since.
+    /// Messages sent on links that have not broken since, [weighed](weigh) and summed modulo 2^64.
     pub sent: u64,
-    /// Messages received on such links. Two probes that find all nodes idle, unchanged, and with equal sums of
+    /// The same for messages received. Two probes that find all nodes idle, unchanged, and with equal sums of
     /// `sent` and `received`, prove a deadlock.
     pub received: u64,
     /// The first few tiles that it waits for, with their owners, if it has nothing to run.
@@ -196,6 +196,12 @@ pub struct Status {
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.
     pub replay_broken: bool,
+}
+
+/// What `messages` from one node to another add to [`Status::sent`] and [`Status::received`]. Each direction of each
+/// link has its own weight, so that the counts of a link that is broken at one end only can't cancel out.
+pub fn weigh(from: NodeId, to: NodeId, messages: u64) -> u64 {
+    messages.wrapping_mul(crate::stamp::scramble(u64::from(from) << 16 | u64::from(to)) | 1)
 }
 
 /// From a node to the coordinator.

@@ -136,6 +136,7 @@ impl Node {
 
     fn status(&'static self) -> Status {
         let status = self.change_links(|links| {
+            let (sent, received) = links.messages(self.launch.node);
             let state = self.lock();
             let engine = &state.engine;
             let walk_waits = state.walker_waits.is_some_and(|wait| !matches!(wait, Wait::Start | Wait::Go));
@@ -151,8 +152,8 @@ impl Node {
                 prefix: engine.prefix(),
                 progress: Some(self.progress.load(Relaxed)).filter(|&millionths| millionths != u32::MAX),
                 idle: walk_waits && engine.is_idle() && links.are_quiet(),
-                sent: links.sent,
-                received: links.received,
+                sent,
+                received,
                 waits_for: if starved { engine.waits_for() } else { Vec::new() },
                 unreachable: links.unreachable(),
                 replay_bytes: engine.replay_bytes(),

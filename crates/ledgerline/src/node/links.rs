@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
-use ledgerline_core::control::Peer;
+use ledgerline_core::control::{Peer, weigh};
 use ledgerline_core::engine::{Message, Pin};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_wire::node::{Hello, Stream};
@@ -74,9 +74,6 @@ pub(super) struct Links {
     pub dials: Vec<Dial>,
     pub transfers: u64,
     pub transfer_bytes: u64,
-    /// Messages on links that have not been reset since.
-    pub sent: u64,
-    pub received: u64,
 }
 
 impl Links {
@@ -92,8 +89,6 @@ impl Links {
             dials: Vec::new(),
             transfers: 0,
             transfer_bytes: 0,
-            sent: 0,
-            received: 0,
         }
     }
 
@@ -146,7 +141,6 @@ impl Links {
         }
         remote.outbox.push(message, pin, &mut self.done);
         remote.sent += 1;
-        self.sent += 1;
     }
 
     pub fn write_queued(&mut self) {
@@ -169,6 +163,13 @@ impl Links {
     /// Whether nothing is waiting to be written, or to be told to the engine.
     pub fn are_quiet(&self) -> bool {
         self.news.is_empty() && self.remotes.iter().all(|remote| remote.outbox.is_empty())
+    }
+
+    /// The weighed counts of messages sent and received by node `me`, on links that have not been reset since.
+    pub fn messages(&self, me: NodeId) -> (u64, u64) {
+        (0..).zip(&self.remotes).fold((0, 0), |(sent, received), (peer, remote)| {
+            (sent.wrapping_add(weigh(me, peer, remote.sent)), received.wrapping_add(weigh(peer, me, remote.received)))
+        })
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {
@@ -209,7 +210,6 @@ impl Links {
         let mut deliver = |message| {
             self.news.push(News::Message(*peer, message));
             self.remotes[usize::from(*peer)].received += 1;
-            self.received += 1;
         };
         // Epoll will name a plain socket again while it has more. What TLS has buffered must be drained now.
         let encrypted = stream.is_encrypted();
@@ -258,8 +258,7 @@ impl Links {
         remote.outbox.clear(&mut self.done);
         remote.generation += 1;
         remote.dialling = false;
-        self.sent -= std::mem::take(&mut remote.sent);
-        self.received -= std::mem::take(&mut remote.received);
+        (remote.sent, remote.received) = (0, 0);
         self.news.push(News::Reset(peer));
     }
 }
