@@ -9,7 +9,7 @@ use ledgerline_core::{Buffer, Name, NodeId, Position, Rules, SaveId};
 use ledgerline_store::{Caller, Store};
 
 use crate::agent::Folder;
-use crate::dice::{Micros, SECOND};
+use crate::dice::Micros;
 use crate::faults::Moment;
 use crate::plan::AMPLE;
 use crate::program::Program;
@@ -31,7 +31,6 @@ pub struct Ledger {
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     tasks_saved: u64,
-    deadlock_verdicts: u32,
 }
 
 fn includes(cut: &Cut, position: Position) -> bool {
@@ -155,13 +154,7 @@ impl World {
     /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
     pub fn check_log(&mut self, line: &str) {
         if line.starts_with("all nodes are idle") {
-            self.ledger.deadlock_verdicts += 1;
-            self.tally.note("deadlock verdicts on half-broken links");
-            let slow =
-                self.machines.iter().map(|machine| machine.muffled_until).fold(self.net.half_broken_until, Micros::max);
-            if self.ledger.faults == 0 || self.clock.now > slow + SECOND / 2 {
-                self.violation(format!("deadlock: {line}"));
-            }
+            self.violation(format!("deadlock: {line}"));
         }
     }
 
@@ -190,7 +183,7 @@ impl World {
         let engine = &self.plan.engine;
         let must_replay =
             engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.plan.coordinator.force_roll_back;
-        if must_replay && view.roll_backs > self.ledger.deadlock_verdicts.into() && !self.ledger.registry_lied {
+        if must_replay && view.roll_backs > 0 && !self.ledger.registry_lied {
             self.violation("the run rolled back although nothing limited replay".into());
         }
         if view.tasks_done != self.program.tasks {
@@ -201,6 +194,10 @@ impl World {
             self.ledger.transfers.sort_unstable();
             if !self.ledger.transfers.iter().eq(&self.program.transfers()) {
                 self.violation("the transfers are not one for each version and reading node".into());
+            }
+            // A run that could lose saves to mere timing might never commit one.
+            if self.ledger.announced.len() as u64 > view.saves + 1 {
+                self.violation("a save was abandoned without a fault".into());
             }
             if view.recoveries > 0 || view.counters.tasks_executed != self.program.tasks {
                 self.violation("work was redone without a fault".into());

@@ -27,6 +27,8 @@ pub enum Moment {
 #[derive(Debug)]
 pub struct Planned {
     moment: Option<Moment>,
+    /// How many steps to wait for the moment. One that never comes must not take the later faults with it.
+    patience: u64,
     steps: u64,
     kind: usize,
 }
@@ -86,14 +88,19 @@ pub fn plan(dice: &mut Dice, program: &Program) -> VecDeque<Planned> {
     use Moment::*;
     let kinds: Vec<usize> = (0..dice.between(1, 5)).map(|_| dice.index(FAULTS.len())).collect();
     let count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
-    let length = (program.steps.len() as u64 + 10) * 30;
+    let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
         let moment = dice
             .one_in(2)
             .then(|| dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Computed, Collect]));
         let soon = moment.is_some() || dice.one_in(4);
         let longest = if soon { dice.pick(&[3, 20, 100]) } else { 2 * length / count };
-        Planned { moment, steps: dice.between(0, longest), kind: dice.pick(&kinds) }
+        Planned {
+            moment,
+            patience: dice.between(length / 8, length),
+            steps: dice.between(0, longest),
+            kind: dice.pick(&kinds),
+        }
     };
     (0..count).map(one).collect()
 }
@@ -101,15 +108,16 @@ pub fn plan(dice: &mut Dice, program: &Program) -> VecDeque<Planned> {
 impl World {
     pub fn moment(&mut self, moment: Moment) {
         if let Some(next) = self.faults.front_mut() {
-            // A moment that never comes must not take the later faults with it.
             next.moment.take_if(|awaited| *awaited == moment || moment == Moment::Collect);
         }
     }
 
     pub fn inject_due_fault(&mut self) {
-        let Some(next) = self.faults.front_mut().filter(|next| next.moment.is_none()) else { return };
-        next.steps = next.steps.saturating_sub(1);
-        if next.steps > 0 {
+        let Some(next) = self.faults.front_mut() else { return };
+        next.patience = next.patience.saturating_sub(1);
+        next.moment.take_if(|_| next.patience == 0);
+        next.steps = next.steps.saturating_sub(next.moment.is_none().into());
+        if next.moment.is_some() || next.steps > 0 {
             return;
         }
         let (name, inject) = FAULTS[next.kind];
@@ -197,7 +205,6 @@ impl World {
         if let Some(node) = &mut self.nodes[pid] {
             node.paused_until = node.paused_until.max(until);
         }
-        self.net.half_broken_until = self.net.half_broken_until.max(until);
     }
 
     fn pause(&mut self, target: Target) {
@@ -234,7 +241,6 @@ impl World {
     fn block(&mut self, from: usize, to: usize, until: Micros) {
         let blocked = &mut self.net.blocked[from][to];
         *blocked = until.max(*blocked);
-        self.net.half_broken_until = self.net.half_broken_until.max(until);
     }
 
     fn isolate(&mut self, target: Target) {

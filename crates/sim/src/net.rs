@@ -45,18 +45,11 @@ pub struct Net {
     pub homes: Vec<usize>,
     /// Until when packets from one machine to another are held up.
     pub blocked: Vec<Vec<Micros>>,
-    /// Until when some connection may be broken at one end only.
-    pub half_broken_until: Micros,
 }
 
 impl Net {
     pub fn new(machines: usize) -> Self {
-        Self {
-            connections: Vec::new(),
-            homes: Vec::new(),
-            blocked: vec![vec![0; machines]; machines],
-            half_broken_until: 0,
-        }
+        Self { connections: Vec::new(), homes: Vec::new(), blocked: vec![vec![0; machines]; machines] }
     }
 
     fn other_end(&self, conn: Conn, pid: Pid) -> Pid {
@@ -105,10 +98,6 @@ impl World {
     pub fn close(&mut self, conn: Conn, by: Pid) {
         if !std::mem::replace(&mut self.net.connections[conn].closed, true) {
             self.send(conn, by, Packet::Closed);
-            let [a, b] = self.net.connections[conn].ends.map(|pid| self.net.homes[pid]);
-            let arrival =
-                self.net.connections[conn].arrival.into_iter().chain([self.net.blocked[a][b], self.net.blocked[b][a]]);
-            self.net.half_broken_until = arrival.fold(self.net.half_broken_until, Micros::max);
         }
     }
 
@@ -117,7 +106,6 @@ impl World {
         if !std::mem::replace(&mut self.net.connections[conn].reset, true) {
             for pid in self.net.connections[conn].ends {
                 let time = self.clock.now + self.dice.between(longest / 4, longest);
-                self.net.half_broken_until = self.net.half_broken_until.max(time);
                 self.clock.at(time, Event::Node(pid, Input::Broken(conn)));
             }
         }

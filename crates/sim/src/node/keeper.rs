@@ -165,7 +165,7 @@ impl Node {
             match action {
                 Action::Copy(job) => {
                     self.keeper.jobs.push(job);
-                    let pause = if job.failures == 0 { world.plan.disk } else { 50 * MS << job.failures.min(5) };
+                    let pause = if job.failures == 0 { world.plan.disk } else { (50 * MS) << job.failures.min(5) };
                     world.later(self.pid, pause, Input::Keeper(Chore::Copy(job)));
                 }
                 Action::Cancel(job) => {
@@ -215,7 +215,7 @@ impl Node {
                     world.tally.note("saves missing");
                     self.report(world, report);
                 }
-                let pause = (200 * MS << self.keeper.misses.min(6)).min(8 * SECOND);
+                let pause = ((200 * MS) << self.keeper.misses.min(6)).min(8 * SECOND);
                 self.keeper.misses += 1;
                 world.clock.after(pause, Event::Node(self.pid, Input::Keeper(Chore::Restore)));
             }

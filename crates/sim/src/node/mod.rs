@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use keeper::Keeper;
 use ledgerline_coordinator::Instance;
-use ledgerline_core::control::{Order, Peer, Report, Start, Status};
+use ledgerline_core::control::{Order, Peer, Report, Start, Status, weigh};
 use ledgerline_core::{Name, NodeId, Rule};
 use ledgerline_store::{Caller, MemFs, Store};
 use links::Link;
@@ -193,8 +193,8 @@ impl Node {
         status.probe = self.probe;
         status.idle &= self.links.iter().all(Link::is_quiet);
         for (node, link) in (0 as NodeId..).zip(&self.links) {
-            status.sent += link.sent;
-            status.received += link.received;
+            status.sent = status.sent.wrapping_add(weigh(self.me.node, node, link.sent));
+            status.received = status.received.wrapping_add(weigh(node, self.me.node, link.received));
             status.unreachable.extend(link.is_unreachable().then_some(node));
         }
         if always || status != self.reported {
