@@ -37,7 +37,9 @@ pub struct Map {
 
 /// The name of the depth map at a time.
 pub fn snapshot_file(time_s: f64) -> String {
-    format!("depth_{time_s:06}s.tif")
+    let time = time_s.to_string();
+    let whole_digits = time.find('.').unwrap_or(time.len());
+    format!("depth_{}{time}s.tif", "0".repeat(6usize.saturating_sub(whole_digits)))
 }
 
 /// Adds the tasks and exports that write maps of the planes' current values, with the terrain's grid, coordinate

@@ -15,7 +15,7 @@ const PIXEL_IS_AREA: u16 = 1;
 const USER_DEFINED: u16 = 32767;
 const UNIT_METRE: u16 = 9001;
 const PROJ_LINEAR_UNIT_SIZE: u16 = 3077;
-const FOOT_M: f64 = 0.3048;
+pub(crate) const FOOT_M: f64 = 0.3048;
 const US_FOOT_M: f64 = 1200.0 / 3937.0;
 
 /// What a raster's file says of its coordinate system, which may be nothing.

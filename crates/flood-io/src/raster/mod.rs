@@ -8,7 +8,7 @@ mod resample;
 
 use std::sync::Arc;
 
-pub(crate) use crs::Crs;
+pub(crate) use crs::{Crs, FOOT_M};
 
 use crate::{Cell, Grid, Result, Window};
 

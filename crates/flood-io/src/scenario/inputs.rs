@@ -7,11 +7,11 @@ use toml::{Spanned, Value};
 use super::Rain;
 use super::document::{BasinKeys, Document, VerticalUnit};
 use super::table::{self, Point, Quantity};
+use crate::raster::FOOT_M;
 use crate::{Error, Field, Raster, Result, Series, Window};
 
 /// Metres a second in one millimetre an hour.
 pub(super) const MM_H: f64 = 1.0 / 3_600_000.0;
-const FOOT_M: f64 = 0.3048;
 const SIDE_MAX: f64 = 1_000_000.0;
 
 pub(super) const DISCHARGE: Quantity = Quantity {

@@ -89,6 +89,9 @@ fn gauge_names_stay_text() {
 }
 
 #[test]
-fn snapshot_names_sort_by_time() {
-    assert_eq!([600.0, 86_400.0].map(snapshot_file), ["depth_000600s.tif", "depth_086400s.tif"]);
+fn snapshot_names_are_padded_to_whole_seconds() {
+    assert_eq!(
+        [600.0, 600.5, 86_400.0].map(snapshot_file),
+        ["depth_000600s.tif", "depth_000600.5s.tif", "depth_086400s.tif"]
+    );
 }
