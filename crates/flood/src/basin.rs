@@ -68,7 +68,7 @@ impl Basin {
         }
         basin.for_blocks(flow, |flow, model, block, water, tiles| {
             let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
-            flow.task("open", accesses, move |(ground, water, records, tally)| {
+            flow.task_with("open", model.fingerprint, accesses, move |_, (ground, water, records, tally)| {
                 stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0]);
             });
         });

@@ -16,7 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use fearless_simd::Level;
-use ledgerline::{Flow, Result, bad_input};
+use ledgerline::{Arg, Flow, Result, bad_input};
 pub use ledgerline_flood_io as io;
 use ledgerline_flood_io::{Field, Scenario};
 
@@ -32,7 +32,20 @@ const MOST_SPEED_M_S: f64 = 100.0;
 
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
-    solve(flow, Model::new(Scenario::open(scenario.as_ref()).map_err(bad_input)?)?)
+    let mut model = Model::new(Scenario::open(scenario.as_ref()).map_err(bad_input)?)?.with_level(level_from_env()?);
+    model.fingerprint = std::fs::read(scenario)?.fold(model.fingerprint);
+    solve(flow, model)
+}
+
+/// The widest vectors that the CPU has, or narrower ones if `LEDGERLINE_SIMD` asks for them.
+fn level_from_env() -> Result<Level> {
+    match std::env::var("LEDGERLINE_SIMD").unwrap_or_default().as_str() {
+        "" => Ok(Level::new()),
+        "scalar" => Ok(Level::fallback()),
+        #[cfg(target_arch = "x86_64")]
+        "avx2" => Ok(Level::new().as_avx2().map_or(Level::new(), Level::Avx2)),
+        other => Err(bad_input(format!("LEDGERLINE_SIMD is `{other}`; set it to `scalar` or `avx2`, or unset it"))),
+    }
 }
 
 /// Lists the tasks of one flood, and the files that it leaves.
@@ -64,12 +77,22 @@ pub struct Model {
     scenario: Scenario,
     settings: Settings,
     level: Level,
+    /// Goes into the list's hash, so that results can't be verified against another scenario.
+    fingerprint: u64,
 }
 
 impl Model {
     /// Chooses the settings that a scenario leaves out, and refuses those that can't work.
     pub fn new(scenario: Scenario) -> Result<Self> {
-        Ok(Self { settings: Settings::of(&scenario)?, scenario, level: Level::new() })
+        // These may come from files beside the scenario's own.
+        let inflows = scenario.inflows.iter().map(|inflow| &inflow.m3_s);
+        let series = inflows.chain(scenario.levels.iter().map(|level| &level.level_m));
+        let fingerprint = series.fold(0, |hash, series| series.points().fold(hash));
+        let fingerprint = scenario.rain.iter().fold(fingerprint, |hash, spell| match spell.m_s {
+            Field::Uniform(m_s) => (spell.from_s, m_s).fold(hash),
+            Field::Raster(_) => spell.from_s.fold(hash),
+        });
+        Ok(Self { settings: Settings::of(&scenario)?, scenario, level: Level::new(), fingerprint })
     }
 
     /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.

@@ -14,7 +14,7 @@ use crate::Model;
 use crate::clock::GRAVITY;
 use crate::ground::{self, Ground, OUTSIDE};
 
-/// An edge that falls away by less than this is flat.
+/// An edge that falls or rises by less than this is flat.
 const FLAT_SLOPE: f32 = 1e-5;
 
 /// Things of one kind, sorted by row.
@@ -71,8 +71,9 @@ impl Opening {
         self.backward && self.layer == QY
     }
 
-    /// Sets the face's discharge to that of uniform flow down the bed's slope. Where the bed is flat or rises, the
-    /// water's own slope drives it, at no more than the critical speed.
+    /// Sets the face's discharge to that of uniform flow down the bed's slope. Where the bed is flat, the water's
+    /// own slope drives it, at no more than the critical speed. Where the bed rises, nothing leaves: that is where rivers
+    /// come in, and a flow that started there would keep itself going like a siphon.
     pub fn open(&self, cell_m: f32, water: &mut [f32]) {
         if let Some(opposite) = self.fed_through {
             // A source at an edge stands for a flow from beyond it. A wall's zero would brake that through the damping.
@@ -86,7 +87,7 @@ impl Opening {
             0.0
         } else if self.slope >= FLAT_SLOPE {
             uniform(self.slope)
-        } else if surface > 0.0 {
+        } else if self.slope > -FLAT_SLOPE && surface > 0.0 {
             uniform(surface).min(depth * (GRAVITY as f32 * depth).sqrt())
         } else {
             0.0
