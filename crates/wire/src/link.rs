@@ -141,6 +141,8 @@ where
     H: Fn(Service, Link) -> F + Send + Sync + 'static,
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
+    // A whole cluster may dial at once, and a dial that finds the queue full waits a second. The kernel caps this.
+    socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let mut config = credentials.server_config()?;
     config.alpn_protocols = vec![ALPN.to_vec(), b"http/1.1".to_vec()];
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));

@@ -18,7 +18,9 @@ use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, Serv
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but it is small enough to link into every node")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..crypto::ring::default_provider() })
+    // The provider would choose P-384, which takes most of a handshake's time.
+    let kx_groups = vec![crypto::ring::kx_group::X25519, crypto::ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..crypto::ring::default_provider() })
 });
 
 /// Decides whose key to believe. Host names play no part, since machines move and their keys stay.

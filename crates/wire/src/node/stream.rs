@@ -7,8 +7,8 @@ use rustls::Connection;
 
 /// rustls asks for 4 KiB at a time, which would be 512 system calls for one tile.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-/// The most that is encrypted ahead of the socket. It stays in the CPU's cache until it is sent.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// The most that is encrypted ahead of the socket. With more, the allocator unmaps each batch and faults it in again.
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 /// A byte stream to a peer that holds the run's secret.
 ///
