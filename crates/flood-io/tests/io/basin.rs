@@ -1,7 +1,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::path::Path;
 
-use ledgerline_flood_io::{Cell, Raster, Window};
+use ledgerline_flood_io::{Cell, Raster, Scenario, Window};
 
 #[test]
 fn a_cell_is_the_same_in_any_window_at_any_size() {
@@ -58,5 +59,15 @@ fn the_hills_drain_and_the_river_runs_from_the_middle_of_the_west_edge() {
         let beds: Vec<f64> = (0..cols).map(bed).collect();
         let near_river = heights.iter().enumerate().filter(|(cell, height)| **height < beds[cell % cols] + 6.0);
         assert!((heights.len() / 20..heights.len() / 4).contains(&near_river.count()), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_example_has_its_inflow_and_gauges_in_the_river() {
+    let scenario = Scenario::open(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/basin.toml")).unwrap();
+    let terrain = &scenario.terrain;
+    for cell in scenario.gauges.iter().map(|gauge| gauge.cell).chain([scenario.inflows[0].cell]) {
+        let column = terrain.read(Window::new(0, cell.col, terrain.grid().rows, 1)).unwrap();
+        assert!(column.iter().all(|height| *height >= column[cell.row]), "{cell:?}");
     }
 }
