@@ -14,16 +14,21 @@ from pathlib import Path
 
 import flood_tables
 import runtime_tables
+import scale_tables
 from harness import RELEASE, ROOT, Bench
 
-TABLES = runtime_tables.TABLES | flood_tables.TABLES
-GROUPS = {"runtime": list(runtime_tables.TABLES), "flood": list(flood_tables.TABLES)}
+TABLES = runtime_tables.TABLES | flood_tables.TABLES | scale_tables.TABLES
+GROUPS = {
+    "runtime": list(runtime_tables.TABLES),
+    "flood": list(flood_tables.TABLES),
+    "scale": list(scale_tables.TABLES),
+}
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("tables", nargs="*", metavar="TABLE", help=f"any of {', '.join(GROUPS | TABLES)} (default: all)")
+    add("tables", nargs="*", metavar="TABLE", help=f"any of {', '.join(GROUPS | TABLES)} (default: runtime flood)")
     add("--repeats", type=int, default=3, help="runs of each case (default: 3)")
     add("--only", default="", metavar="TEXT", help="in tables of lists, only the lists whose names have this text")
     add("--cores", type=int, metavar="N", help="use the first N cores (default: all). StarPU needs 3 a node")
@@ -42,12 +47,14 @@ def arguments() -> argparse.Namespace:
 
 def main() -> None:
     args = arguments()
-    names = [name for chosen in args.tables or GROUPS for name in GROUPS.get(chosen, [chosen])]
+    names = [name for chosen in args.tables or ("runtime", "flood") for name in GROUPS.get(chosen, [chosen])]
     build = ["cargo", "build", "--quiet", "--release", "--locked"]
     if not args.command:
         subprocess.run([*build, "-p", "ledgerline-cli"], cwd=ROOT, check=True)
     if "skip" in names:
         subprocess.run([*build, "-p", "ledgerline-tasks", "--example", "skip_cost"], cwd=ROOT, check=True)
+    if "billion" in names:
+        subprocess.run([*build, "-p", "ledgerline-cli", "--example", "long_list"], cwd=ROOT, check=True)
     cores = tuple(sorted(os.sched_getaffinity(0))[: args.cores])
     print(f"Seed {args.seed}, {len(cores)} cores, {args.repeats} runs each, load {os.getloadavg()[0]:.1f} beforehand.")
     with tempfile.TemporaryDirectory(prefix="ledgerline-bench-") as scratch:
