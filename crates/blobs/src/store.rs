@@ -10,7 +10,6 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
 
 use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
@@ -57,8 +56,6 @@ struct Shared {
     address: SocketAddr,
     dialer: Dialer,
     activities: Mutex<HashMap<Blob, Weak<Activity>>>,
-    /// Keeps [`Store::retain`] from removing a blob between its age check and its renewal.
-    sweeping: Mutex<()>,
 }
 
 /// A folder of blobs. Clones share it.
@@ -78,8 +75,8 @@ impl Store {
             fs::create_dir(&drafts)
         };
         prepare().map_err(|error| context(dir.display(), error))?;
-        let (activities, sweeping) = Default::default();
-        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities, sweeping })))
+        let activities = Default::default();
+        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities })))
     }
 
     /// Where `blob` is, if it is held. The file is read-only and executable.
@@ -92,16 +89,12 @@ impl Store {
         fs::metadata(self.path(blob)).is_ok_and(|file| file.len() == blob.bytes)
     }
 
-    /// Whether `blob` is held and intact. A good copy counts as new for [`Store::retain`], and a bad one is removed.
+    /// Whether `blob` is held and intact. A bad copy is removed.
     pub async fn verify(&self, blob: Blob) -> io::Result<bool> {
         let store = self.clone();
         blocking(move || {
             let path = store.path(blob);
-            let renew = || {
-                let _sweeping = store.0.sweeping.lock();
-                File::open(&path)?.set_modified(SystemTime::now())
-            };
-            match renew().and_then(|()| Blob::of_file(&path)) {
+            match Blob::of_file(&path) {
                 Ok(held) if held.hash == blob.hash => Ok(held == blob),
                 Ok(_) => store.remove(blob).map(|()| false),
                 Err(error) => absent_is_fine(Err(error)).map(|()| false),
@@ -133,7 +126,6 @@ impl Store {
                     copy.into_temp_path()
                 }
             };
-            File::open(&draft)?.set_modified(SystemTime::now())?;
             let blob = Blob::of_file(&draft)?;
             stream::publish(draft, &store.path(blob)).map(|()| blob)
         };
@@ -167,20 +159,15 @@ impl Store {
         absent_is_fine(fs::remove_file(self.path(blob)))
     }
 
-    /// Deletes the blobs that `keep` rejects, except those stored or verified within `min_age`: a submission may be
-    /// about to name them. It blocks.
-    pub fn retain(&self, mut keep: impl FnMut(Blob) -> bool, min_age: Duration) -> io::Result<()> {
+    /// The blobs that are held. It blocks.
+    pub fn list(&self) -> io::Result<Vec<Blob>> {
+        let mut blobs = Vec::new();
         for entry in fs::read_dir(&self.0.whole)? {
             let entry = entry?;
             let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) else { continue };
-            let _sweeping = self.0.sweeping.lock();
-            let Ok(file) = entry.metadata() else { continue };
-            let blob = Blob { hash: hash.into(), bytes: file.len() };
-            if file.modified()?.elapsed().unwrap_or_default() >= min_age && !keep(blob) {
-                self.remove(blob)?;
-            }
+            blobs.extend(entry.metadata().map(|file| Blob { hash: hash.into(), bytes: file.len() }));
         }
-        Ok(())
+        Ok(blobs)
     }
 
     /// Answers the one request of a [`Service::Blobs`](ledgerline_wire::link::Service::Blobs) link.

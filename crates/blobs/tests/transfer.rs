@@ -166,14 +166,13 @@ async fn many_machines_fetch_at_once_while_some_relays_fail() {
 }
 
 #[tokio::test]
-async fn only_old_unwanted_blobs_are_swept() {
+async fn the_list_has_what_was_taken_in_and_not_removed() {
     let world = World::new();
     let store = world.agent().await.store;
     let (path, _) = world.file(10);
     let (wanted, unwanted) = (store.adopt(&path).await.unwrap(), store.import(world.file(20).0).await.unwrap());
     fs::remove_file(path).unwrap();
-    store.retain(|_| false, Duration::from_secs(3600)).unwrap();
-    assert!(store.has(wanted) && store.has(unwanted));
-    store.retain(|blob| blob == wanted, Duration::ZERO).unwrap();
-    assert!(store.has(wanted) && !store.has(unwanted));
+    assert_eq!(store.list().unwrap().len(), 2);
+    store.remove(unwanted).unwrap();
+    assert_eq!(store.list().unwrap(), [wanted]);
 }

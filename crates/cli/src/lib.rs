@@ -1,7 +1,11 @@
 //! The `ledgerline` command. Each subcommand has one file, with its `Args` and a `run` function.
 
+mod agent;
+mod cluster;
+pub mod connect;
 pub mod exit;
 pub mod job;
+mod move_node;
 pub mod options;
 mod program;
 pub mod progress;
@@ -30,6 +34,13 @@ enum Command {
     Status(status::Args),
     /// Check a finished run against its program.
     Verify(verify::Args),
+    /// Restart one of a run's nodes on another machine.
+    Move(move_node::Args),
+    /// Join this machine to a standing cluster.
+    Agent(agent::Args),
+    /// Start a stand-in cluster, or look after a cluster's machines.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     #[command(hide = true)]
     Program(program::Args),
 }
@@ -40,6 +51,9 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Command::Run(args) => run::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Move(args) => move_node::run(args),
+        Command::Agent(args) => agent::run(args),
+        Command::Cluster(command) => cluster::run(command),
         Command::Program(args) => program::run(args),
     };
     exit::code(result)

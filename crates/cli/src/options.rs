@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
-use ledgerline_cluster::plan::Plan;
+use ledgerline_cluster::plan::{LONGEST, MAX_WORKERS, Plan};
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
-
-/// The longest time that any option takes, which keeps deadlines far from overflow.
-const YEAR: f64 = 365.0 * 24.0 * 3600.0;
 
 /// How a run is run. None of it changes the result.
 #[derive(clap::Args, Clone, Debug)]
@@ -19,7 +16,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = value_parser!(NodeId).range(1..=MAX_NODES as i64))]
     pub nodes: Option<NodeId>,
     /// Kernel threads on each node [default: with `run`, the cores divided by the nodes; with `submit`, 1]
-    #[arg(long, value_name = "W", value_parser = value_parser!(u32).range(1..=1024))]
+    #[arg(long, value_name = "W", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
     /// Each node's bound on the tile data in its memory; the rest goes to its disk [default: its share of 3/4 of the
     /// machine's memory]
@@ -96,7 +93,7 @@ pub fn positive_bytes(text: &str) -> Result<u64, String> {
 
 /// Parses a time such as `30` or `0.5`.
 pub fn seconds(text: &str) -> Result<Duration, String> {
-    let seconds = text.parse().ok().filter(|seconds| (0.0..=YEAR).contains(seconds));
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=LONGEST.as_secs_f64()).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or_else(|| "give seconds, such as 30 or 0.5, up to a year".into())
 }
 

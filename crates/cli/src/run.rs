@@ -1,7 +1,6 @@
 //! `ledgerline run`: one run on this machine.
 
 use std::ffi::OsString;
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
@@ -138,7 +137,7 @@ impl Launch {
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
         // The program takes the output folder's lock itself.
         self.folder = None;
-        let machine = Machine::new(Ipv4Addr::LOCALHOST.into(), Ipv4Addr::LOCALHOST.into(), None)?;
+        let machine = Machine::on_loopback()?;
         let name = job.program.display();
         let mut child = machine.spawn(command.into()).await.with_context(|| format!("can't start {name}"))?;
         let pid = child.id().expect("a child that nobody has waited for has a pid");

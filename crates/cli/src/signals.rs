@@ -8,9 +8,14 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 /// Relaying messages takes few threads, and the nodes need the cores.
 const THREADS: usize = 4;
 
+/// A new runtime.
+pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()
+}
+
 /// Runs `work`, and returns without waiting for the blocking work that it has abandoned.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    let runtime = runtime()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use ledgerline_coordinator::{Action, Instance, MachineId, Outcome, Record, View};
+use ledgerline_coordinator::{Action, Instance, MachineId, Outcome, Record, State, View};
 use ledgerline_core::Digest;
 use ledgerline_results::{Report, Status};
 
@@ -44,6 +44,14 @@ pub(crate) async fn until(deadline: Option<tokio::time::Instant>) {
         Some(deadline) => tokio::time::sleep_until(deadline).await,
         None => std::future::pending().await,
     }
+}
+
+/// How a run that has ended is shown, whether or not its coordinator ended it.
+pub(crate) fn last_view(mut view: View, outcome: &Outcome) -> View {
+    view.state = if *outcome == Outcome::Complete { State::Complete } else { State::Failed };
+    view.error = report(&view, 0, outcome).error;
+    view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
+    view
 }
 
 /// The report of a run that has ended, or is being collected. The caller adds the total time.
@@ -94,10 +102,15 @@ impl Once {
     /// Past this many different lines a restart may repeat some, rather than memory growing with the output.
     const LINES: usize = 1 << 20;
 
+    /// Expects lines that have been shown to come again.
+    pub fn rewind(&mut self) {
+        self.lines.values_mut().for_each(|seen| seen.from_speaker = 0);
+    }
+
     /// Whether `line`, which `speaker` has printed, is yet to be shown.
     pub fn is_new(&mut self, speaker: Option<Instance>, line: &[u8]) -> bool {
         if std::mem::replace(&mut self.speaker, speaker) != speaker {
-            self.lines.values_mut().for_each(|seen| seen.from_speaker = 0);
+            self.rewind();
         }
         let digest = Digest::of(line);
         if self.lines.len() >= Self::LINES && !self.lines.contains_key(&digest) {

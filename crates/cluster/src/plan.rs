@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_coordinator::{Config, SaveEvery};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
+use ledgerline_core::names::MAX_NODES;
 use serde::{Deserialize, Serialize};
 use sysinfo::{MemoryRefreshKind, System};
 
@@ -13,6 +14,11 @@ use sysinfo::{MemoryRefreshKind, System};
 pub const RECEIVE_BUFFER: u64 = 256 << 20;
 /// The default replay budget, where memory allows.
 pub const REPLAY_BUDGET: u64 = 256 << 20;
+
+/// The most kernel threads that a node may have.
+pub const MAX_WORKERS: u32 = 1024;
+/// The longest time that any option takes, which keeps deadlines far from overflow.
+pub const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A run's options. What is `None` follows from the machines that run it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +70,20 @@ impl Size {
 }
 
 impl Plan {
+    /// Refuses values that no command would send.
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let interval = if let SaveEvery::Fixed(interval) = self.save_every { interval } else { LONGEST };
+        let rules = [
+            ((1..=MAX_NODES).contains(&self.nodes.into()), "1 to 1,000 nodes"),
+            (self.workers.is_none_or(|workers| (1..=MAX_WORKERS).contains(&workers)), "1 to 1,024 workers a node"),
+            (self.memory != Some(0) && self.receive_buffer != Some(0), "some memory and some receive buffer"),
+            ((2..=3).contains(&self.copies), "2 or 3 copies"),
+            ((0.0..=1.0).contains(&self.audit), "an audit share from 0 to 1"),
+            (!interval.is_zero() && interval.max(self.stall_timeout) <= LONGEST, "times above 0, of up to a year"),
+        ];
+        rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(format!("a run has {rule}")))
+    }
+
     /// The nodes' settings, with `default` for a node's workers and memory where the plan leaves them open.
     pub fn settings(&self, default: Size) -> Settings {
         let memory = self.memory.unwrap_or(default.memory);

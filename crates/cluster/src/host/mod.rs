@@ -41,8 +41,33 @@ pub(crate) struct Setup {
     pub silence: Duration,
 }
 
-/// A run's setup, once its files are here, or why the run can't succeed.
-pub(crate) type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, String>>>;
+/// A run's setup, once its files are here.
+pub(crate) type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, Unready>>>;
+
+/// Why a run's nodes can't start on a machine.
+#[derive(Clone, Debug)]
+pub(crate) enum Unready {
+    /// They could start on another one, or later.
+    Machine(String),
+    /// The run can't succeed.
+    Run(String),
+}
+
+impl Unready {
+    /// Names the file that it is about.
+    pub fn about(mut self, path: &Path) -> Self {
+        let (Self::Machine(why) | Self::Run(why)) = &mut self;
+        *why = format!("{}: {why}", path.display());
+        self
+    }
+}
+
+impl From<std::io::Error> for Unready {
+    fn from(error: std::io::Error) -> Self {
+        Self::Machine(error.to_string())
+    }
+}
+
 /// Takes a crew's events, in the order in which they happen to each node.
 pub(crate) type Sink = Arc<dyn Fn(Event) + Send + Sync>;
 /// An encoded order, shared by all the nodes that it is for.
@@ -127,6 +152,12 @@ impl Crew {
         Self { machine, setup, disks, sink, seats: HashMap::new() }
     }
 
+    pub fn prepare_again_if_failed(&mut self, prepare: impl FnOnce() -> Preparing) {
+        if matches!(self.setup.peek(), Some(Err(Unready::Machine(_)))) {
+            self.setup = prepare();
+        }
+    }
+
     pub fn obey(&mut self, command: &Command) {
         match *command {
             Command::Spawn { instance, borrowed_workers } => self.spawn(instance, borrowed_workers),
@@ -167,7 +198,11 @@ impl Crew {
                 Ok(setup) => {
                     node::Node { machine, setup, instance, borrowed_workers, dir, sink }.live(queued, killed).await
                 }
-                Err(error) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
+                Err(Unready::Machine(why)) => {
+                    let how = format!("could not be started: {why}");
+                    sink(Event::Exited { instance, signalled: false, how, crash: None });
+                }
+                Err(Unready::Run(error)) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
             }
         });
     }

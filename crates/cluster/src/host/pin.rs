@@ -18,7 +18,6 @@ pub struct Pin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Input,
-    Linked,
     Program,
 }
 
@@ -34,11 +33,6 @@ impl Pin {
     /// Pins a file that nodes may read at any time.
     pub fn input(path: &Path) -> io::Result<Self> {
         Self::new(path, Kind::Input)
-    }
-
-    /// Like [`Pin::input`], for a file to which other runs make hard links.
-    pub fn linked(path: &Path) -> io::Result<Self> {
-        Self::new(path, Kind::Linked)
     }
 
     /// Pins a file that a node reads only as it starts, so that rebuilding it harms no running node.

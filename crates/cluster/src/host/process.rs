@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::process::Stdio;
@@ -59,6 +59,11 @@ impl Machine {
             }
         })?;
         Ok(Self { listen, advertise, ports, next_port: AtomicU32::new(0), parent })
+    }
+
+    /// A stand-in machine, whose nodes only this one can reach.
+    pub fn on_loopback() -> io::Result<Self> {
+        Self::new(Ipv4Addr::LOCALHOST.into(), Ipv4Addr::LOCALHOST.into(), None)
     }
 
     /// Binds a node's listener, and says where its peers reach it.

@@ -2,7 +2,6 @@
 
 mod state;
 
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,7 +121,7 @@ impl Launcher {
         reserve_descriptors(nodes)?;
         let (pins, disks) = pin_and_claim(&request, state).await?;
         let settings = plan.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
-        let record = state.record().and_then(|path| load_record(&path, &notify));
+        let record = state.record().and_then(|path| load_record(&path, &notify)).map(Record::resumed);
         let began = Instant::from_std(request.began);
         let mut coordinator = Coordinator::new(plan.config(&settings), record, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
@@ -151,7 +150,7 @@ impl Launcher {
             let folders = host::folders(&dir);
             let machine = coordinator::Machine { id, name, share, spare_workers, folders, processes: Vec::new() };
             coordinator.handle(began.elapsed(), Event::MachineUp(machine));
-            let machine = Machine::new(Ipv4Addr::LOCALHOST.into(), Ipv4Addr::LOCALHOST.into(), None)?;
+            let machine = Machine::on_loopback()?;
             let sink = Arc::new(move |event| drop(sender.send((id, event))));
             crews.push(Crew::new(Arc::new(machine), setup.clone(), dir, sink));
         }
@@ -175,12 +174,8 @@ impl Launcher {
     async fn run(mut self, state: &State, stop: impl Future + Unpin) -> (Outcome, Report) {
         let listener = state.listen().inspect_err(|error| self.log(format!("`status` won't work: {error}"))).ok();
         let Err(Ended(outcome)) = self.drive(listener.as_ref(), stop).await;
-        let mut view = self.coordinator.view(self.began.elapsed());
+        let view = drive::last_view(self.coordinator.view(self.began.elapsed()), &outcome);
         let report = self.published.take().unwrap_or_else(|| drive::report(&view, self.nodes, &outcome));
-        view.state =
-            if outcome == Outcome::Complete { coordinator::State::Complete } else { coordinator::State::Failed };
-        view.error.clone_from(&report.error);
-        view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
         // The status is a convenience, and a full disk must not hide the outcome.
         let _ = state.leave_status(&view);
         drop(listener);

@@ -1,0 +1,182 @@
+//! `ledgerline agent`: joins this machine to a standing cluster.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ledgerline_cluster::agent::{self, Config};
+use ledgerline_cluster::client::resolve;
+use ledgerline_cluster::plan::Size;
+use ledgerline_wire::credentials::{Credentials, Role};
+
+use crate::connect::{self, PORT};
+use crate::exit::bad_input;
+use crate::options::{positive_bytes, seconds};
+use crate::signals::{self, Stop};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// This machine's folder, on a local disk, for saves, files and the registry
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The machines' credentials file
+    #[arg(long, value_name = "FILE")]
+    credentials: PathBuf,
+    /// A few of the cluster's agents, separated by commas. Every machine may be given the same list
+    #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = connect::address)]
+    join: Vec<String>,
+    /// Make a new cluster, unless this machine or an agent of --join knows of one. Give it to one machine only
+    #[arg(long)]
+    found: bool,
+    /// This machine's name in the cluster [default: its host name]
+    #[arg(long, value_parser = name)]
+    name: Option<String>,
+    /// Where to listen. Nodes listen on the same interface
+    #[arg(long, value_name = "HOST[:PORT]", default_value = "0.0.0.0", value_parser = connect::address)]
+    listen: String,
+    /// Where other machines reach this one [default: --listen, or this machine's address on the way to --join]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// The ports for nodes, one each [default: any free port]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = ports)]
+    node_ports: Option<RangeInclusive<u16>>,
+    /// The cores to offer to runs [default: all]
+    #[arg(long, value_name = "N")]
+    cores: Option<u32>,
+    /// The memory to offer to runs' tiles [default: 3/4 of the machine's]
+    #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
+    memory: Option<u64>,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+/// The options that the agent which leads the registry applies.
+#[derive(clap::Args)]
+#[command(next_help_heading = "The same on every machine")]
+pub struct Policy {
+    /// The most machines that vote in the registry
+    #[arg(long, value_name = "N", default_value = "5", value_parser = voters())]
+    pub voters: usize,
+    /// How long a machine may be silent, or a node paused, before it is replaced. False alarms double it
+    #[arg(long, value_name = "SECONDS", default_value = "4", value_parser = silence)]
+    silence: Duration,
+    /// How long a voter may be lost before another machine gets its vote
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    replace_voter: Duration,
+    /// How long to keep a program or input that no run needs, in case it is submitted again
+    #[arg(long, value_name = "SECONDS", default_value = "3600", value_parser = seconds)]
+    keep_files: Duration,
+}
+
+impl Policy {
+    /// The options that give another agent this policy.
+    pub fn words(&self) -> [String; 4] {
+        [
+            format!("--voters={}", self.voters),
+            format!("--silence={}", self.silence.as_secs_f64()),
+            format!("--replace-voter={}", self.replace_voter.as_secs_f64()),
+            format!("--keep-files={}", self.keep_files.as_secs_f64()),
+        ]
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let hosting = signals::runtime()?;
+    let result = signals::block_on(async {
+        let mut stop = Stop::new()?;
+        let config = configure(args).await?;
+        tokio::select! {
+            result = agent::run(config, hosting.handle().clone()) => result,
+            _ = stop.heard() => Ok(()),
+        }
+    });
+    hosting.shutdown_background();
+    result
+}
+
+async fn configure(args: Args) -> Result<Config> {
+    let credentials = Credentials::load(&args.credentials).map_err(bad_input)?;
+    if *credentials.role() != Role::Machine {
+        let (file, role) = (args.credentials.display(), credentials.role());
+        return Err(bad_input(format!("{file} holds the credentials of {role}, and an agent needs a machine's")));
+    }
+    if args.join.is_empty() && !args.found {
+        return Err(bad_input("give --join with some of the cluster's agents, or --found to make a new cluster"));
+    }
+    let host = gethostname::gethostname().to_string_lossy().into_owned();
+    let listen = one_address(&args.listen).await?;
+    let advertise = match &args.advertise {
+        Some(text) => one_address(&connect::with_port(text, listen.port()).map_err(bad_input)?).await?,
+        None if listen.ip().is_unspecified() => {
+            SocketAddr::new(own_ip(listen, &args.join, &host).await?, listen.port())
+        }
+        None => listen,
+    };
+    if advertise.ip().is_unspecified() || advertise.port() == 0 || listen.port() == 0 {
+        return Err(bad_input(format!("nobody could reach an agent at {advertise}: give a fixed address and port")));
+    }
+    let machine = Size::of_this_machine();
+    let Policy { voters, silence, replace_voter, keep_files } = args.policy;
+    Ok(Config {
+        name: args.name.unwrap_or(if listen.port() == PORT {
+            host.clone()
+        } else {
+            format!("{host}:{}", listen.port())
+        }),
+        dir: args.dir,
+        credentials,
+        listen,
+        advertise,
+        node_ports: args.node_ports,
+        join: args.join,
+        found: args.found,
+        size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
+        policy: agent::Policy { voters, silence, replace_voter, keep_files },
+    })
+}
+
+async fn one_address(name: &str) -> Result<SocketAddr> {
+    let found = resolve(name).await.map_err(bad_input)?.into_iter().min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| bad_input(format!("{name} has no address")))
+}
+
+/// The address from which this machine would reach another agent, or else the one that its host name has.
+async fn own_ip(listen: SocketAddr, join: &[String], host: &str) -> Result<IpAddr> {
+    let any: IpAddr = if listen.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    // Connecting a datagram socket only looks up the route: nothing is sent.
+    let source = |target| {
+        let socket = UdpSocket::bind((any, 0)).ok()?;
+        socket.connect(target).ok()?;
+        Some(socket.local_addr().ok()?.ip().to_canonical())
+    };
+    for name in join.iter().cloned().chain([format!("{host}:{PORT}")]) {
+        let targets = resolve(&name).await.unwrap_or_default();
+        if let Some(ip) = targets.into_iter().filter_map(source).find(|ip| !ip.is_loopback()) {
+            return Ok(ip);
+        }
+    }
+    Err(bad_input("can't tell at which address other machines reach this one: give --advertise or --listen"))
+}
+
+fn voters() -> impl TypedValueParser<Value = usize> {
+    PossibleValuesParser::new(["1", "3", "5"]).try_map(|voters| voters.parse::<usize>())
+}
+
+fn silence(text: &str) -> Result<Duration, String> {
+    let enough = Some(seconds(text)?).filter(|silence| silence.as_secs() >= 1);
+    enough.ok_or_else(|| "give at least 1 second, since heartbeats come twice a second".into())
+}
+
+fn name(text: &str) -> Result<String, String> {
+    let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:".contains(&byte));
+    let fits = plain && (1..=100).contains(&text.len());
+    fits.then(|| text.into()).ok_or_else(|| "use 1 to 100 ASCII letters, digits and . _ - :".into())
+}
+
+fn ports(text: &str) -> Result<RangeInclusive<u16>, String> {
+    let range = text.split_once('-').and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
+    range.filter(|range| *range.start() > 0 && !range.is_empty()).ok_or_else(|| "give a range such as 7412-7499".into())
+}

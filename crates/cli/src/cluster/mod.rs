@@ -1,0 +1,138 @@
+//! `ledgerline cluster`: starting a stand-in cluster, and looking after a cluster's machines.
+
+mod up;
+
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use ledgerline_cluster::client::Client;
+use ledgerline_cluster::protocol::{ClusterView, MachineView, Reply, Request, Standing};
+
+use crate::connect::{Connect, call, unexpected};
+use crate::progress::count;
+use crate::signals::block_on;
+
+/// How often a command that waits for the cluster looks at it again.
+pub(crate) const POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a stand-in cluster of real agents on this machine, and keep it up until interrupted.
+    Up(up::Args),
+    /// List the machines, and show the registry's load.
+    Status {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        connect: Connect,
+    },
+    /// Move a machine's nodes, files and vote to others, and give it no more. Returns once it can be switched off.
+    Drain(Target),
+    /// Take a drained machine back into use.
+    Undrain(Target),
+    /// Drain a machine and stop its agent, or forget one that is gone for good.
+    Leave(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The machine's name, as `cluster status` gives it
+    machine: String,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    block_on(async {
+        match command {
+            Command::Up(args) => up::run(args).await,
+            Command::Status { json, connect } => {
+                let view = look(&mut connect.client()?).await?;
+                let text = if json { serde_json::to_string(&view)? + "\n" } else { describe(&view) };
+                let _ = std::io::stdout().write_all(text.as_bytes());
+                Ok(())
+            }
+            Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
+            Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
+            Command::Leave(target) => stand(target, Standing::Leaving, "has left the cluster").await,
+        }
+    })
+}
+
+async fn look(client: &mut Client) -> Result<ClusterView> {
+    match call(client, &Request::Cluster).await? {
+        Reply::Cluster(view) => Ok(*view),
+        other => Err(unexpected(&other)),
+    }
+}
+
+async fn stand(Target { machine: name, connect }: Target, standing: Standing, done: &str) -> Result<()> {
+    let mut client = connect.client()?;
+    call(&mut client, &Request::Stand(name.clone(), standing)).await?;
+    loop {
+        let view = look(&mut client).await?;
+        match view.machines.iter().find(|machine| machine.name == name) {
+            Some(machine) if machine.standing != standing => {
+                anyhow::bail!("someone else has made {name} {}", state(machine));
+            }
+            Some(machine) if standing == Standing::Leaving || standing == Standing::Draining && !machine.empty => {}
+            _ => break,
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    eprintln!("{name} {done}");
+    Ok(())
+}
+
+fn state(machine: &MachineView) -> &'static str {
+    match machine.standing {
+        Standing::Active if machine.up => "up",
+        Standing::Active => "down",
+        Standing::Draining if machine.empty => "drained",
+        Standing::Draining => "draining",
+        Standing::Leaving | Standing::Left => "leaving",
+    }
+}
+
+fn describe(view: &ClusterView) -> String {
+    let width = view.machines.iter().map(|machine| machine.name.len()).max().unwrap_or(0).max(7);
+    let row = |cells: [&str; 6]| {
+        let [name, address, state, role, cores, memory] = cells;
+        format!("{name:<width$}  {address:<21}  {state:<8}  {role:<8}  {cores:>7}  {memory}\n")
+    };
+    let mut text = row(["machine", "address", "state", "registry", "cores", "memory"]);
+    for machine in &view.machines {
+        let role = if machine.leader {
+            "leader"
+        } else if machine.voter {
+            "voter"
+        } else {
+            ""
+        };
+        let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
+        let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
+        text += &row([&machine.name, &machine.address.to_string(), state(machine), role, &cores, &memory]);
+    }
+    if view.machines.iter().filter(|machine| machine.voter && machine.up).count() < 3 {
+        text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
+    }
+    if view.short_of_copies > 0 {
+        let _ = writeln!(text, "short of a second copy: {}", count(view.short_of_copies, "file"));
+    }
+    let load = view.load;
+    let _ = writeln!(
+        text,
+        "in this leader's {:.0} s: {} ({}), {} from agents and {} to them, {}",
+        load.seconds,
+        count(load.commits, "commit"),
+        ByteSize(load.commit_bytes),
+        count(load.messages_in, "message"),
+        count(load.messages_out, "message"),
+        count(load.requests, "request"),
+    );
+    text
+}

@@ -1,0 +1,184 @@
+//! `ledgerline cluster up`: real agents, each with its own folder and port, all on this machine's loopback.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_cluster::host::Machine;
+use ledgerline_cluster::plan::{Size, random};
+use ledgerline_wire::credentials::{Credentials, Role};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use crate::agent::Policy;
+use crate::connect::Connect;
+use crate::exit::bad_input;
+use crate::options::positive_bytes;
+use crate::signals::Stop;
+
+const LIST: &str = "machines.json";
+const FORMAT: u32 = 1;
+/// How many agents the others, and clients, are told of.
+const SEEDS: usize = 5;
+/// Ports below those that the kernel hands out by itself, so that no connection takes one while its agent is down.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for the machines' disks, their logs and the credentials. The same DIR starts the same cluster again
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// How many agents to start
+    #[arg(long, value_name = "M", default_value_t = 5, value_parser = clap::value_parser!(u16).range(2..=1000))]
+    machines: u16,
+    /// The cores that each offers, which may be more than there are [default: its share of this machine's, at least 2]
+    #[arg(long, value_name = "N")]
+    cores: Option<u32>,
+    /// The memory that each offers [default: its share of 3/4 of this machine's]
+    #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
+    memory: Option<u64>,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+/// `machines.json`, from which a script can kill an agent and start it again.
+#[derive(Serialize, Deserialize)]
+struct List {
+    format: u32,
+    machines: Vec<StandIn>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StandIn {
+    name: String,
+    address: SocketAddr,
+    dir: PathBuf,
+    pid: u32,
+    command: Vec<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = Stop::new()?;
+    ledgerline_cluster::host::raise_descriptor_limit()?;
+    fs::create_dir_all(&args.dir).with_context(|| args.dir.display().to_string())?;
+    let dir = args.dir.canonicalize()?;
+    let lock = File::open(&dir)?;
+    lock.try_lock().map_err(|_| bad_input(format!("a cluster is up in {} already", dir.display())))?;
+    make_credentials(&dir)?;
+    let addresses = addresses(&dir, args.machines.into())?;
+    let seeds: Vec<String> = addresses.iter().take(SEEDS).map(SocketAddr::to_string).collect();
+    let parent = Machine::on_loopback()?;
+    let (mut agents, mut machines) = (JoinSet::new(), Vec::new());
+    for (index, &address) in addresses.iter().enumerate() {
+        let mut machine = plan(&args, &dir, index, address, &seeds)?;
+        let log = dir.join(format!("{}.log", machine.name));
+        let mut command = tokio::process::Command::new(&machine.command[0]);
+        command.args(&machine.command[1..]).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(File::options().create(true).append(true).open(&log)?);
+        let mut child = parent.spawn(command).await?;
+        machine.pid = child.id().expect("a child that nobody has waited for has a pid");
+        let name = machine.name.clone();
+        agents.spawn(async move {
+            let how = child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
+            format!("{name} has ended ({how}): see {}", log.display())
+        });
+        machines.push(machine);
+    }
+    publish(&dir.join(LIST), &serde_json::to_string_pretty(&List { format: FORMAT, machines })?)?;
+    let connect = Connect { cluster: seeds, credentials: Some(dir.join("admin.pem")), patience: PATIENCE };
+    tokio::select! {
+        ready = until_ready(&connect, addresses.len(), args.policy.voters) => ready?,
+        Some(ended) = agents.join_next() => bail!(ended?),
+        _ = stop.heard() => return Ok(()),
+    }
+    announce(&dir, &connect)?;
+    loop {
+        tokio::select! {
+            Some(ended) = agents.join_next() => eprintln!("{}", ended?),
+            _ = stop.heard() => break,
+        }
+    }
+    agents.shutdown().await;
+    Ok(())
+}
+
+fn make_credentials(dir: &Path) -> Result<()> {
+    let (admin, machine) = (dir.join("admin.pem"), dir.join("machine.pem"));
+    if !admin.exists() {
+        Credentials::new_cluster()?.save(&admin)?;
+    }
+    if !machine.exists() {
+        Credentials::load(&admin)?.issue(Role::Machine)?.save(&machine)?;
+    }
+    Ok(())
+}
+
+/// The addresses of all the machines that this folder has had, and of new ones up to `count`.
+fn addresses(dir: &Path, count: usize) -> Result<Vec<SocketAddr>> {
+    let path = dir.join(LIST);
+    let mut addresses = Vec::new();
+    if path.exists() {
+        let list = serde_json::from_slice::<List>(&fs::read(&path)?).ok().filter(|list| list.format == FORMAT);
+        let list = list.ok_or_else(|| bad_input(format!("{} is damaged, or from another release", path.display())))?;
+        addresses.extend(list.machines.iter().map(|machine| machine.address));
+    }
+    let start = usize::from(u16::from_le_bytes(random()));
+    let ports = PORTS.cycle().skip(start).take(PORTS.len()).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let free = ports.filter(|address| !addresses.contains(address) && TcpListener::bind(address).is_ok());
+    let new: Vec<_> = free.take(count.saturating_sub(addresses.len())).collect();
+    addresses.extend(new);
+    Ok(addresses)
+}
+
+fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[String]) -> Result<StandIn> {
+    let (name, whole) = (format!("m{index}"), Size::of_this_machine());
+    let text = |path: &Path| path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8"));
+    let mut command = vec![
+        text(&std::env::current_exe()?)?,
+        "agent".into(),
+        format!("--name={name}"),
+        format!("--dir={}", text(&dir.join(&name))?),
+        format!("--credentials={}", text(&dir.join("machine.pem"))?),
+        format!("--listen={address}"),
+        format!("--join={}", seeds.join(",")),
+        format!("--cores={}", args.cores.unwrap_or((whole.cores / u32::from(args.machines)).max(2))),
+        format!("--memory={}", args.memory.unwrap_or(whole.memory / u64::from(args.machines))),
+    ];
+    command.extend(args.policy.words().into_iter().chain((index == 0).then(|| "--found".into())));
+    Ok(StandIn { dir: dir.join(&name), name, address, pid: 0, command })
+}
+
+/// Waits until all machines are up, and the registry has all the voters that it will get.
+async fn until_ready(connect: &Connect, machines: usize, most_voters: usize) -> Result<()> {
+    let mut client = connect.client()?;
+    loop {
+        let view = super::look(&mut client).await?;
+        let up = || view.machines.iter().filter(|machine| machine.up);
+        let active = up().filter(|machine| machine.standing == ledgerline_cluster::protocol::Standing::Active).count();
+        let voters = ledgerline_cluster::agent::voters_among(active, most_voters);
+        if up().count() >= machines && up().filter(|machine| machine.voter).count() >= voters {
+            return Ok(());
+        }
+        tokio::time::sleep(super::POLL).await;
+    }
+}
+
+fn announce(dir: &Path, connect: &Connect) -> Result<()> {
+    let quoted = |path: PathBuf| shlex::try_quote(&path.to_string_lossy()).map(String::from);
+    let (cluster, credentials) = (connect.cluster.join(","), quoted(dir.join("admin.pem"))?);
+    let exports = format!("export LEDGERLINE_CLUSTER={cluster}\nexport LEDGERLINE_CREDENTIALS={credentials}\n");
+    publish(&dir.join("env"), &exports)?;
+    eprintln!("the cluster is up. To use it from another shell: . {}", quoted(dir.join("env"))?);
+    print!("{exports}");
+    Ok(())
+}
+
+/// Writes a file so that a script that waits for it never sees half of it.
+fn publish(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, text).and_then(|()| fs::rename(&draft, path)).with_context(|| path.display().to_string())
+}

@@ -1,0 +1,73 @@
+//! How a command finds its cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_cluster::client::{self, Client};
+use ledgerline_cluster::protocol::{Reply, Request};
+use ledgerline_wire::credentials::Credentials;
+use ledgerline_wire::link::Dialer;
+
+use crate::{exit, options};
+
+/// The port of an agent whose address names none.
+pub const PORT: u16 = 7411;
+
+/// The options of every command that talks to a standing cluster.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Reaching the cluster")]
+pub struct Connect {
+    /// Some of the cluster's agents, separated by commas. One that is up is enough
+    #[arg(long, env = "LEDGERLINE_CLUSTER", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = address)]
+    pub cluster: Vec<String>,
+    /// Your credentials file
+    #[arg(long, env = "LEDGERLINE_CREDENTIALS", value_name = "FILE")]
+    pub credentials: Option<PathBuf>,
+    /// How long to keep trying while the cluster doesn't answer
+    #[arg(long, env = "LEDGERLINE_PATIENCE", value_name = "SECONDS", default_value = "60", value_parser = options::seconds)]
+    pub patience: Duration,
+}
+
+impl Connect {
+    /// A client of that cluster. It connects on first use.
+    pub fn client(&self) -> Result<Client> {
+        if self.cluster.is_empty() {
+            return Err(exit::bad_input("say where the cluster is, with --cluster HOST or LEDGERLINE_CLUSTER"));
+        }
+        let missing = || exit::bad_input("give your credentials, with --credentials FILE or LEDGERLINE_CREDENTIALS");
+        let credentials = Credentials::load(self.credentials.as_ref().ok_or_else(missing)?).map_err(exit::bad_input)?;
+        Ok(Client::new(Dialer::new(&credentials)?, self.cluster.clone(), self.patience))
+    }
+}
+
+/// Like [`Client::call`], with a refusal as exit code 2.
+pub async fn call(client: &mut Client, request: &Request) -> Result<Reply> {
+    client.call(request).await.map_err(|error| match error {
+        client::Error::Refused(_) => exit::bad_input(error),
+        _ => error.into(),
+    })
+}
+
+/// The error for a reply of the wrong kind.
+pub fn unexpected(reply: &Reply) -> anyhow::Error {
+    anyhow::anyhow!("the cluster's reply makes no sense here, so it may run another release: {reply:?}")
+}
+
+/// Parses `HOST` or `HOST:PORT` into `HOST:PORT`. An IPv6 address with a port goes in brackets.
+pub fn address(text: &str) -> Result<String, String> {
+    with_port(text, PORT)
+}
+
+/// Like [`address`], with another default port.
+pub fn with_port(text: &str, default: u16) -> Result<String, String> {
+    let text = text.trim();
+    if let Ok(ip) = text.trim_matches(['[', ']']).parse::<std::net::IpAddr>() {
+        return Ok(std::net::SocketAddr::new(ip, default).to_string());
+    }
+    match text.rsplit_once(':') {
+        None if !text.is_empty() => Ok(format!("{text}:{default}")),
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err(format!("give a host name or address, with a port if it is not {default}")),
+    }
+}

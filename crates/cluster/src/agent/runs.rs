@@ -1,0 +1,272 @@
+//! The runs that have nodes or folders on this machine.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::PART_FILE;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::{Agent, log};
+use crate::disk::{self, blocking};
+use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready};
+use crate::plan::Size;
+use crate::protocol::{Reply, Request, RunId};
+use crate::registry::{Log, Spec};
+use crate::session::{Answer, Ask, Presence, Up};
+
+/// How much of a run's output goes to the leader. The rest is only in the node's log.
+const OUTPUT_BYTES: usize = 16 << 20;
+/// How much of a node's log a client is shown.
+const LOG_BYTES: u64 = 1 << 20;
+/// The pause before asking where a file is again.
+const REFETCH: Duration = Duration::from_millis(500);
+
+pub struct Runs {
+    agent: Arc<Agent>,
+    machine: Arc<Machine>,
+    hosting: Handle,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    hosted: HashMap<RunId, Hosted>,
+    /// A late order for a run that has ended must not bring it back.
+    closed: HashSet<RunId>,
+    uplink: Option<mpsc::UnboundedSender<Up>>,
+}
+
+struct Hosted {
+    crew: Crew,
+    spec: Arc<Spec>,
+    processes: HashMap<NodeId, (Process, Sticky)>,
+    /// The latest output, for a leader that may have missed it.
+    output: VecDeque<(Instance, Vec<u8>)>,
+    kept_bytes: usize,
+    printed_bytes: usize,
+}
+
+impl Runs {
+    pub fn new(agent: Arc<Agent>, hosting: Handle) -> io::Result<Arc<Self>> {
+        let _hosting = hosting.enter();
+        let config = &agent.config;
+        let machine = Arc::new(Machine::new(config.listen.ip(), config.advertise.ip(), config.node_ports.clone())?);
+        Ok(Arc::new(Self { agent, machine, hosting: hosting.clone(), state: Mutex::default() }))
+    }
+
+    fn dir(&self, run: RunId) -> PathBuf {
+        self.agent.config.dir.join("runs").join(run.to_string())
+    }
+
+    fn logs(&self, run: RunId) -> PathBuf {
+        self.agent.config.dir.join("logs").join(run.to_string())
+    }
+
+    /// Sends the roll to `uplink`, and from then on every event.
+    pub async fn connect(self: &Arc<Self>, uplink: mpsc::UnboundedSender<Up>, files: Vec<Blob>) {
+        let runs = self.clone();
+        let mut roll: BTreeMap<RunId, Presence> = blocking(move || {
+            let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
+            let presence = |run| Presence { folders: host::folders(&runs.dir(run)), ..Presence::default() };
+            found.into_iter().map(|run| (run, presence(run))).collect()
+        })
+        .await;
+        let mut state = self.state.lock();
+        for (&run, hosted) in &state.hosted {
+            let presence = roll.entry(run).or_default();
+            presence.processes = hosted.processes.values().cloned().collect();
+            presence.output = hosted.output.iter().cloned().collect();
+        }
+        let _ = uplink.send(Up::Roll(roll.into_iter().collect(), files));
+        state.uplink = Some(uplink);
+    }
+
+    pub fn disconnect(&self) {
+        self.state.lock().uplink = None;
+    }
+
+    pub fn open(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) {
+        let state = &mut *self.state.lock();
+        if state.closed.contains(&run) || state.hosted.contains_key(&run) {
+            return;
+        }
+        let runs = Arc::downgrade(self);
+        let sink = Arc::new(move |event| {
+            runs.upgrade().into_iter().zip([event]).for_each(|(runs, event)| runs.note(run, event))
+        });
+        let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
+        let (processes, output) = Default::default();
+        state.hosted.insert(run, Hosted { crew, spec, processes, output, kept_bytes: 0, printed_bytes: 0 });
+    }
+
+    pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
+        let _hosting = self.hosting.enter();
+        match (self.state.lock().hosted.get_mut(&run), command) {
+            (Some(hosted), _) => {
+                if matches!(command, Command::Spawn { .. }) {
+                    hosted.crew.prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), Vec::new()));
+                }
+                hosted.crew.obey(command);
+            }
+            (None, &Command::Discard(node)) => {
+                // It is renamed first, as the run may come back here before a large folder is gone.
+                let (dir, bin) =
+                    (host::node_dir(&self.dir(run), node), self.dir(run).join(format!("discarded-{node}")));
+                if std::fs::rename(dir, &bin).is_ok() {
+                    self.hosting.spawn_blocking(|| std::fs::remove_dir_all(bin));
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn note(&self, run: RunId, event: Event) {
+        let state = &mut *self.state.lock();
+        let event = state.hosted.get_mut(&run).and_then(|hosted| hosted.note(event));
+        if let Some((uplink, event)) = state.uplink.as_ref().zip(event) {
+            let _ = uplink.send(Up::Event(run, event));
+        }
+    }
+
+    pub fn close(&self, run: RunId, logs_too: bool) {
+        let mut state = self.state.lock();
+        state.closed.insert(run);
+        let dead = state.hosted.remove(&run).map(|hosted| hosted.crew.dismiss());
+        let dirs = [Some(self.dir(run)), logs_too.then(|| self.logs(run))];
+        self.hosting.spawn(async move {
+            join_all(dead).await;
+            // What can't be removed now is in the next roll, and is closed again.
+            blocking(move || dirs.iter().flatten().for_each(|dir| drop(std::fs::remove_dir_all(dir)))).await;
+        });
+    }
+
+    /// Kills all nodes, and waits for their deaths. Their folders stay.
+    pub async fn dismiss_all(&self) {
+        let dead: Vec<_> = self.state.lock().hosted.drain().map(|(_, hosted)| hosted.crew.dismiss()).collect();
+        join_all(dead).await;
+    }
+
+    pub fn answer(self: &Arc<Self>, ask: Ask, uplink: mpsc::UnboundedSender<Up>, number: u64) {
+        let runs = self.clone();
+        self.hosting.spawn(async move {
+            let answer = runs.work_out(ask).await.map_err(|error| error.to_string());
+            let _ = uplink.send(Up::Answer(number, answer));
+        });
+    }
+
+    async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
+        let store = &self.agent.store;
+        match ask {
+            Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held(blob)),
+            Ask::Adopt(run, node) => {
+                // The held copy is what is checked, since the hash vouches for those bytes from here on.
+                let blob = store.adopt(host::node_dir(&self.dir(run), node).join(PART_FILE)).await?;
+                let held = store.path(blob);
+                blocking(move || ledgerline_results::check_part(&held)).await?;
+                Ok(Answer::Held(blob))
+            }
+            Ask::Log(run, node) => {
+                let path = host::log_path(&self.logs(run), node);
+                blocking(move || host::read_tail(&path, 0, LOG_BYTES)).await.map(Answer::Log)
+            }
+        }
+    }
+
+    /// Fetches the run's files and lays them out, once a node waits for that.
+    fn prepare(&self, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) -> Preparing {
+        let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
+        let prepare = async move {
+            let mut sources = sources.into_iter();
+            for file in spec.package.files.iter().filter(|file| !file.shared) {
+                let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.plan.stall_timeout);
+                fetched.await.map_err(|unready| unready.about(&file.path))?;
+            }
+            blocking(move || {
+                disk::create_durably(&dir)?;
+                let (exec, pins) = spec.package.lay_out(&dir.join("files"), &agent.store)?;
+                // An agent that offers other than its machine's cores shares them with something.
+                let spin = agent.config.size.cores == Size::of_this_machine().cores;
+                let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
+                let silence = agent.config.policy.silence;
+                Ok(Arc::new(Setup { exec, pins, logs, staging: None, secret, nodes, spin, settings, silence }))
+            })
+            .await
+        };
+        prepare.boxed().shared()
+    }
+}
+
+/// Gets a run's file, asking the leader where it is whenever `sources` fail.
+async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience: Duration) -> Result<(), Unready> {
+    let (deadline, mut client) = (Instant::now() + patience, None);
+    loop {
+        let Err(error) = agent.store.fetch(blob, &sources).await else { return Ok(()) };
+        if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem) {
+            return Err(error.into());
+        }
+        if client.is_some() {
+            if Instant::now() > deadline {
+                let machine = &agent.config.name;
+                return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): submit the run again")));
+            }
+            sleep(REFETCH).await;
+        } else if !sources.is_empty() {
+            log(format_args!("can't fetch a file yet: {error}"));
+        }
+        let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
+        if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
+            sources = found.pop().map(|location| location.put_on).unwrap_or_default();
+        }
+    }
+}
+
+impl Hosted {
+    /// Keeps what a new leader will need to know, and returns what to tell the present one.
+    fn note(&mut self, event: Event) -> Option<Event> {
+        let current = |processes: &HashMap<NodeId, (Process, Sticky)>, instance: &Instance| {
+            processes.get(&instance.node).is_some_and(|(process, _)| process.instance == *instance)
+        };
+        match &event {
+            Event::Spawned(process) => {
+                drop(self.processes.insert(process.instance.node, (process.clone(), Sticky::default())))
+            }
+            Event::Report(instance, report) if current(&self.processes, instance) => {
+                self.processes.get_mut(&instance.node)?.1.note(report);
+            }
+            Event::Exited { instance, .. } if current(&self.processes, instance) => {
+                drop(self.processes.remove(&instance.node))
+            }
+            Event::Report(..) | Event::Exited { .. } => {}
+            Event::Output(speaker, line) => return self.note_output(*speaker, line.clone()),
+        }
+        Some(event)
+    }
+
+    fn note_output(&mut self, speaker: Instance, mut line: Vec<u8>) -> Option<Event> {
+        if self.printed_bytes > OUTPUT_BYTES {
+            return None;
+        }
+        self.printed_bytes += line.len();
+        if self.printed_bytes > OUTPUT_BYTES {
+            line = b"[the rest of the output is only in node 0's log]".into();
+        }
+        self.kept_bytes += line.len();
+        self.output.push_back((speaker, line.clone()));
+        while self.kept_bytes > Log::BYTES / 2 {
+            self.kept_bytes -= self.output.pop_front().map_or(0, |(_, line)| line.len());
+        }
+        Some(Event::Output(speaker, line))
+    }
+}

@@ -1,0 +1,214 @@
+//! Keeping two copies of every file that a run needs, and none of the others.
+//!
+//! The registry says which files are needed, and the machines' disks say who holds them.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::MachineId;
+use ledgerline_core::stamp::scramble;
+use tokio::time::{Instant, sleep};
+
+use super::sessions::Session;
+use super::{Leader, Live, TICK};
+use crate::agent::log;
+use crate::registry::{Registry, Run};
+use crate::session::{Ask, Down};
+
+pub const COPIES: usize = 2;
+/// How many files are copied at a time, for one purpose.
+pub const AT_ONCE: usize = 64;
+/// How many machines are tried for one file's copies, and how many are named as its sources.
+const TRIES: usize = 6;
+/// How often all files are looked over, even if nothing is known to have changed.
+const SWEEP: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Files {
+    holders: HashMap<Blob, BTreeSet<MachineId>>,
+    held: HashMap<MachineId, HashSet<Blob>>,
+    /// Files that a submission or a collection is about to make needed.
+    pinned: HashMap<Blob, u32>,
+    unneeded_since: HashMap<Blob, Instant>,
+    /// Whether a needed file may have lost a copy.
+    touched: bool,
+}
+
+impl Files {
+    pub fn touch(&mut self) {
+        self.touched = true;
+    }
+
+    /// Takes note of all that a machine holds.
+    pub fn listed(&mut self, machine: MachineId, blobs: Vec<Blob>) {
+        let (before, now) = (self.held.remove(&machine).unwrap_or_default(), HashSet::from_iter(blobs));
+        self.touched |= before.is_empty() || !before.is_subset(&now);
+        before.difference(&now).for_each(|&blob| self.set(machine, blob, false));
+        now.into_iter().for_each(|blob| self.set(machine, blob, true));
+    }
+
+    pub fn set(&mut self, machine: MachineId, blob: Blob, holds: bool) {
+        let (holders, held) = (self.holders.entry(blob).or_default(), self.held.entry(machine).or_default());
+        if holds {
+            holders.insert(machine);
+            held.insert(blob);
+        } else {
+            holders.remove(&machine);
+            held.remove(&blob);
+            if holders.is_empty() {
+                self.holders.remove(&blob);
+            }
+        }
+    }
+
+    fn holders(&self, blob: Blob) -> impl Iterator<Item = MachineId> {
+        self.holders.get(&blob).into_iter().flatten().copied()
+    }
+}
+
+/// An order of machines that is different for each file, and the same for every leader.
+fn rank(blob: Blob, machine: MachineId) -> u64 {
+    scramble(u64::from_le_bytes(*blob.hash.first_chunk().expect("a hash has 32 bytes")) ^ machine)
+}
+
+fn needed(registry: &Registry) -> HashSet<Blob> {
+    registry.runs.values().flat_map(Run::needs).collect()
+}
+
+impl Live {
+    /// Some machines that are up and hold `blob`.
+    pub fn sources(&self, blob: Blob) -> Vec<SocketAddr> {
+        let mut sources: Vec<_> = self.files.holders(blob).filter_map(|id| self.session(id)).collect();
+        sources.sort_by_key(|session| rank(blob, session.id));
+        sources.iter().take(TRIES).map(|session| session.profile.address).collect()
+    }
+
+    /// The best machines to hold `blob`: first those that do, or that `hints` names.
+    pub fn homes(&self, registry: &Registry, blob: Blob, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
+        let holds = |id| self.files.holders.get(&blob).is_some_and(|holders| holders.contains(&id));
+        let mut homes: Vec<_> = self.working(registry).collect();
+        homes.sort_by_cached_key(|it| (!holds(it.id), !hints.contains(&it.profile.address), rank(blob, it.id)));
+        homes.into_iter().take(TRIES).cloned().collect()
+    }
+
+    fn copies(&self, registry: &Registry, blob: Blob) -> usize {
+        self.files.holders(blob).filter(|&id| self.session(id).is_some() && registry.is_active(id)).count()
+    }
+
+    pub fn short_of_copies(&self, registry: &Registry) -> Vec<Blob> {
+        needed(registry).into_iter().filter(|&blob| self.copies(registry, blob) < COPIES).collect()
+    }
+
+    /// Whether a file on this machine, which takes no work, is short of copies elsewhere.
+    pub fn is_needed_for_files(&self, registry: &Registry, machine: MachineId) -> bool {
+        let Some(held) = self.files.held.get(&machine) else { return false };
+        held.iter().any(|blob| self.files.pinned.contains_key(blob) && self.copies(registry, *blob) < COPIES)
+            || self.short_of_copies(registry).iter().any(|blob| held.contains(blob))
+    }
+
+    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed the reign.
+    ///
+    /// Whatever is about to need a file pins it and then asks for it on the same sessions, so it finds the file either
+    /// kept or already gone.
+    pub fn delete_unneeded(&mut self, registry: &Registry, blobs: impl IntoIterator<Item = Blob>) {
+        let (needed, mut by_machine) = (needed(registry), HashMap::<MachineId, Vec<Blob>>::new());
+        for blob in blobs.into_iter().filter(|blob| !needed.contains(blob) && !self.files.pinned.contains_key(blob)) {
+            self.files.holders(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
+        }
+        for (id, blobs) in by_machine {
+            if let Some(session) = self.session(id).cloned() {
+                blobs.iter().for_each(|&blob| self.files.set(id, blob, false));
+                session.send(Down::Delete(blobs));
+            }
+        }
+    }
+
+    /// The files that nothing has needed for `keep`.
+    fn expired(&mut self, registry: &Registry, keep: Duration) -> Vec<Blob> {
+        let (needed, files) = (needed(registry), &mut self.files);
+        let unneeded = files.holders.keys().filter(|blob| !needed.contains(blob));
+        let since = |blob: &Blob| files.unneeded_since.get(blob).copied().unwrap_or_else(Instant::now);
+        files.unneeded_since = unneeded.map(|blob| (*blob, since(blob))).collect();
+        files.unneeded_since.iter().filter(|(_, since)| since.elapsed() >= keep).map(|(&blob, _)| blob).collect()
+    }
+}
+
+/// Keeps a file from being deleted while it exists.
+pub struct Pinned {
+    leader: Arc<Leader>,
+    pub blob: Blob,
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        let files = &mut self.leader.live.lock().files;
+        files.unneeded_since.remove(&self.blob);
+        if let Some(pins) = files.pinned.remove(&self.blob).filter(|&pins| pins > 1) {
+            files.pinned.insert(self.blob, pins - 1);
+        }
+    }
+}
+
+/// Why a file could not be given its copies.
+pub enum Uncopied {
+    /// No machine that is up has it whole.
+    Lacking,
+    /// Too few machines could take it, for this reason.
+    Short(String),
+}
+
+impl Leader {
+    /// Has two machines confirm that they hold `blob`, fetching it from its holders or from `hints` if need be.
+    pub(super) async fn replicate(self: &Arc<Self>, blob: Blob, hints: &[SocketAddr]) -> Result<Pinned, Uncopied> {
+        let homes = self.with(|live, registry| {
+            *live.files.pinned.entry(blob).or_default() += 1;
+            live.homes(registry, blob, hints)
+        });
+        let pinned = Pinned { leader: self.clone(), blob };
+        let (mut copies, mut trouble) = (0, "fewer than two machines are up and take work".to_owned());
+        for home in &homes {
+            let sources = [&self.live.lock().sources(blob), hints].concat();
+            let Some(answer) = home.ask(Ask::Hold(blob, sources)).await else { continue };
+            self.live.lock().files.set(home.id, blob, answer.is_ok());
+            match answer {
+                Ok(_) if copies + 1 == COPIES => return Ok(pinned),
+                Ok(_) => copies += 1,
+                Err(error) => trouble = format!("{}: {error}", home.profile.name),
+            }
+        }
+        Err(if copies == 0 && homes.len() >= COPIES { Uncopied::Lacking } else { Uncopied::Short(trouble) })
+    }
+
+    pub(super) async fn tend_files(self: &Arc<Self>) {
+        let mut swept = Instant::now();
+        loop {
+            sleep(TICK).await;
+            let due = swept.elapsed() >= SWEEP.min(self.policy.keep_files);
+            let found = self.with(|live, registry| {
+                // A machine that has yet to dial this leader still holds its files.
+                (live.is_settled() && (std::mem::take(&mut live.files.touched) || due)).then(|| {
+                    let mut short = live.short_of_copies(registry);
+                    short.retain(|&blob| !live.sources(blob).is_empty());
+                    (short, live.expired(registry, self.policy.keep_files))
+                })
+            });
+            let Some((short, expired)) = found else { continue };
+            swept = Instant::now();
+            if !expired.is_empty() {
+                self.confirm().await;
+                self.with(|live, registry| live.delete_unneeded(registry, expired));
+            }
+            let copies =
+                futures_util::stream::iter(short).map(|blob| async move { self.replicate(blob, &[]).await.is_ok() });
+            let copied: Vec<bool> = copies.buffer_unordered(AT_ONCE).collect().await;
+            if !copied.is_empty() {
+                let done = copied.iter().filter(|&&ok| ok).count();
+                log(format_args!("{done} of {} files that were short of a copy have two again", copied.len()));
+            }
+        }
+    }
+}

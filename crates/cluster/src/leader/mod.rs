@@ -1,0 +1,131 @@
+//! What an agent does while its member of the registry leads: it watches the machines, starts queued runs, drives
+//! their coordinators, keeps two copies of every file, and answers clients.
+//!
+//! All that a leader knows beyond the registry, it learns again from the agents' rolls. So on any doubt it simply
+//! ends its reign, and the next one, here or elsewhere, starts afresh.
+
+mod files;
+mod machines;
+mod requests;
+mod runner;
+mod schedule;
+mod sessions;
+mod submit;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_coordinator::MachineId;
+use ledgerline_raft::Group;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use self::files::Files;
+use self::machines::Member;
+use self::runner::Active;
+use crate::agent::{Policy, log};
+use crate::plan::random;
+use crate::protocol::{Load, RunId};
+use crate::queue::Queue;
+use crate::registry::{Change, Edit, Registry};
+
+/// How often the leader looks round.
+const TICK: Duration = Duration::from_millis(250);
+
+/// One reign.
+pub struct Leader {
+    group: Group<Registry>,
+    id: MachineId,
+    reign: u64,
+    policy: Policy,
+    began: Instant,
+    over: CancellationToken,
+    /// Taken before the registry is looked at, never while it is.
+    live: Mutex<Live>,
+    /// Tells the queue that a run or some room may have turned up.
+    requeue: Notify,
+    /// Changes whenever a run ends.
+    endings: watch::Sender<()>,
+}
+
+/// What the leader knows that the registry doesn't.
+#[derive(Default)]
+struct Live {
+    members: HashMap<MachineId, Member>,
+    runs: HashMap<RunId, Active>,
+    files: Files,
+    queue: Queue,
+    load: Load,
+}
+
+impl Leader {
+    /// Begins a reign, which fences off the changes of all earlier ones, and takes over the runs under way.
+    pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy) -> Option<Arc<Self>> {
+        let reign = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
+        let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
+        let leader = Arc::new(Self {
+            group,
+            id,
+            reign,
+            policy,
+            began: Instant::now(),
+            over: CancellationToken::new(),
+            live: Mutex::new(Live { members, ..Live::default() }),
+            requeue: Notify::new(),
+            endings: watch::Sender::new(()),
+        });
+        leader.launch_started();
+        log(format_args!("leading the registry, in reign {reign}"));
+        Some(leader)
+    }
+
+    /// Leads until this member no longer does.
+    pub async fn reign(self: &Arc<Self>) {
+        let _ends = self.over.drop_guard_ref();
+        let mut status = self.group.status();
+        tokio::select! {
+            () = self.over.cancelled() => {}
+            _ = status.wait_for(|status| !status.leading) => {}
+            _ = async { tokio::join!(self.watch_machines(), self.tend_voters(), self.tend_queue(), self.tend_files()) } => {}
+        }
+        log(format_args!("reign {} is over", self.reign));
+    }
+
+    /// Commits an edit. If that fails the reign ends, and the caller, which runs within it, is dropped.
+    async fn commit(&self, edit: Edit) {
+        let change = Change::In(self.reign, edit);
+        let bytes = postcard::experimental::serialized_size(&change).unwrap_or(0);
+        let committed = self.group.propose(change).await;
+        self.hold_on(committed).await;
+        let load = &mut self.live.lock().load;
+        load.commits += 1;
+        load.commit_bytes += bytes as u64;
+    }
+
+    /// Returns only if a majority confirms that the reign still stands, so that the registry here is up to date.
+    async fn confirm(&self) {
+        self.hold_on(self.group.read(|registry| registry.reign).await).await;
+    }
+
+    async fn hold_on(&self, reign: Result<u64, ledgerline_raft::Error>) {
+        if reign != Ok(self.reign) {
+            let _ = reign.inspect_err(|error| log(error));
+            self.over.cancel();
+            std::future::pending().await
+        }
+    }
+
+    /// Looks at what the leader knows and at the registry, both at one moment.
+    fn with<T>(&self, look: impl FnOnce(&mut Live, &Registry) -> T) -> T {
+        let mut live = self.live.lock();
+        self.group.peek(|registry| look(&mut live, registry))
+    }
+
+    /// Runs `work` in the background, for as long as the reign lasts.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.over.clone().run_until_cancelled_owned(work));
+    }
+}

@@ -1,0 +1,321 @@
+//! Driving one run's coordinator. Each run has its own task, so one that is slow or broken holds up no other.
+
+use std::collections::{HashMap, HashSet};
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use ledgerline_coordinator::{
+    self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
+};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::files::{AT_ONCE, Pinned};
+use super::sessions::Session;
+use super::{Leader, TICK, schedule};
+use crate::drive::{self, Once, Step};
+use crate::host::{self, Command};
+use crate::protocol::{Line, RunId};
+use crate::queue::{Allotment, Demand};
+use crate::registry::{Edit, Ending, Log, Registry, Run, Spec, machine_id};
+use crate::session::{Answer, Ask, Down, Presence};
+
+/// How often new lines of a run's log are committed, in ticks.
+const LOG_TICKS: u32 = 4;
+/// The pause before trying again to give a part of the results its copies.
+const RECOLLECT: Duration = Duration::from_millis(500);
+
+/// The leader's handle on a run under way.
+pub struct Active {
+    pub demand: Demand,
+    /// Where its nodes are, or are going.
+    pub placed: Allotment,
+    pub view: View,
+    inputs: mpsc::UnboundedSender<Input>,
+}
+
+pub enum Input {
+    Up(Arc<Session>, Presence),
+    Lost(MachineId),
+    Draining(MachineId),
+    Event(MachineId, host::Event),
+    Move(ledgerline_core::NodeId, ledgerline_core::Incarnation),
+    Cancel,
+}
+
+impl Active {
+    pub fn tell(&self, input: Input) {
+        let _ = self.inputs.send(input);
+    }
+
+    pub fn introduce(&self, session: &Arc<Session>, presence: Presence, registry: &Registry) {
+        self.tell(Input::Up(session.clone(), presence));
+        if !registry.is_active(session.id) {
+            self.tell(Input::Draining(session.id));
+        }
+    }
+
+    pub fn uses(&self, machine: MachineId) -> bool {
+        self.placed.contains_key(&machine) || self.view.machines.contains(&machine)
+    }
+}
+
+/// Starts to drive a run. It goes on until the run ends, the handle is dropped, or the reign is over.
+pub fn launch(leader: &Arc<Leader>, id: RunId, run: &Run, allotment: &Allotment, record: Option<&Record>) -> Active {
+    let (inputs, queue) = mpsc::unbounded_channel();
+    let (spec, now) = (run.spec.clone(), leader.began.elapsed());
+    let mut config = spec.plan.config(&spec.settings);
+    // A new leader must not give up on a machine sooner than an old one would.
+    config.patience = config.patience.max(leader.policy.silence);
+    let coordinator = Coordinator::new(config, record.cloned(), now);
+    let view = coordinator.view(now);
+    let mut once = Once::default();
+    run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
+    let mut runner = Runner {
+        leader: leader.clone(),
+        id,
+        spec,
+        coordinator,
+        allotment: allotment.clone(),
+        awaited: if record.is_none() { allotment.keys().copied().collect() } else { HashSet::new() },
+        sessions: HashMap::new(),
+        opened: HashSet::new(),
+        manned: HashSet::new(),
+        persisting: None,
+        collecting: None,
+        logging: None,
+        parts: Vec::new(),
+        log: Log::default(),
+        once,
+    };
+    leader.spawn(async move {
+        let outcome = AssertUnwindSafe(runner.drive(queue)).catch_unwind().await.unwrap_or_else(|_| {
+            let error = "the run's coordinator crashed, which is a bug in Ledgerline: see the leader's log".into();
+            Some(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() })
+        });
+        OptionFuture::from(outcome.map(|outcome| runner.end(outcome))).await;
+    });
+    Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, inputs }
+}
+
+type Collected = Result<Vec<Pinned>, (Instance, String)>;
+
+struct Runner {
+    leader: Arc<Leader>,
+    id: RunId,
+    spec: Arc<Spec>,
+    coordinator: Coordinator,
+    allotment: Allotment,
+    /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
+    awaited: HashSet<MachineId>,
+    /// The session in which the coordinator last heard each machine's roll.
+    sessions: HashMap<MachineId, Arc<Session>>,
+    /// The machines that have been sent the run's spec in that session.
+    opened: HashSet<MachineId>,
+    /// The machines that may have one of the run's processes, to which broadcasts go.
+    manned: HashSet<MachineId>,
+    persisting: Option<BoxFuture<'static, ()>>,
+    collecting: Option<AbortOnDropHandle<Collected>>,
+    logging: Option<BoxFuture<'static, ()>>,
+    parts: Vec<Pinned>,
+    /// The lines that have yet to be committed.
+    log: Log,
+    once: Once,
+}
+
+impl Runner {
+    /// Returns the outcome, or `None` if the run has been ended from outside.
+    async fn drive(&mut self, mut inputs: mpsc::UnboundedReceiver<Input>) -> Option<Outcome> {
+        let mut ticker = tokio::time::interval(TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut batch, mut ticks) = (Vec::new(), 0_u32);
+        loop {
+            let deadline = self.coordinator.deadline().filter(|_| self.awaited.is_empty());
+            tokio::select! {
+                count = inputs.recv_many(&mut batch, usize::MAX) => {
+                    (count > 0).then_some(())?;
+                    batch.drain(..).for_each(|input| self.take(input));
+                }
+                Some(()) = OptionFuture::from(self.persisting.as_mut()) => {
+                    self.persisting = None;
+                    self.handle(Event::Persisted);
+                }
+                Some(collected) = OptionFuture::from(self.collecting.as_mut()) => {
+                    self.collecting = None;
+                    self.collected(collected.expect("a collection neither panics nor is aborted while it is awaited"));
+                }
+                Some(()) = OptionFuture::from(self.logging.as_mut()) => self.logging = None,
+                () = drive::until(deadline.map(|deadline| self.leader.began + deadline)) => {}
+                _ = ticker.tick() => {
+                    ticks = ticks.wrapping_add(1);
+                    self.publish(ticks.is_multiple_of(LOG_TICKS));
+                }
+            }
+            if let Some(outcome) = self.act() {
+                return Some(outcome);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.coordinator.handle(self.leader.began.elapsed(), event);
+    }
+
+    fn view(&self) -> View {
+        self.coordinator.view(self.leader.began.elapsed())
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Up(session, presence) => self.machine_up(session, presence),
+            Input::Lost(machine) => {
+                self.awaited.remove(&machine);
+                self.sessions.remove(&machine);
+                self.handle(Event::MachineLost(machine));
+            }
+            Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
+            Input::Event(machine, event) => match event.for_coordinator(machine) {
+                Ok(event) => self.handle(event),
+                Err((speaker, line)) => self.printed(speaker, &line),
+            },
+            Input::Move(node, incarnation) => {
+                if self.view().nodes.get(usize::from(node)).is_some_and(|node| node.incarnation == incarnation) {
+                    self.handle(Event::Move(node));
+                }
+            }
+            Input::Cancel => {
+                self.awaited.clear();
+                self.handle(Event::Cancel);
+            }
+        }
+    }
+
+    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output }: Presence) {
+        let (id, name) = (session.id, session.profile.name.clone());
+        if !processes.is_empty() {
+            self.manned.insert(id);
+        }
+        if !output.is_empty() {
+            self.once.rewind();
+            output.iter().for_each(|(speaker, line)| self.printed(*speaker, line));
+        }
+        // The run's other nodes here soon wait for one that replays, so it may borrow their cores.
+        let share = self.allotment.get(&id).copied().unwrap_or(0);
+        let spare_workers = share.saturating_sub(1) * self.spec.settings.workers;
+        self.awaited.remove(&id);
+        self.opened.remove(&id);
+        self.sessions.insert(id, session);
+        self.handle(Event::MachineUp(coordinator::Machine { id, name, share, spare_workers, folders, processes }));
+    }
+
+    fn printed(&mut self, speaker: Instance, line: &[u8]) {
+        let text = String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line)).into_owned();
+        if self.once.is_new(Some(speaker), text.as_bytes()) {
+            self.log.push(Line { at: SystemTime::now(), printed: true, text });
+        }
+    }
+
+    fn act(&mut self) -> Option<Outcome> {
+        if !self.awaited.is_empty() {
+            return None;
+        }
+        for action in self.coordinator.poll(self.leader.began.elapsed()) {
+            match action.into() {
+                Step::To(machine, command) => self.command(machine, command),
+                Step::ToAll(command) => {
+                    let sessions = self.manned.iter().filter_map(|machine| self.sessions.get(machine));
+                    sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
+                }
+                Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
+                Step::Collect(parts) => {
+                    let collect = collect(self.leader.clone(), self.id, parts);
+                    self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
+                }
+                Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
+                Step::End(outcome) => return Some(outcome),
+            }
+        }
+        None
+    }
+
+    fn commit(&self, edit: Edit) -> BoxFuture<'static, ()> {
+        let leader = self.leader.clone();
+        async move { leader.commit(edit).await }.boxed()
+    }
+
+    fn command(&mut self, machine: MachineId, command: Command) {
+        let Some(session) = self.sessions.get(&machine) else { return };
+        if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
+            self.manned.insert(machine);
+            let live = self.leader.live.lock();
+            let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
+            session.send(Down::Open(self.id, self.spec.clone(), sources));
+        }
+        session.send(Down::Command(self.id, command));
+    }
+
+    fn collected(&mut self, collected: Collected) {
+        match collected {
+            Ok(parts) => {
+                self.parts = parts;
+                self.handle(Event::Collected);
+            }
+            Err((instance, error)) => self.handle(Event::CollectFailed(instance, error)),
+        }
+    }
+
+    /// Shows clients and the queue where the run stands.
+    fn publish(&mut self, log_too: bool) {
+        let view = self.view();
+        let mut placed = Some(Allotment::new());
+        for node in &view.nodes {
+            placed = placed.zip(node.machine.as_deref()).map(|(mut placed, name)| {
+                *placed.entry(machine_id(name)).or_default() += 1;
+                placed
+            });
+        }
+        if let Some(active) = self.leader.live.lock().runs.get_mut(&self.id) {
+            active.view = view;
+            placed.into_iter().for_each(|placed| active.placed = placed);
+        }
+        if log_too && self.logging.is_none() && !self.log.lines.is_empty() {
+            let lines = std::mem::take(&mut self.log);
+            self.logging = Some(self.commit(Edit::Log(self.id, lines)));
+        }
+    }
+
+    async fn end(mut self, outcome: Outcome) {
+        OptionFuture::from(self.logging.take()).await;
+        // After a crash, the view may be what crashed.
+        let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
+        let parts = self.parts.iter().map(|part| part.blob).collect();
+        let log = std::mem::take(&mut self.log);
+        self.leader.commit(Edit::End(self.id, Ending::new(outcome, view, parts).into(), log)).await;
+        self.leader.live.lock().files.touch();
+        self.leader.retire(self.id);
+    }
+}
+
+/// Gives every node's part of the results two copies. It waits out a lost machine, whose nodes the coordinator
+/// restarts before it asks for a new collection.
+async fn collect(leader: Arc<Leader>, run: RunId, parts: Vec<(MachineId, Instance)>) -> Collected {
+    let leader = &leader;
+    let collect_one = |(machine, instance): (MachineId, Instance)| async move {
+        loop {
+            let session = leader.live.lock().session(machine).cloned();
+            let answer = OptionFuture::from(session.as_ref().map(|it| it.ask(Ask::Adopt(run, instance.node)))).await;
+            if let Some(Answer::Held(blob)) = answer.flatten().transpose().map_err(|error| (instance, error))? {
+                leader.live.lock().files.set(machine, blob, true);
+                if let Ok(pinned) = leader.replicate(blob, &[]).await {
+                    return Ok(pinned);
+                }
+            }
+            sleep(RECOLLECT).await;
+        }
+    };
+    futures_util::stream::iter(parts).map(collect_one).buffered(AT_ONCE).try_collect().await
+}

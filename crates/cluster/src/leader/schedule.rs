@@ -1,0 +1,82 @@
+//! Putting the queue's decisions into effect.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use super::{Leader, Live, runner};
+use crate::protocol::RunId;
+use crate::queue::{Demand, Room, Situation};
+use crate::registry::{Edit, Registry, Run, Stage};
+use crate::session::Down;
+
+/// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
+const RECONSIDER: Duration = Duration::from_secs(1);
+
+pub fn demand(id: RunId, run: &Run) -> Demand {
+    let (plan, node_size) = (&run.spec.plan, run.spec.node_size());
+    Demand { run: id, owner: run.owner.clone(), nodes: plan.nodes.into(), node_size, spread: plan.copies.into() }
+}
+
+impl Live {
+    fn capacity(&self, registry: &Registry) -> Room {
+        self.working(registry).map(|session| (session.id, session.profile.size)).collect()
+    }
+
+    /// Why a queued run has not started.
+    pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
+        match self.queue.reserved_for() {
+            _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
+            Some(head) if head == id => "cores are being kept free for it".into(),
+            Some(head) => format!("cores are being kept free for run {head}"),
+            None => "too few cores, or too little memory, are free".into(),
+        }
+    }
+}
+
+impl Leader {
+    pub(super) async fn tend_queue(self: &Arc<Self>) {
+        loop {
+            let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
+            let starts = self.with(|live, registry| {
+                let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
+                let situation = Situation {
+                    waiting: queued.map(|(&id, run)| demand(id, run)).collect(),
+                    capacity: live.capacity(registry),
+                    running: live.runs.values().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
+                    last_served: registry.last_served.clone(),
+                    now: self.began.elapsed(),
+                };
+                live.queue.decide(&situation)
+            });
+            if !starts.is_empty() {
+                self.commit(Edit::Start(starts, SystemTime::now())).await;
+                self.launch_started();
+            }
+        }
+    }
+
+    /// Gives a coordinator to every run that has started and has none.
+    pub(super) fn launch_started(self: &Arc<Self>) {
+        self.with(|live, registry| {
+            for (&id, run) in &registry.runs {
+                if let (Stage::Started(allotment, record), false) = (&run.stage, live.runs.contains_key(&id)) {
+                    let active = runner::launch(self, id, run, allotment, record.as_deref());
+                    live.sessions().for_each(|session| active.introduce(session, Default::default(), registry));
+                    let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
+                    allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
+                    live.runs.insert(id, active);
+                }
+            }
+        });
+    }
+
+    /// Frees all that a run had, once the registry says that it has ended.
+    pub(super) fn retire(&self, run: RunId) {
+        let live = &mut *self.live.lock();
+        if live.runs.remove(&run).is_some() {
+            live.sessions().for_each(|session| session.send(Down::Close(run)));
+        }
+        self.endings.send_replace(());
+        self.requeue.notify_one();
+    }
+}

@@ -1,0 +1,115 @@
+//! Taking a submission into the queue.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytesize::ByteSize;
+use futures_util::StreamExt;
+use ledgerline_blobs::Blob;
+
+use super::files::{AT_ONCE, COPIES, Uncopied};
+use super::{Leader, schedule};
+use crate::package::Arg;
+use crate::plan::{Size, random};
+use crate::protocol::{Reply, Submission};
+use crate::queue::Room;
+use crate::registry::{Edit, Fingerprint, Log, Registry, Run, Spec, Stage};
+
+const TEXT_BYTES: usize = 200;
+/// The most runs that one owner may have in the queue. The registry holds them all in memory.
+const QUEUED: usize = 10_000;
+
+impl Leader {
+    /// Confirms a submission once its files are on two machines and a majority of the registry has it.
+    pub(super) async fn submit(self: &Arc<Self>, owner: &str, submission: Submission) -> Result<Reply, String> {
+        check(&submission)?;
+        let (token, fingerprint) = (submission.token.clone(), fingerprint(&submission));
+        let confirmed = || match self.group.peek(|registry| registry.submitted(owner, &token)) {
+            Some((run, same)) if same == fingerprint => Some(Ok(Reply::Submitted(run))),
+            Some((run, _)) => {
+                Some(Err(format!("the token {token:?} already stands for run {run}, which is another job")))
+            }
+            None => None,
+        };
+        if let Some(reply) = confirmed() {
+            return reply;
+        }
+        if self.voters().len() < COPIES.min(self.policy.voters) {
+            return Ok(Reply::Later(
+                "the cluster needs a second machine, so that a run can survive the loss of one".into(),
+            ));
+        }
+        let hints = submission.sources.clone();
+        let run = self.group.peek(|registry| admit(registry, owner, submission))?;
+        let copy = |blob: Blob| {
+            let hints = &hints;
+            async move { (blob, self.replicate(blob, hints).await) }
+        };
+        let copies: Vec<_> =
+            futures_util::stream::iter(run.needs()).map(copy).buffer_unordered(AT_ONCE).collect().await;
+        let mut lacking = Vec::new();
+        for (blob, copied) in &copies {
+            match copied {
+                Ok(_) => {}
+                Err(Uncopied::Lacking) => lacking.push(*blob),
+                Err(Uncopied::Short(why)) => return Ok(Reply::Later(format!("a file has no second copy: {why}"))),
+            }
+        }
+        if !lacking.is_empty() {
+            return Ok(Reply::Lacking(lacking));
+        }
+        self.commit(Edit::Submit(token.clone(), fingerprint, run.into())).await;
+        self.requeue.notify_one();
+        confirmed().expect("a committed submission has its token")
+    }
+}
+
+fn check(submission: &Submission) -> Result<(), String> {
+    for (what, text) in [("token", &submission.token), ("name", &submission.name)] {
+        if text.is_empty() || text.len() > TEXT_BYTES || text.contains(char::is_control) {
+            return Err(format!("a run's {what} has 1 to {TEXT_BYTES} bytes, and no control character"));
+        }
+    }
+    if submission.sources.len() > crate::package::MAX_FILES {
+        return Err("a submission names more sources than it can have files".into());
+    }
+    submission.plan.check().and_then(|()| submission.package.check())
+}
+
+/// Leaves out the files' paths, since a compiled task list has a new one each time.
+fn fingerprint(Submission { plan, package, .. }: &Submission) -> Fingerprint {
+    let files: Vec<Blob> = package.files.iter().map(|file| file.blob).collect();
+    let job: (_, _, &[Arg]) = (plan.nodes, files, &package.args);
+    blake3::hash(&postcard::to_stdvec(&job).expect("these types always serialise")).into()
+}
+
+/// Settles what the submission leaves open, and refuses a run that could never start.
+fn admit(registry: &Registry, owner: &str, Submission { name, plan, package, .. }: Submission) -> Result<Run, String> {
+    let queued = registry.runs.values().filter(|run| run.owner == owner && matches!(run.stage, Stage::Queued));
+    if queued.count() >= QUEUED {
+        return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
+    }
+    let machines = registry.members().filter(|&(id, _)| registry.is_active(id));
+    let room: Room = machines.map(|(id, machine)| (id, machine.profile.size)).collect();
+    // With this much memory for each core, memory never keeps a core idle.
+    let per_core = room.values().filter_map(|size| size.memory.checked_div(size.cores.into())).min().unwrap_or(0);
+    let settings = plan.settings(Size { cores: 1, memory: per_core.saturating_mul(plan.workers.unwrap_or(1).into()) });
+    let spec = Arc::new(Spec { plan, settings, package, secret: random() });
+    let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
+    let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log };
+    let demand = schedule::demand(0, &run);
+    if demand.place(&room).is_none() {
+        let Size { cores, memory } = demand.node_size;
+        let total = |part: fn(&Size) -> u64| room.values().map(part).fold(0, u64::saturating_add);
+        return Err(format!(
+            "the run could never start. It has {} nodes, each with {cores} workers and {}, and the cluster has {} \
+             machines, with {} cores and {} in all: lower --nodes, --workers or --memory",
+            demand.nodes,
+            ByteSize(memory),
+            room.len(),
+            total(|size| size.cores.into()),
+            ByteSize(total(|size| size.memory)),
+        ));
+    }
+    Ok(run)
+}

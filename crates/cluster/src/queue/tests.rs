@@ -1,0 +1,83 @@
+//! The queue under a pretend clock.
+
+use super::*;
+
+/// A run that arrives at one tick, and takes some ticks once started.
+#[derive(Clone)]
+struct Job {
+    owner: u64,
+    nodes: u32,
+    arrives: u64,
+    takes: u64,
+}
+
+fn demand(run: usize, job: &Job) -> Demand {
+    let node_size = Size { cores: 1, memory: 1 };
+    Demand { run: run as u64, owner: job.owner.to_string(), nodes: job.nodes, node_size, spread: 2 }
+}
+
+fn machines(count: u64, cores: u32) -> Room {
+    (0..count).map(|id| (id, Size { cores, memory: cores.into() })).collect()
+}
+
+/// The tick at which each job starts. It checks that no machine is ever overfull.
+fn simulate(capacity: &Room, jobs: &[Job]) -> Vec<u64> {
+    let (mut queue, mut starts) = (Queue::default(), vec![None; jobs.len()]);
+    let (running, waiting, last_served, now) = Default::default();
+    let mut world = Situation { capacity: capacity.clone(), running, waiting, last_served, now };
+    let mut served = 0;
+    for tick in 0.. {
+        let ends = |run: RunId| starts[run as usize].unwrap_or(0) + jobs[run as usize].takes;
+        world.running.retain(|(demand, _)| ends(demand.run) > tick);
+        let arrivals = jobs.iter().enumerate().filter(|(_, job)| job.arrives == tick);
+        world.waiting.extend(arrivals.map(|(run, job)| demand(run, job)));
+        for (run, allotment) in queue.decide(&world) {
+            assert_eq!(starts[run as usize].replace(tick), None);
+            assert_eq!(allotment.values().sum::<u32>(), jobs[run as usize].nodes);
+            let demand = world.waiting.remove(world.waiting.iter().position(|demand| demand.run == run).unwrap());
+            served += 1;
+            world.last_served.insert(demand.owner.clone(), served);
+            world.running.push((demand, allotment));
+        }
+        for (id, size) in capacity {
+            assert!(world.running.iter().filter_map(|(_, allotment)| allotment.get(id)).sum::<u32>() <= size.cores);
+        }
+        if starts.iter().all(Option::is_some) {
+            break;
+        }
+    }
+    starts.into_iter().flatten().collect()
+}
+
+#[test]
+fn a_run_is_spread_and_respects_memory() {
+    let run = demand(0, &Job { owner: 0, nodes: 5, arrives: 0, takes: 1 });
+    let room = |memory: [u64; 3]| (0..).zip(memory.map(|memory| Size { cores: 8, memory })).collect();
+    assert_eq!(run.place(&room([8, 1, 8])), Some([(0, 2), (1, 1), (2, 2)].into()));
+    assert_eq!(run.place(&room([2, 1, 1])), None);
+    assert_eq!(run.place(&room([8, 0, 0])), None, "an owner would share its backup's machine");
+}
+
+#[test]
+fn a_small_run_does_not_wait_behind_one_owners_many_large_ones() {
+    let mut jobs = vec![Job { owner: 0, nodes: 16, arrives: 0, takes: 10 }; 20];
+    jobs.push(Job { owner: 1, nodes: 2, arrives: 5, takes: 1 });
+    assert!(simulate(&machines(4, 4), &jobs)[20] <= 20);
+}
+
+#[test]
+fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
+    let mut jobs: Vec<Job> =
+        (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
+    jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
+    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 40);
+}
+
+#[test]
+fn a_run_that_no_longer_fits_the_cluster_blocks_nobody() {
+    let jobs = [17, 16].map(|nodes| Job { owner: 0, nodes, arrives: 0, takes: 1 });
+    let waiting = vec![demand(0, &jobs[0]), demand(1, &jobs[1])];
+    let (running, last_served) = Default::default();
+    let world = Situation { capacity: machines(4, 4), running, waiting, last_served, now: PATIENCE };
+    assert_eq!(Queue::default().decide(&world).iter().map(|(run, _)| *run).collect::<Vec<_>>(), [1]);
+}

@@ -1,0 +1,253 @@
+//! The cluster's replicated state: its machines and its runs. It never sees a task or a tile.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{MachineId, Outcome, Record, View};
+use ledgerline_core::control::Settings;
+use serde::{Deserialize, Serialize};
+
+use crate::package::Package;
+use crate::plan::{Plan, Size};
+use crate::protocol::{Line, RunId, Standing};
+use crate::queue::Allotment;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Registry {
+    /// Tells this cluster from another that was founded with the same credentials.
+    pub cluster: u64,
+    /// Counts leaders. A change made for an earlier one is ignored, however late it arrives.
+    pub reign: u64,
+    pub machines: BTreeMap<MachineId, Enrolled>,
+    pub runs: BTreeMap<RunId, Run>,
+    pub last_run: RunId,
+    /// By owner and token. An entry outlives its run, so that a late repeat can't run it again.
+    tokens: BTreeMap<(String, String), (RunId, Fingerprint)>,
+    /// For each owner, how many runs the cluster had started when it last started one of theirs.
+    pub last_served: BTreeMap<String, u64>,
+    starts: u64,
+}
+
+/// The hash of what a submission computes.
+pub type Fingerprint = [u8; 32];
+
+/// A machine as its agent describes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub address: SocketAddr,
+    pub size: Size,
+    /// Drawn at random whenever the agent starts.
+    pub boot: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub profile: Profile,
+    pub standing: Standing,
+}
+
+/// A machine's identity follows from its name, so that it survives the loss of its disk.
+pub fn machine_id(name: &str) -> MachineId {
+    u64::from_le_bytes(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// What a machine needs to know to run a run's nodes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spec {
+    pub plan: Plan,
+    pub settings: Settings,
+    pub package: Package,
+    pub secret: [u8; 32],
+}
+
+impl Spec {
+    pub fn node_size(&self) -> Size {
+        Size { cores: self.settings.workers, memory: self.settings.memory }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub owner: String,
+    pub name: String,
+    pub spec: Arc<Spec>,
+    pub submitted: SystemTime,
+    pub started: Option<SystemTime>,
+    pub stage: Stage,
+    pub log: Log,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Stage {
+    Queued,
+    Started(Allotment, Option<Box<Record>>),
+    Ended(Box<Ending>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    pub at: SystemTime,
+    pub outcome: Outcome,
+    /// The last view, without its nodes.
+    pub view: View,
+    /// Each node's part of the results, if the run is complete.
+    pub parts: Vec<Blob>,
+}
+
+impl Ending {
+    pub fn new(outcome: Outcome, view: View, parts: Vec<Blob>) -> Self {
+        let view = View { nodes: Vec::new(), machines: Vec::new(), ..crate::drive::last_view(view, &outcome) };
+        Self { at: SystemTime::now(), outcome, view, parts }
+    }
+}
+
+impl Run {
+    pub fn ending(&self) -> Option<&Ending> {
+        match &self.stage {
+            Stage::Ended(ending) => Some(ending),
+            _ => None,
+        }
+    }
+
+    /// The files that the cluster must keep for it.
+    pub fn needs(&self) -> Vec<Blob> {
+        self.ending().map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone())
+    }
+}
+
+/// The newest lines of a log, within a bound on their size.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    pub dropped: u64,
+    pub lines: VecDeque<Line>,
+    bytes: usize,
+}
+
+impl Log {
+    pub const BYTES: usize = 256 << 10;
+
+    pub fn push(&mut self, line: Line) {
+        let size = |line: &Line| line.text.len() + size_of::<[u64; 4]>();
+        self.bytes += size(&line);
+        self.lines.push_back(line);
+        while self.bytes > Self::BYTES && self.lines.len() > 1 {
+            self.bytes -= self.lines.pop_front().as_ref().map_or(0, size);
+            self.dropped += 1;
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    /// Begins a reign, and answers its number. The first one also gives the cluster this random identity.
+    Lead(u64),
+    /// A change made in this reign.
+    In(u64, Edit),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Edit {
+    Enrol(Profile),
+    Stand(MachineId, Standing),
+    /// Queues the run, unless its owner has used the token before.
+    Submit(String, Fingerprint, Box<Run>),
+    Start(Vec<(RunId, Allotment)>, SystemTime),
+    Record(RunId, Box<Record>),
+    Log(RunId, Log),
+    /// Ends a run with the last lines of its log, unless it has ended already.
+    End(RunId, Box<Ending>, Log),
+    Remove(RunId),
+}
+
+impl Registry {
+    /// The run that this owner has submitted under this token.
+    pub fn submitted(&self, owner: &str, token: &str) -> Option<(RunId, Fingerprint)> {
+        self.tokens.get(&(owner.into(), token.into())).copied()
+    }
+
+    /// The machines that have not left.
+    pub fn members(&self) -> impl Iterator<Item = (MachineId, &Enrolled)> {
+        self.machines.iter().filter(|(_, machine)| machine.standing != Standing::Left).map(|(&id, it)| (id, it))
+    }
+
+    pub fn is_active(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).is_some_and(|machine| machine.standing == Standing::Active)
+    }
+
+    /// `None` means that the edit came too late to apply, which is no error.
+    fn edit(&mut self, edit: Edit) -> Option<()> {
+        match edit {
+            Edit::Enrol(profile) => {
+                let id = machine_id(&profile.name);
+                let standing = self.machines.get(&id).map(|old| old.standing).filter(|&old| old != Standing::Left);
+                self.machines.insert(id, Enrolled { profile, standing: standing.unwrap_or(Standing::Active) });
+            }
+            Edit::Stand(id, standing) => {
+                self.machines.get_mut(&id).filter(|machine| machine.standing != Standing::Left)?.standing = standing;
+            }
+            Edit::Submit(token, fingerprint, run) if self.submitted(&run.owner, &token).is_none() => {
+                self.last_run += 1;
+                self.tokens.insert((run.owner.clone(), token), (self.last_run, fingerprint));
+                self.runs.insert(self.last_run, *run);
+            }
+            Edit::Submit(..) => {}
+            Edit::Start(runs, at) => {
+                for (id, allotment) in runs {
+                    if let Some(run) = self.runs.get_mut(&id).filter(|run| matches!(run.stage, Stage::Queued)) {
+                        (run.stage, run.started) = (Stage::Started(allotment, None), Some(at));
+                        self.starts += 1;
+                        self.last_served.insert(run.owner.clone(), self.starts);
+                    }
+                }
+            }
+            Edit::Record(id, new) => {
+                if let Stage::Started(_, record) = &mut self.runs.get_mut(&id)?.stage {
+                    *record = Some(new);
+                }
+            }
+            Edit::Log(id, more) => self.append(id, more)?,
+            Edit::End(id, ending, more) => {
+                self.append(id, more)?;
+                self.runs.get_mut(&id)?.stage = Stage::Ended(ending);
+            }
+            Edit::Remove(id) => {
+                self.runs.get(&id)?.ending()?;
+                self.runs.remove(&id);
+            }
+        }
+        Some(())
+    }
+
+    fn append(&mut self, id: RunId, more: Log) -> Option<()> {
+        let log = &mut self.runs.get_mut(&id).filter(|run| run.ending().is_none())?.log;
+        if more.dropped > 0 {
+            *log = Log { dropped: log.dropped + log.lines.len() as u64 + more.dropped, ..Log::default() };
+        }
+        more.lines.into_iter().for_each(|line| log.push(line));
+        Some(())
+    }
+}
+
+impl ledgerline_raft::Machine for Registry {
+    type Command = Change;
+    /// The reign after the change, which tells a leader whether its edit counted.
+    type Reply = u64;
+
+    fn apply(&mut self, change: Change) -> u64 {
+        match change {
+            Change::Lead(cluster) => {
+                if self.reign == 0 {
+                    self.cluster = cluster;
+                }
+                self.reign += 1;
+            }
+            Change::In(reign, edit) if reign == self.reign => drop(self.edit(edit)),
+            Change::In(..) => {}
+        }
+        self.reign
+    }
+}

@@ -1,0 +1,113 @@
+//! What an agent and the registry's leader say to each other.
+//!
+//! The agent dials, and sends a [`Hello`]. After a welcome, both send batches of messages, the agent's first being
+//! its [`Up::Roll`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new roll.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_core::NodeId;
+use ledgerline_wire::frame;
+use ledgerline_wire::link::Link;
+use serde::{Deserialize, Serialize};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::mpsc;
+
+use crate::host;
+use crate::protocol::RunId;
+use crate::registry::{Profile, Spec};
+
+/// The longest that either end says nothing.
+pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// A report can name every tile of a node.
+pub const FRAME_BYTES: usize = 1 << 30;
+/// Bounds the time that one frame takes to arrive, during which its sender looks silent.
+const BATCH: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub profile: Profile,
+    /// The cluster that this machine's disk belongs to, if any.
+    pub cluster: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Verdict {
+    /// From a leader that a majority has confirmed since the hello, so an agent never goes back to an older one.
+    Welcome { cluster: u64 },
+    /// The agent should stop with this error.
+    Refused(String),
+    /// The machine has left, and its agent should stop.
+    Dismissed,
+}
+
+/// What a machine has of one run.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Presence {
+    pub folders: Vec<NodeId>,
+    pub processes: Vec<(Process, Sticky)>,
+    /// The latest lines of the program's output, if it speaks here.
+    pub output: Vec<(Instance, Vec<u8>)>,
+}
+
+/// From an agent.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Every run of which the machine has anything, and all of its files.
+    Roll(Vec<(RunId, Presence)>, Vec<Blob>),
+    Event(RunId, host::Event),
+    /// All of its files, now and then.
+    Files(Vec<Blob>),
+    Answer(u64, Result<Answer, String>),
+}
+
+/// From the leader.
+#[derive(Serialize, Deserialize)]
+pub enum Down {
+    /// Where to look for the next leader.
+    Voters(Vec<SocketAddr>),
+    /// Comes before a run's first spawn, with some machines that hold each of its shipped files.
+    Open(RunId, Arc<Spec>, Vec<Vec<SocketAddr>>),
+    Command(RunId, host::Command),
+    /// The run has ended: kill its nodes, and delete all but their logs.
+    Close(RunId),
+    /// The run has been removed: delete its logs too.
+    Purge(RunId),
+    Delete(Vec<Blob>),
+    Ask(u64, Ask),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    /// Have this file whole and synced, fetching it from these machines if need be.
+    Hold(Blob, Vec<SocketAddr>),
+    /// Check this node's part of the results, and hold it.
+    Adopt(RunId, NodeId),
+    /// The end of this node's log.
+    Log(RunId, NodeId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Held(Blob),
+    Log(String),
+}
+
+/// Sends what arrives in `queue`, in batches, until it closes or the link breaks.
+pub async fn speak<T: Serialize>(mut to: WriteHalf<Link>, mut queue: mpsc::UnboundedReceiver<T>) -> io::Result<()> {
+    let mut batch = Vec::new();
+    while tokio::time::timeout(HEARTBEAT, queue.recv_many(&mut batch, BATCH)).await != Ok(0) {
+        frame::write_async(&mut to, &batch).await?;
+        batch.clear();
+    }
+    Ok(())
+}
+
+/// The next batch from the other end.
+pub async fn hear<T: serde::de::DeserializeOwned>(from: &mut ReadHalf<Link>) -> io::Result<Vec<T>> {
+    frame::read_async(from, FRAME_BYTES).await
+}
