@@ -85,8 +85,13 @@ impl Record {
         self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.holders)
     }
 
-    /// How many tasks are in the save.
+    /// How many tasks are safe. A save that was only found on the disks may lack a copy, so it counts only if no
+    /// commit is known.
     pub fn tasks_saved(&self) -> u64 {
+        if self.tasks_committed > 0 { self.tasks_committed } else { self.tasks_in_save() }
+    }
+
+    pub(crate) fn tasks_in_save(&self) -> u64 {
         self.seats.iter().map(|seat| seat.tasks).sum()
     }
 }

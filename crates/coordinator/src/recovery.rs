@@ -104,7 +104,7 @@ impl Coordinator {
             self.record.roll_backs += u64::from(roll_back);
             let who =
                 if roll_back { "all nodes".into() } else { format!("{} of the nodes", self.recovery.waiting.len()) };
-            self.log(format!("restarting {who} from the last save, of {} tasks", self.record.tasks_saved()));
+            self.log(format!("restarting {who} from the last save, of {} tasks", self.record.tasks_in_save()));
         }
         if roll_back {
             for node in self.nodes.ids() {
@@ -156,6 +156,10 @@ impl Coordinator {
         }
         if self.recovery.waiting.is_empty() {
             self.repair_backups();
+        }
+        // The survivors remember this probe's number, which shows up any later leader whose record is older.
+        if !batch.is_empty() && self.nodes.tally.of(Phase::Unplaced) < self.nodes.count() {
+            self.probe();
         }
         // Only a replay leaves cores idle: the survivors soon wait for the nodes that catch up.
         let replay = self.nodes.tally.of(Phase::Running) > 0;

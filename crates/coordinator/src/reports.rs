@@ -1,5 +1,6 @@
 //! What nodes say, and how they die.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use ledgerline_core::control::{Report, Status};
@@ -7,6 +8,7 @@ use ledgerline_core::{NodeId, Rule};
 
 use crate::coordinator::doubled;
 use crate::nodes::Phase;
+use crate::record::Seat;
 use crate::recovery::Destination;
 use crate::{Action, Cause, Coordinator, Instance, MachineId, Outcome, Process};
 
@@ -19,7 +21,12 @@ impl Coordinator {
     pub(crate) fn spawned(&mut self, machine: MachineId, process: Process) {
         let instance = process.instance;
         let ours = instance.node < self.config.nodes && instance.epoch == self.record.epoch;
-        if ours && instance.incarnation > self.seat(instance.node).incarnation {
+        let unknown = |seat: &Seat| match instance.incarnation.cmp(&seat.incarnation) {
+            Ordering::Less => false,
+            Ordering::Equal => seat.machine != Some(machine),
+            Ordering::Greater => true,
+        };
+        if ours && unknown(self.seat(instance.node)) {
             self.record_is_stale();
         }
         if self.is_current(instance) {

@@ -191,7 +191,7 @@ impl Coordinator {
         for node in self.nodes.ids() {
             self.nodes.edit(node, |life| life.short_of_copies = false);
         }
-        self.record.tasks_committed = self.record.tasks_saved();
+        self.record.tasks_committed = self.record.tasks_in_save();
         self.record.saves += 1;
         self.saves.cost = Some(self.now - self.saves.announced_at);
         self.saves.since = self.saves.announced_at;

@@ -75,21 +75,17 @@ impl Coordinator {
         if !answered && !homeless {
             return;
         }
-        if !homeless && self.stall.lacks.values().any(|lack| lack.all_answered) && self.doubt_save() {
-            return;
-        }
         let retry_at = *self.stall.retry_at.get_or_insert(self.now + doubled(RETRY_AFTER, self.stall.retries.min(6)));
-        if !homeless && (timed_out || self.due(retry_at)) {
-            self.stall.retry_at = None;
-            if self.try_other_folders() {
-                return;
-            }
-            if !timed_out {
-                self.retry_in_place();
-            }
+        let retry = !homeless && (timed_out || self.due(retry_at));
+        // While a holder is silent, the likeliest cure is a moment's wait.
+        let waiting_is_vain = !homeless && self.stall.lacks.values().any(|lack| lack.all_answered);
+        if (retry || waiting_is_vain) && self.try_other_folders() || waiting_is_vain && self.doubt_save() {
+            return;
         }
         if timed_out {
             self.give_up();
+        } else if retry {
+            self.retry_in_place();
         }
     }
 
@@ -118,7 +114,7 @@ impl Coordinator {
 
     /// Restarts the nodes that lack their saves: a folder may have been put back, or another machine may reach a holder.
     fn retry_in_place(&mut self) {
-        self.stall.retries += 1;
+        (self.stall.retry_at, self.stall.retries) = (None, self.stall.retries + 1);
         let mut lacks = std::mem::take(&mut self.stall.lacks);
         for (&node, lack) in &mut lacks {
             lack.tried.clear();

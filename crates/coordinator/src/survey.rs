@@ -28,9 +28,6 @@ pub(crate) struct Survey {
     pub waiting_since: Option<Time>,
 }
 
-/// One save's manifests, by owner, each with the disks on which it was found.
-type Found<'a> = BTreeMap<NodeId, (&'a Ack, Vec<NodeId>)>;
-
 impl Survey {
     pub fn folder_seen(&mut self, node: NodeId, machine: MachineId) {
         if !self.sure && !self.manifests.contains_key(&(node, machine)) {
@@ -45,19 +42,12 @@ impl Survey {
 
     /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
     fn whole_saves(&self, nodes: NodeId) -> Vec<Vec<Ack>> {
-        let mut saves: BTreeMap<(u64, u64), Found> = BTreeMap::new();
-        for (&(disk, _), acks) in &self.manifests {
-            for ack in acks.iter().filter(|ack| ack.node < nodes) {
-                let owners = saves.entry((ack.save.number, ack.save.epoch)).or_default();
-                owners.entry(ack.node).or_insert((ack, Vec::new())).1.push(disk);
-            }
+        let mut saves: BTreeMap<(u64, u64), BTreeMap<NodeId, &Ack>> = BTreeMap::new();
+        for ack in self.manifests.values().flatten().filter(|ack| ack.node < nodes) {
+            saves.entry((ack.save.number, ack.save.epoch)).or_default().insert(ack.node, ack);
         }
-        let with_holders = |(ack, found_on): (&Ack, Vec<NodeId>)| {
-            let disks: BTreeSet<NodeId> = ack.disks.iter().copied().chain(found_on).collect();
-            Ack { disks: disks.into_iter().collect(), ..ack.clone() }
-        };
         let whole = saves.into_values().filter(|owners| owners.len() == usize::from(nodes));
-        let whole = whole.map(|owners| owners.into_values().map(with_holders).collect::<Vec<Ack>>());
+        let whole = whole.map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
         whole.filter(|acks| overheard(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
     }
 }
@@ -113,23 +103,55 @@ impl Coordinator {
         saves.retain(|acks| self.record.save.is_some() || acks[0].save.epoch != self.record.epoch);
         // The record's save had all of its copies, which a newer one may lack.
         let best = saves.into_iter().max_by_key(|acks| (Some(acks[0].save) == self.record.save, tasks(acks)));
-        let may_start = match best {
-            Some(acks) if Some(acks[0].save) == self.record.save => true,
-            Some(_) if !self.survey.epoch_unused => {
-                self.renew_epoch();
-                false
-            }
+        let on_record = best.as_ref().is_some_and(|acks| Some(acks[0].save) == self.record.save);
+        let in_doubt = best.is_some() || self.record.ran_for.is_none() || !self.survey.unusable.is_empty();
+        if !on_record && in_doubt && self.visit_other_folders() {
+            return false;
+        }
+        match best {
+            Some(_) if on_record => {}
+            Some(_) if !self.survey.epoch_unused => self.renew_epoch(),
             Some(acks) => {
                 self.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
                 self.use_save(acks[0].save, &acks.iter().collect::<Vec<_>>());
-                true
+                self.return_to_folders_with(acks[0].save);
             }
-            None => self.record.ran_for.is_some() || !(self.visit_other_folders() || self.wait_for_folders()),
-        };
-        if may_start {
-            self.survey.waiting_since = None;
+            None if self.record.ran_for.is_none() && self.wait_for_folders() => return false,
+            None => {}
         }
-        may_start
+        self.survey.waiting_since = None;
+        self.note_holders();
+        self.nodes.all_up()
+    }
+
+    /// Copies may have been made that the record, or the manifest itself, doesn't know of.
+    fn note_holders(&mut self) {
+        for (&(disk, _), acks) in &self.survey.manifests {
+            for ack in acks.iter().filter(|ack| Some(ack.save) == self.record.save && ack.node != disk) {
+                if let Some(seat) =
+                    self.record.seats.get_mut(usize::from(ack.node)).filter(|seat| !seat.holders.contains(&disk))
+                {
+                    seat.holders.push(disk);
+                    self.outbox.record_changed();
+                }
+            }
+        }
+    }
+
+    /// Puts each node in the folder that holds most of `save`.
+    fn return_to_folders_with(&mut self, save: SaveId) {
+        for node in self.nodes.ids() {
+            let folders = self.survey.manifests.range((node, 0)..=(node, MachineId::MAX));
+            let held =
+                folders.map(|(&(_, machine), acks)| (acks.iter().filter(|ack| ack.save == save).count(), machine));
+            let home = self.seat(node).machine;
+            let best = held
+                .filter(|&(_, machine)| self.is_connected(machine))
+                .max_by_key(|&(count, machine)| (count, Some(machine) == home));
+            if let Some((_, machine)) = best.filter(|&(_, machine)| Some(machine) != home) {
+                self.restart(node, Destination::At(machine));
+            }
+        }
     }
 
     fn visit_other_folders(&mut self) -> bool {

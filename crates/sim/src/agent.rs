@@ -162,7 +162,9 @@ impl World {
             folder.fs = folder.fs.snapshot();
             folder.fs.halt_after(None);
         }
-        self.nodes[pid] = None;
+        if self.nodes[pid].take().is_some_and(|node| node.is_replaying()) {
+            self.tally.note("losses during a replay");
+        }
         Some(instance)
     }
 }

@@ -24,6 +24,8 @@ pub struct Ledger {
     /// Whether the registry has lost its record or been given an old one, and whether the latter.
     pub registry_harmed: bool,
     pub registry_lied: bool,
+    /// Whether a machine has been out of the leader's reach since then.
+    pub blind: bool,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
@@ -109,7 +111,8 @@ impl World {
         let Some(save) = record.save().filter(|&save| last.and_then(Record::save) != Some(save)) else { return };
         let committed = record.saves() > last.map_or(0, Record::saves);
         // Only a registry that has lost its memory, with a disk gone or away besides, may fall back.
-        let excused = self.ledger.registry_lied || self.ledger.registry_harmed && self.ledger.faults > 1;
+        let excused = self.ledger.registry_lied
+            || self.ledger.registry_harmed && (self.ledger.blind || !self.ledger.harmed.is_empty());
         if record.tasks_saved() < self.ledger.tasks_saved && !excused {
             self.violation(format!("tasks_saved fell from {} to {}", self.ledger.tasks_saved, record.tasks_saved()));
         }

@@ -48,6 +48,8 @@ impl World {
             let delay = self.dice.delay(20 * MS);
             if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
         }
+        self.ledger.blind |=
+            self.ledger.registry_harmed && self.machines.iter().any(|machine| machine.away_until > self.clock.now);
         self.poll_soon();
     }
 
@@ -89,6 +91,7 @@ impl World {
     pub fn give_up_if_silent(&mut self, machine: usize, session: u64) {
         if self.machines[machine].session == session {
             self.tally.note("machines given up");
+            self.ledger.blind |= self.ledger.registry_harmed;
             self.inform(coordinator::Event::MachineLost(machine as u64));
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_core::engine::{Message, Pin};
+use ledgerline_core::engine::{Message, Pin, Route};
 use ledgerline_core::{Incarnation, NodeId, Rule};
 use ledgerline_store::Caller;
 
@@ -55,6 +55,9 @@ impl Node {
             let written =
                 Done::Sent(pin.expect("a version is pinned while it is sent"), std::mem::replace(buffer, on_the_wire));
             world.later(self.pid, world.plan.network / 2, Input::Done(written));
+        }
+        if let Message::Want(Route::Withdraw, _) = message {
+            world.tally.note("wants withdrawn");
         }
         let link = &mut self.links[usize::from(peer)];
         if !link.conns.is_empty() || matches!(message, Message::Want(..) | Message::Progress { .. }) {

@@ -42,7 +42,7 @@ pub struct Node {
     pub me: Caller,
     pub paused_until: Micros,
     pub exited: bool,
-    workers: u32,
+    borrowed_workers: u32,
     /// How many times slower than usual it is.
     sloth: u64,
     peers: Vec<Option<Peer>>,
@@ -78,7 +78,7 @@ impl Node {
             me,
             paused_until: 0,
             exited: false,
-            workers: world.plan.workers + borrowed_workers,
+            borrowed_workers,
             sloth: world.dice.pick(&[1, 1, 1, 4]),
             peers: vec![None; world.program.nodes.into()],
             links: (0..world.program.nodes).map(|_| Link::default()).collect(),
@@ -201,6 +201,11 @@ impl Node {
             self.reported = status.clone();
             self.report(world, Report::Status(status));
         }
+    }
+
+    /// Whether it was restarted alone, and has tasks left.
+    pub fn is_replaying(&self) -> bool {
+        self.borrowed_workers > 0 && self.tasks.as_ref().is_some_and(|tasks| !tasks.engine.is_computed())
     }
 
     /// The final versions that it has delivered.

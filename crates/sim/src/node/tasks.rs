@@ -260,7 +260,8 @@ impl Node {
     pub(super) fn pump(&mut self, world: &mut World) {
         loop {
             let Some(tasks) = &mut self.tasks else { return };
-            let (mut messages, free_worker) = (Vec::new(), tasks.busy_workers < self.workers);
+            let (mut messages, free_worker) =
+                (Vec::new(), tasks.busy_workers < world.plan.workers + self.borrowed_workers);
             if let Some(work) = free_worker.then(|| tasks.engine.next_work()).flatten() {
                 tasks.busy_workers += 1;
                 let done = match work {

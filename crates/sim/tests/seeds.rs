@@ -1,0 +1,39 @@
+//! The fixed seeds that every change must pass, and the proof that they would notice a broken rule.
+
+use ledgerline_core::Rules;
+use ledgerline_sim::{RULES, simulate, simulate_all};
+
+#[test]
+fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
+    let (tally, failures) = simulate_all(0..10_000, Rules::ALL);
+    assert!(failures.is_empty(), "replay one with `cargo run -p ledgerline-sim -- --trace SEED`: {failures:#?}");
+    for path in [
+        "runs without a fault",
+        "runs stopped with every copy destroyed",
+        "roll-backs",
+        "saves chosen by the disks",
+        "saves missing",
+        "versions gone",
+        "versions relayed",
+        "versions spilled",
+        "wants withdrawn",
+        "losses during a replay",
+        "zombies refused",
+    ] {
+        assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
+    }
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in RULES {
+        let fails = |seed| simulate(seed, Rules::without(rule), false).is_err();
+        assert!((0..3000).any(fails), "no seed fails without {rule:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    // The tally includes a hash of the time of every step.
+    assert_eq!(simulate_all(0..1000, Rules::ALL), simulate_all(0..1000, Rules::ALL));
+}
