@@ -1,8 +1,10 @@
 //! The `ledgerline` command. Each subcommand has one file, with its `Args` and a `run` function.
 
 mod agent;
+mod client;
 mod cluster;
 pub mod connect;
+mod credentials;
 pub mod exit;
 pub mod job;
 mod move_node;
@@ -34,6 +36,8 @@ enum Command {
     Status(status::Args),
     /// Check a finished run against its program.
     Verify(verify::Args),
+    #[command(flatten)]
+    Client(client::Command),
     /// Restart one of a run's nodes on another machine.
     Move(move_node::Args),
     /// Join this machine to a standing cluster.
@@ -41,6 +45,8 @@ enum Command {
     /// Start a stand-in cluster, or look after a cluster's machines.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Make the files that let machines and modelers into a cluster.
+    Credentials(credentials::Args),
     #[command(hide = true)]
     Program(program::Args),
 }
@@ -51,6 +57,8 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Command::Run(args) => run::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Client(command) => client::run(command),
+        Command::Credentials(args) => credentials::run(args),
         Command::Move(args) => move_node::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Cluster(command) => cluster::run(command),

@@ -1,0 +1,115 @@
+//! `ledgerline fetch`: copies a run's parts from the machines that hold them, and assembles the output folder.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use ledgerline_cluster::client::Client;
+use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
+use ledgerline_coordinator::Outcome;
+use ledgerline_results::Folder;
+
+use super::{printable_lines, run_json, run_view, say};
+use crate::connect::{Connect, call, unexpected};
+use crate::exit;
+use crate::progress::summary;
+
+/// One stream is often slower than the client's link, and neighbouring parts are on different machines.
+const DOWNLOADS_AT_ONCE: usize = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The run's number
+    run: RunId,
+    /// The folder for the results. An earlier run's results in it are removed
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Print the run as a JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub(super) async fn run(args: Args) -> Result<()> {
+    let mut client = args.connect.client()?;
+    let run = run_view(&mut client, Request::Run(args.run)).await?;
+    if run.outcome.is_none() {
+        let (id, state, out) = (run.id, run.state(), args.out.display());
+        bail!("run {id} is {state}. `ledgerline wait {id} --out {out}` fetches it when it ends");
+    }
+    let folder = ledgerline_results::prepare(&args.out)?;
+    conclude(&mut client, &run, Some(folder), args.connect.patience, args.json).await
+}
+
+/// Leaves an ended run's results or its report in `folder`, if there is one, and gives its outcome as the command's.
+pub(super) async fn conclude(
+    client: &mut Client,
+    run: &RunView,
+    folder: Option<Folder>,
+    patience: Duration,
+    json: bool,
+) -> Result<()> {
+    let (outcome, report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
+    match (folder, outcome) {
+        (Some(folder), Outcome::Complete) => {
+            // No program's file may have such a name, and the staging folder is removed however this ends.
+            let parts =
+                Vec::from_iter((0..run.nodes).map(|node| folder.staging().join(format!(".ledgerline-part-{node}"))));
+            download(client, run.id, &parts, patience).await?;
+            tokio::task::block_in_place(|| folder.assemble(&parts, &report))?;
+        }
+        (Some(folder), _) => folder.fail(&report)?,
+        (None, _) => {}
+    }
+    if json {
+        say(run_json(run));
+    }
+    let why = match outcome {
+        Outcome::Complete => {
+            eprintln!("{}", summary(&report));
+            return Ok(());
+        }
+        Outcome::Cancelled => "was cancelled".into(),
+        Outcome::Failed { error, .. } => format!("failed: {}", printable_lines(error)),
+    };
+    Err(exit::with_code(outcome.exit_code(), format!("run {} {why}", run.id)))
+}
+
+/// Gets each node's part, asking afresh who holds it after a failure, until no part has arrived for `patience`.
+async fn download(client: &mut Client, id: RunId, paths: &[PathBuf], patience: Duration) -> Result<()> {
+    let (mut missing, mut last_success) = (Vec::from_iter(0..paths.len()), Instant::now());
+    loop {
+        let parts = match call(client, &Request::Results(id)).await? {
+            Reply::Results(_, parts) if parts.len() == paths.len() => parts,
+            other => return Err(unexpected(&other)),
+        };
+        let (dialer, parts) = (client.dialer(), &parts);
+        let gets = std::mem::take(&mut missing).into_iter().map(|node| async move {
+            (node, ledgerline_blobs::get(dialer, &parts[node].1, parts[node].0, &paths[node]).await)
+        });
+        let (mut gets, mut trouble) = (stream::iter(gets).buffer_unordered(DOWNLOADS_AT_ONCE), None);
+        while let Some((node, result)) = gets.next().await {
+            match result {
+                Ok(()) => last_success = Instant::now(),
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Other) => {
+                    missing.push(node);
+                    trouble = Some(error);
+                }
+                Err(local) => return Err(local).context("can't write the results"),
+            }
+        }
+        let Some(trouble) = trouble else { return Ok(()) };
+        if last_success.elapsed() > patience {
+            missing.sort_unstable();
+            bail!(
+                "no good copy of run {id}'s results from nodes {missing:?} is in reach: {trouble}. \
+                 Fetch it again when the machines are back, or submit it again"
+            );
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}

@@ -1,0 +1,64 @@
+//! `ledgerline ps`: the cluster's runs.
+
+use std::time::SystemTime;
+
+use anyhow::Result;
+use indicatif::FormattedDuration;
+use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
+use serde_json::Value;
+
+use super::{printable, printable_lines, run_json, run_view, say};
+use crate::connect::{Connect, call, unexpected};
+use crate::{progress, status};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Show this run, with its nodes
+    run: Option<RunId>,
+    /// List only this modeler's runs
+    #[arg(long, value_name = "NAME", conflicts_with = "run")]
+    owner: Option<String>,
+    /// Print JSON: an array of runs, or one object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub(super) async fn run(args: Args) -> Result<()> {
+    let mut client = args.connect.client()?;
+    if let Some(id) = args.run {
+        let run = run_view(&mut client, Request::Run(id)).await?;
+        say(if args.json { run_json(&run).to_string() } else { describe(run) });
+        return Ok(());
+    }
+    let mut runs = match call(&mut client, &Request::Runs).await? {
+        Reply::Runs(runs) => runs,
+        other => return Err(unexpected(&other)),
+    };
+    runs.retain(|run| args.owner.as_ref().is_none_or(|owner| *owner == run.owner));
+    say(if args.json { Value::from_iter(runs.iter().map(run_json)).to_string() } else { table(&runs) });
+    Ok(())
+}
+
+fn describe(run: RunView) -> String {
+    let details = run.started.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
+    table(&[run]) + &details.unwrap_or_default()
+}
+
+fn table(runs: &[RunView]) -> String {
+    let width = runs.iter().map(|run| run.owner.len()).fold("owner".len(), usize::max);
+    let row = |[id, owner, state, nodes, done, time, name]: [&str; 7]| {
+        format!("{id:>5}  {owner:<width$}  {state:<10}  {nodes:>5}  {done:>4}  {time:>11}  {name}")
+    };
+    let rows = runs.iter().map(|run| {
+        let done = progress::fraction(&run.view).map_or("-".into(), |done| format!("{:.0}%", (done * 100.0).floor()));
+        // A queued run shows how long it has waited, and any other how long it has run.
+        let time = run.ended.unwrap_or_else(SystemTime::now).duration_since(run.started.unwrap_or(run.submitted));
+        let time = FormattedDuration(time.unwrap_or_default()).to_string();
+        let name = printable(&run.waiting.as_ref().map_or(run.name.clone(), |why| format!("{} ({why})", run.name)));
+        row([&run.id.to_string(), &run.owner, &run.state(), &run.nodes.to_string(), &done, &time, &name])
+    });
+    let header = row(["run", "owner", "state", "nodes", "done", "time", "name"]);
+    [header].into_iter().chain(rows).collect::<Vec<_>>().join("\n")
+}

@@ -1,0 +1,167 @@
+//! `ledgerline submit`: ships a run to the cluster, exactly once.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::{StreamExt, stream};
+use ledgerline_blobs::Blob;
+use ledgerline_cluster::client::Client;
+use ledgerline_cluster::plan::random;
+use ledgerline_cluster::protocol::{Reply, Request, RunId, Submission};
+use ledgerline_wire::link::Dialer;
+use serde_json::json;
+
+use super::pack::{Packed, pack};
+use super::{say, wait};
+use crate::connect::{Connect, call, unexpected};
+use crate::options::Options;
+use crate::signals::Stop;
+use crate::{exit, job};
+
+const UPLOADS_AT_ONCE: usize = 4;
+const RETRY: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// What to call the run in lists [default: the file name of the program, list or scenario]
+    #[arg(long)]
+    name: Option<String>,
+    /// A file or folder that your program reads, other than the files among its arguments
+    #[arg(long, value_name = "PATH")]
+    input: Vec<PathBuf>,
+    /// An input file or folder that every machine can read at the same path. It is pinned by hash, and not shipped
+    #[arg(long, value_name = "PATH")]
+    shared: Vec<PathBuf>,
+    /// Your submissions with one token are one run, so a script can safely repeat this command [default: random]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    token: Option<String>,
+    /// Wait until the run ends, and exit with its exit code
+    #[arg(long)]
+    wait: bool,
+    /// Wait, and fetch the results into this folder. An earlier run's results in it are removed
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Print a JSON object instead of the bare number
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    options: Options,
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true, help = job::HELP)]
+    words: Vec<OsString>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub(super) async fn run(args: Args) -> Result<()> {
+    let mut client = args.connect.client()?;
+    // Signals are caught so that the compiled list, which may be large, is removed.
+    let mut stop = Stop::new()?;
+    let scratch = tempfile::Builder::new().prefix("ledgerline-submit-").tempdir()?;
+    let packed = tokio::select! {
+        packed = pack_aside(&args, scratch.path()) => packed?,
+        signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),
+    };
+    let folder = args.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+    let token = args.token.clone().unwrap_or_else(|| format!("{:032x}", u128::from_le_bytes(random())));
+    let doubt =
+        || format!("the run may be queued. To submit it at most once, repeat this command with --token {token}");
+    let id = tokio::select! {
+        id = submit(&mut client, &args, &packed, &token) => id.map_err(|error| match exit::code_of(&error) {
+            exit::BAD_INPUT => error,
+            _ => anyhow!("{error:#}\nnote: {}", doubt()),
+        })?,
+        signal = stop.heard() => bail!("stopped by {signal}: {}", doubt()),
+    };
+    drop(scratch);
+    say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() });
+    if !args.wait && folder.is_none() {
+        return Ok(());
+    }
+    tokio::select! {
+        ended = wait::finish(&mut client, id, folder, args.connect.patience, args.json) => ended,
+        signal = stop.heard() => bail!("stopped by {signal}. Run {id} stays on the cluster: see `ledgerline ps`"),
+    }
+}
+
+async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
+    let (words, inputs, shared, scratch) =
+        (args.words.clone(), args.input.clone(), args.shared.clone(), scratch.to_owned());
+    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, &scratch)).await?
+}
+
+fn default_name(words: &[OsString]) -> String {
+    let word = match words {
+        [first, file] if first == "tasks" || first == "flood" => file,
+        _ => &words[0],
+    };
+    Path::new(word).file_name().unwrap_or(word).to_string_lossy().into_owned()
+}
+
+async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) -> Result<RunId> {
+    let mut submission = Submission {
+        token: token.into(),
+        name: args.name.clone().unwrap_or_else(|| default_name(&args.words)),
+        plan: args.options.plan(),
+        package: packed.package.clone(),
+        sources: Vec::new(),
+    };
+    // Asking first means that a refusal, or a repeat of a confirmed submission, uploads nothing.
+    let mut failing_since = None;
+    loop {
+        let lacking = match call(client, &Request::Submit(Box::new(submission.clone()))).await? {
+            Reply::Submitted(id) => return Ok(id),
+            Reply::Lacking(lacking) => lacking,
+            other => return Err(unexpected(&other)),
+        };
+        let first_try = submission.sources.is_empty();
+        let trouble = match upload(client, packed, lacking, &mut submission.sources).await {
+            Err(error) if exit::code_of(&error) == exit::BAD_INPUT => return Err(error),
+            Err(error) => error,
+            Ok(()) if first_try => continue,
+            Ok(()) => anyhow!("the cluster keeps losing the files that it was sent"),
+        };
+        match failing_since {
+            Some(since) if Instant::now() > since + args.connect.patience => return Err(trouble),
+            _ => failing_since = failing_since.or(Some(Instant::now())),
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Puts each of `blobs` on one machine, and adds those machines to `sources`. The cluster makes the second copies.
+async fn upload(client: &mut Client, packed: &Packed, blobs: Vec<Blob>, sources: &mut Vec<SocketAddr>) -> Result<()> {
+    let blobs = Vec::from_iter(BTreeSet::from_iter(blobs));
+    let locations = match call(client, &Request::Locate(blobs.clone())).await? {
+        Reply::Located(locations) => locations,
+        other => return Err(unexpected(&other)),
+    };
+    let dialer = client.dialer();
+    let puts = blobs.into_iter().zip(locations).map(|(blob, location)| async move {
+        let path = packed.files.get(&blob).context("the cluster asks for a file that is not part of this run")?;
+        put_on_any(dialer, &location.put_on, path, blob).await
+    });
+    let mut puts = stream::iter(puts).buffer_unordered(UPLOADS_AT_ONCE);
+    while let Some(machine) = puts.next().await.transpose()? {
+        if !sources.contains(&machine) {
+            sources.push(machine);
+        }
+    }
+    Ok(())
+}
+
+async fn put_on_any(dialer: &Dialer, machines: &[SocketAddr], path: &Path, blob: Blob) -> Result<SocketAddr> {
+    let mut why = "none is up".to_owned();
+    for &machine in machines {
+        match ledgerline_blobs::put(dialer, machine, path, blob).await {
+            Ok(()) => return Ok(machine),
+            Err(error) if error.kind() == ErrorKind::Other => why = error.to_string(),
+            Err(local) => return Err(exit::bad_input(local)),
+        }
+    }
+    bail!("no machine took {}: {why}", path.display())
+}

@@ -1,0 +1,64 @@
+//! `ledgerline wait`: follows a run to its end.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_cluster::client::Client;
+use ledgerline_cluster::protocol::{Request, RunId, RunView};
+use ledgerline_results::Folder;
+
+use super::logs::Tail;
+use super::{fetch, printable, run_view};
+use crate::connect::Connect;
+use crate::progress::Progress;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The run's number
+    run: RunId,
+    /// Then fetch the results into this folder. An earlier run's results in it are removed
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Print the run as a JSON object when it has ended
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub(super) async fn run(args: Args) -> Result<()> {
+    let mut client = args.connect.client()?;
+    // A mistyped number must not cost the folder its results.
+    run_view(&mut client, Request::Run(args.run)).await?;
+    let folder = args.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+    finish(&mut client, args.run, folder, args.connect.patience, args.json).await
+}
+
+/// Shows the run until it ends, fetches it if there is a folder, and gives its outcome as the command's.
+pub(super) async fn finish(
+    client: &mut Client,
+    id: RunId,
+    folder: Option<Folder>,
+    patience: Duration,
+    json: bool,
+) -> Result<()> {
+    let run = follow(client, id).await.with_context(|| format!("can't follow run {id}, which may still be going"))?;
+    fetch::conclude(client, &run, folder, patience, json).await
+}
+
+async fn follow(client: &mut Client, id: RunId) -> Result<RunView> {
+    let (mut progress, mut tail, mut waiting) = (Progress::default(), Tail::new(id), None);
+    loop {
+        let run = run_view(client, Request::Wait(id)).await?;
+        tail.next(client).await?.iter().for_each(|line| progress.log(&printable(&line.text)));
+        if run.outcome.is_some() {
+            return Ok(run);
+        } else if run.started.is_some() {
+            progress.view(&run.view);
+        } else if let Some(why) = run.waiting.filter(|why| waiting.as_ref() != Some(why)) {
+            progress.log(&format!("queued: {}", printable(&why)));
+            waiting = Some(why);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! `ledgerline credentials`: the files that let machines and people into a cluster.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use ledgerline_wire::credentials::{Credentials, Role};
+
+use crate::exit::bad_input;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a new cluster's admin.pem and machine.pem in DIR
+    Init {
+        /// The folder, which is made if need be
+        dir: PathBuf,
+    },
+    /// Make a modeler's own credentials
+    Add {
+        /// The modeler's name, which owns the runs that they submit
+        name: String,
+        /// The cluster's admin.pem
+        #[arg(long, env = "LEDGERLINE_CREDENTIALS", value_name = "FILE")]
+        credentials: PathBuf,
+        /// The file to write [default: NAME.pem, beside admin.pem]
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Check a credentials file, and say whose it is
+    Show {
+        /// The file
+        file: PathBuf,
+    },
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    match args.action {
+        Action::Init { dir } => init(&dir),
+        Action::Add { name, credentials, out } => {
+            let admin = Credentials::load(&credentials).map_err(bad_input)?;
+            let modeler = admin.issue(Role::Modeler(name.clone())).map_err(bad_input)?;
+            let path = out.unwrap_or_else(|| credentials.with_file_name(format!("{name}.pem")));
+            refuse_existing(&path)?;
+            modeler.save(&path)?;
+            println!("{}: give this to {name}, and to nobody else", path.display());
+            Ok(())
+        }
+        Action::Show { file } => {
+            println!("{}", Credentials::load(&file).map_err(bad_input)?.role());
+            Ok(())
+        }
+    }
+}
+
+fn init(dir: &Path) -> Result<()> {
+    let (admin_file, machine_file) = (dir.join("admin.pem"), dir.join("machine.pem"));
+    refuse_existing(&admin_file)?;
+    refuse_existing(&machine_file)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(|| dir.display().to_string())?;
+    let admin = Credentials::new_cluster()?;
+    admin.save(&admin_file)?;
+    admin.issue(Role::Machine)?.save(&machine_file)?;
+    println!("{}: keep this safe. It manages the cluster, and makes modelers' credentials", admin_file.display());
+    println!("{}: copy this to every machine, for its agent", machine_file.display());
+    Ok(())
+}
+
+fn refuse_existing(path: &Path) -> Result<()> {
+    if path.exists() {
+        return Err(bad_input(format!(
+            "{} exists, and a key is never overwritten: choose another place",
+            path.display()
+        )));
+    }
+    Ok(())
+}
