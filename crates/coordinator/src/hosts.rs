@@ -18,6 +18,8 @@ pub(crate) struct Host {
     pub share: u32,
     pub spare_workers: u32,
     pub connected: bool,
+    /// Whether it has ever connected to this leader.
+    met: bool,
     pub draining: bool,
     pub shunned_until: Time,
     /// The nodes whose seats are here.
@@ -52,6 +54,7 @@ impl Coordinator {
         let host = self.hosts.entry(machine.id).or_default();
         let returned = !std::mem::replace(&mut host.connected, true);
         (host.name, host.share, host.spare_workers) = (machine.name, machine.share, machine.spare_workers);
+        let first_meeting = !std::mem::replace(&mut host.met, true);
         let mut absent = host.nodes.clone();
         self.recovery.unheard.remove(&machine.id);
         self.recovery.hosts_changed = true;
@@ -69,6 +72,10 @@ impl Coordinator {
         }
         for (process, sticky) in machine.processes {
             let instance = process.instance;
+            // This leader has spawned nothing here, so it has given out an incarnation that was already taken.
+            if first_meeting && self.is_current(instance) && !self.nodes[instance.node].inherited {
+                self.record_is_stale();
+            }
             self.spawned(machine.id, process);
             if self.is_current(instance) {
                 absent.remove(&instance.node);
