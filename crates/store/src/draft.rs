@@ -11,7 +11,7 @@ use crate::exchange::Piece;
 use crate::heap::{Blob, CHUNK, Hasher};
 use crate::record::stored_keys;
 use crate::shelf::{Blobs, Kept, Shelf};
-use crate::{Fs, Key, Spilled, StoreError};
+use crate::{Key, Spilled, StoreError};
 
 /// Writes shorter than this are gathered, because a system call costs more than copying them.
 const GATHER_BELOW: usize = 16 << 10;
@@ -53,8 +53,6 @@ struct Arriving {
 pub struct Draft {
     pub(crate) shelf: Arc<Shelf>,
     rules: Rules,
-    /// Whether the save is another node's.
-    pub(crate) is_backup: bool,
     blobs: Blobs,
     written: BTreeSet<Key>,
     failed_syncs: u64,
@@ -73,7 +71,6 @@ impl Draft {
             failed_syncs: shelf.failed_syncs(),
             shelf,
             rules,
-            is_backup: false,
             blobs: Blobs::default(),
             written: BTreeSet::new(),
             failure: None,
@@ -203,8 +200,7 @@ impl Draft {
     fn write(&mut self, blob: &Blob, start: usize, bytes: &[u8]) -> io::Result<()> {
         for (offset, part) in blob.runs(start, bytes.len()) {
             if part.len() >= GATHER_BELOW {
-                let write = if self.is_backup { Fs::write_through } else { Fs::write_at };
-                write(&*self.shelf.heap.fs, &self.shelf.heap.name, offset, &bytes[part])?;
+                self.shelf.heap.fs.write_at(&self.shelf.heap.name, offset, &bytes[part])?;
                 continue;
             }
             if offset != self.gathered_at + self.gathered.len() as u64 || self.gathered.len() + part.len() > CHUNK {

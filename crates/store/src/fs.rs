@@ -23,11 +23,6 @@ pub trait Fs: Send + Sync {
     /// Writes all of `bytes`, making the file if need be. After a failure, any part of them may have been written.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// Like [`Fs::write_at`], for bytes that are unlikely to be read soon, and so are not worth room in memory.
-    fn write_through(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(name, offset, bytes)
-    }
-
     /// Makes a file's bytes durable. After a failure the writes since the last success may be lost, even if they can
     /// still be read and a later call succeeds.
     fn sync(&self, name: &str) -> io::Result<()>;

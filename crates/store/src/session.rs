@@ -46,7 +46,6 @@ impl Store {
                 }
                 self.admit(caller, manifest.save)?;
                 let mut draft = Draft::new(shelf, self.rules);
-                draft.is_backup = true;
                 let lacking = draft.lacking(&manifest);
                 session.offered = Some((manifest, draft));
                 Response::Lacking(lacking)

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::{ReadWriteFlags, pwritev2};
 
 use super::Fs;
 
@@ -73,15 +72,6 @@ impl Fs for RealFs {
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.on(name, || self.file(name, true)?.write_all_at(bytes, offset))
-    }
-
-    fn write_through(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        /// `RWF_DONTCACHE`: start writing at once, and then drop the pages.
-        const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
-        let file = self.on(name, || self.file(name, true))?;
-        // Older kernels refuse the flag. Any other failure recurs in the ordinary write.
-        let written = pwritev2(&*file, &[io::IoSlice::new(bytes)], offset, DONT_CACHE).unwrap_or(0);
-        self.write_at(name, offset + written as u64, &bytes[written..])
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
