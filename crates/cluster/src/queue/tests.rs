@@ -1,5 +1,7 @@
 //! The queue under a pretend clock.
 
+use ledgerline_core::stamp::scramble;
+
 use super::*;
 
 /// A run that arrives at one tick, and takes some ticks once started.
@@ -81,3 +83,26 @@ fn a_run_that_no_longer_fits_the_cluster_blocks_nobody() {
     let world = Situation { capacity: machines(4, 4), running, waiting, last_served, now: PATIENCE };
     assert_eq!(Queue::default().decide(&world).iter().map(|(run, _)| *run).collect::<Vec<_>>(), [1]);
 }
+
+#[test]
+fn uneven_runs_from_many_owners_keep_the_cores_busy() {
+    let mut shares = Vec::new();
+    for seed in 0..20 {
+        let draw = |run: u64, what: u64, bound: u64| scramble(scramble(seed) ^ (run * 4 + what)) % bound;
+        let job = |run| {
+            let nodes = 1 + draw(run, 0, 2 << draw(run, 1, 5)) as u32;
+            Job { owner: run % 40, nodes, arrives: 0, takes: 1 + draw(run, 2, 4 << draw(run, 3, 4)) }
+        };
+        let jobs: Vec<Job> = (0..200).map(job).collect();
+        let starts = simulate(&machines(8, 4), &jobs);
+        let end = jobs.iter().zip(&starts).map(|(job, start)| start + job.takes).max().unwrap();
+        let work: u64 = jobs.iter().map(|job| u64::from(job.nodes) * job.takes).sum();
+        shares.push(work as f64 / (32 * end) as f64);
+        { let mut s = starts.clone(); s.sort(); let mut w = W.lock().unwrap(); w[0] += s[100] as f64; w[1] += end as f64; let wide: Vec<_> = jobs.iter().zip(&starts).filter(|(j, _)| j.nodes > 16).map(|(_, s)| *s as f64).collect(); w[2] += wide.iter().sum::<f64>() / wide.len() as f64; }
+    }
+    println!("waits {:?}", W.lock().unwrap().iter().map(|w: &f64| w / 20.0).collect::<Vec<_>>());
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    println!("busy: mean {mean:.3}, least {:.3}", shares.iter().copied().fold(1.0, f64::min));
+    assert!(mean >= 0.85, "{shares:?}");
+}
+static W: std::sync::Mutex<[f64; 3]> = std::sync::Mutex::new([0.0; 3]);
