@@ -16,7 +16,7 @@ use crate::protocol::RunId;
 
 /// The head reserves once runs with this many times the cluster's cores have overtaken it. Reserving leaves cores
 /// idle, so this trades their use against a wide run's wait.
-const OVERTAKING: u64 = 2;
+const OVERTAKING: u64 = 8;
 /// Or once it has waited this long, on a cluster where few runs start.
 const PATIENCE: Duration = Duration::from_secs(1800);
 
@@ -126,9 +126,7 @@ impl Queue {
         for demand in waiting.iter().filter(|demand| Some(demand.run) != served) {
             lines.entry(&demand.owner).or_default().push_back(demand);
         }
-        if env("W") & 1 == 1 { lines.values_mut().for_each(|l| l.make_contiguous().sort_by_key(|d| Reverse(d.cores()))); }
-        let newest = situation.last_served.values().copied().max().unwrap_or(0);
-        while let Some((&owner, line)) = lines.iter_mut().min_by_key(|(owner, line)| (round.turn(owner).0, if env("W") & 4 == 4 { round.turn(owner).1.saturating_sub(newest.saturating_sub(env("R"))) } else { 0 }, if env("W") & 2 == 2 { u64::MAX - line[0].cores() } else { 0 }, round.turn(owner).1, line[0].run)) {
+        while let Some((&owner, line)) = lines.iter_mut().min_by_key(|(owner, line)| (round.turn(owner), line[0].run)) {
             let demand = line.pop_front().expect("an empty line is removed");
             if line.is_empty() {
                 lines.remove(owner);
@@ -147,7 +145,7 @@ impl Queue {
             return;
         };
         if let Some(head) = &mut self.head {
-            if head.overtaken_by_cores >= env("K") * cores(capacity) || now.saturating_sub(head.since) >= PATIENCE {
+            if head.overtaken_by_cores >= OVERTAKING * cores(capacity) || now.saturating_sub(head.since) >= PATIENCE {
                 let latecomers = head.latecomers.get_or_insert_default();
                 let mut left = round.left_for_head.clone();
                 demand.occupy(&allotment, &mut left);
@@ -208,4 +206,3 @@ impl<'a> Round<'a> {
 
 #[cfg(test)]
 mod tests;
-fn env(n: &str) -> u64 { std::env::var(n).unwrap().parse().unwrap() }

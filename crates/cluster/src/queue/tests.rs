@@ -72,7 +72,8 @@ fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 40);
+    // It arrives, is overtaken by two cores a tick until it reserves, and waits for the runs under way.
+    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 10 + OVERTAKING * 16 / 2 + 5);
 }
 
 #[test]
@@ -98,11 +99,8 @@ fn uneven_runs_from_many_owners_keep_the_cores_busy() {
         let end = jobs.iter().zip(&starts).map(|(job, start)| start + job.takes).max().unwrap();
         let work: u64 = jobs.iter().map(|job| u64::from(job.nodes) * job.takes).sum();
         shares.push(work as f64 / (32 * end) as f64);
-        { let mut s = starts.clone(); s.sort(); let mut w = W.lock().unwrap(); w[0] += s[100] as f64; w[1] += end as f64; let wide: Vec<_> = jobs.iter().zip(&starts).filter(|(j, _)| j.nodes > 16).map(|(_, s)| *s as f64).collect(); w[2] += wide.iter().sum::<f64>() / wide.len() as f64; }
     }
-    println!("waits {:?}", W.lock().unwrap().iter().map(|w: &f64| w / 20.0).collect::<Vec<_>>());
     let mean = shares.iter().sum::<f64>() / shares.len() as f64;
     println!("busy: mean {mean:.3}, least {:.3}", shares.iter().copied().fold(1.0, f64::min));
     assert!(mean >= 0.85, "{shares:?}");
 }
-static W: std::sync::Mutex<[f64; 3]> = std::sync::Mutex::new([0.0; 3]);
