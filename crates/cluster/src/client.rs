@@ -137,8 +137,11 @@ impl Search {
                     self.known.extend(voters);
                     Some(link)
                 }
-                Ok((link, Reply::Done)) => match link.socket().peer_addr() {
-                    Ok(address) => return Ok((address, link)),
+                Ok((link, Reply::Leading(others))) => match link.socket().peer_addr() {
+                    Ok(address) => {
+                        self.known.extend(others);
+                        return Ok((address, link));
+                    }
                     Err(_) => None,
                 },
                 Ok(_) => None,

@@ -22,7 +22,7 @@ pub const REPLY_BYTES: usize = 1 << 30;
 /// A client's request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by [`Reply::Done`] from the leader, and by [`Reply::Elsewhere`] from any other agent.
+    /// Answered by [`Reply::Leading`] from the leader, and by [`Reply::Elsewhere`] from any other agent.
     Leader,
     /// Answered by [`Reply::Cluster`].
     Cluster,
@@ -58,6 +58,8 @@ pub enum Request {
 pub enum Reply {
     /// This agent doesn't lead. One of these may.
     Elsewhere(Vec<SocketAddr>),
+    /// This agent leads. If it is lost, one of these others will.
+    Leading(Vec<SocketAddr>),
     /// Not now, for this reason. Ask again.
     Later(String),
     /// The answer is being worked on, and follows.

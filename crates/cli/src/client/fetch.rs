@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::Folder;
+use ledgerline_results::{Folder, Report};
 
 use super::{printable_lines, run_json, run_view, say};
 use crate::connect::{Connect, call, unexpected};
@@ -62,7 +62,10 @@ pub(super) async fn conclude(
             download(client, run.id, &parts, patience).await?;
             tokio::task::block_in_place(|| folder.assemble(&parts, &report))?;
         }
-        (Some(folder), _) => folder.fail(&report)?,
+        (Some(folder), Outcome::Cancelled) => {
+            folder.fail(&Report { error: Some("the run was cancelled".into()), ..report.clone() })?;
+        }
+        (Some(folder), Outcome::Failed { .. }) => folder.fail(&report)?,
         (None, _) => {}
     }
     if json {

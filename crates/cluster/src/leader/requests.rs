@@ -34,7 +34,11 @@ impl Leader {
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
         match request {
-            Request::Leader => Ok(Reply::Done),
+            Request::Leader => {
+                let status = self.group.status().borrow().clone();
+                let others = status.voters.iter().filter(|&&voter| Some(voter) != status.leader);
+                Ok(Reply::Leading(others.map(|voter| voter.address).collect()))
+            }
             Request::Cluster => Ok(Reply::Cluster(self.cluster_view().into())),
             Request::Locate(blobs) => self.locate(&blobs),
             Request::Submit(submission) => self.submit(owner_name(role)?, *submission).await,
