@@ -33,6 +33,8 @@ pub struct Ledger {
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     tasks_saved: u64,
+    /// The last save to commit, which an old record doesn't name.
+    last_committed: Option<SaveId>,
 }
 
 fn includes(cut: &Cut, position: Position) -> bool {
@@ -117,6 +119,7 @@ impl World {
             self.violation(format!("tasks_saved fell from {} to {}", self.ledger.tasks_saved, record.tasks_saved()));
         }
         self.ledger.tasks_saved = record.tasks_saved();
+        self.ledger.last_committed = committed.then_some(save).or(self.ledger.last_committed);
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
         let sealed = |node| self.ledger.manifests.get(&(save.epoch, save.number, node)).cloned();
         let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
@@ -171,7 +174,7 @@ impl World {
     }
 
     pub fn check_outcome(&mut self, outcome: &Outcome) {
-        let Some(view) = self.view() else { return };
+        let view = self.view().expect("a leader has ended the run");
         self.tally.add("recoveries", view.recoveries);
         self.tally.add("roll-backs", view.roll_backs);
         match outcome {
@@ -210,7 +213,11 @@ impl World {
 
     /// Whether faults have hit every disk to which some node's save was written, and what is left doesn't add up.
     fn is_destroyed(&self) -> bool {
-        let Some(save) = self.registry.records.last().and_then(Record::save) else { return false };
+        let on_record = self.registry.records.last().and_then(Record::save);
+        on_record.into_iter().chain(self.ledger.last_committed).any(|save| self.is_save_destroyed(save))
+    }
+
+    fn is_save_destroyed(&self, save: SaveId) -> bool {
         let folders = self.machines.iter().flat_map(|machine| &machine.folders);
         let disks: Vec<Store> = folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect();
         let of_save =

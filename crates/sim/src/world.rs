@@ -113,7 +113,9 @@ impl World {
             steps += 1;
             history = scramble(history ^ self.clock.now);
             self.step(due);
-            self.inject_due_fault();
+            if self.outcome.is_none() {
+                self.inject_due_fault();
+            }
         }
         if let Some(outcome) = self.outcome.take() {
             self.check_outcome(&outcome);

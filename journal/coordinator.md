@@ -1,0 +1,44 @@
+# The coordinator
+
+## One rule for durability
+
+A new leader must know of every incarnation, save number and commit that any node has acted on. I weighed reserving
+numbers in blocks, with a list of which actions may go early, against holding every action behind the record that was
+current when it was decided. I took the second. It costs two writes of the record for each save and one for each
+recovery, and there is nothing to get wrong case by case. Changes made during a write share the next one. Only `Go`, log
+lines and the end skip the wait. `Go` then needed care: see the simulator's journal.
+
+Events only update state and running totals; decisions are taken in `poll`. So a machine's fifty deaths are one recovery
+and one record, and no event looks at all nodes. A save of 1,000 nodes is at most six actions.
+
+## A probe before the first save after a restart
+
+The design has a node take its cut on hearing of a save from anyone. It can so hear of it from a peer before the order that
+names its backup's new address arrives, write to the replaced backup, and acknowledge with the right node numbers. Waiting
+for the reports of new copies doesn't close this, because one can be left over from an earlier order. A probe does: its
+answer comes after all earlier orders. Without it, 2 of 30,000 seeds commit a save with one copy.
+
+## Replay needs no save of its own
+
+During a replay the commit test fails until the restarted node has caught up. Waiting for its old prefix before any round
+would hold up saves in lists where nobody had heard from it. So one round is tried, and if it fails the test says
+exactly which prefix to wait for. The failed round's bytes are not wasted where tiles have not changed since.
+
+## The default interval
+
+The only cost that the coordinator can see is how long a round takes. That overstates the cost, since tasks run on during
+a save, so 20 times that keeps it under 5% even if a save stopped everything. The 2 s floor, the 10 minute ceiling (an
+hour's kernel holds a round up) and the 5 s before the first save are chosen, not measured.
+
+## A deadlock verdict rolls back first
+
+I first thought that two quiet probes with equal sums could not be wrong, then saw that a link broken at one end breaks the
+argument, and made the first verdict a roll-back. The simulator showed such verdicts in 14 of 3,000 seeds. Weighing the counts by
+link removed them. The roll-back stays: it costs a true deadlock a second or two, and saves a long run from a wrong
+"idle" in the real node's threads, which the simulator does not run.
+
+## A disk that stays full
+
+A run could go on without saves and might well finish. It would then be one crash away from losing everything since the
+last save, with only a line in `status` to say so. So its node is moved, and with nowhere to go the run fails after the
+stall timeout, in a state from which it resumes.

@@ -1,0 +1,70 @@
+# The simulator, and what it found
+
+## Its shape
+
+The protocol's bugs are in orders of events that real runs meet once in a million. So seeds had to be cheap, and to run
+the code that ships. The walk, the engine, the store's logic and the coordinator have no I/O, and the simulator drives them
+from one queue of timed events. A seed takes about 900 steps and 1 ms.
+
+- **Timed events, not a random choice among enabled steps.** The coordinator has time-outs, and a queue jumps over idle
+  time for free. Delays have a long tail (1 in 16 is up to 12 times the usual range) to get the odd orders.
+- **Faults are counted in steps, not seconds,** and half wait for a moment such as a commit. A seed uses 1 to 5 kinds,
+  so that rare kinds meet each other.
+- **The list is computed once,** by the sequential reference, and branches on the values that it reads. Nodes follow that
+  list, and a node that reads another value fails the seed. That equals walking the branches again, and costs less.
+- **A stop needs an excuse.** "The disks no longer hold the save" is not one, since a wrong deletion would give it too.
+  Faults must also have hit every disk of that node's save.
+
+## Bugs found
+
+| where | what | seeds | fix |
+| --- | --- | --- | --- |
+| engine | A send from the spill file borrowed room that was reserved for incoming versions. When one arrived meanwhile, memory went over its bound (264 of 208 bytes) | 4 of 10,000 | The node withdraws its wants, and sends once each is answered. Waiting without withdrawing would deadlock: what is on its way may depend on the send |
+| coordinator | Draining moved a lone node away from its only copy, the stall moved it back, and so on for ever | 1 of 10,000 | A voluntary move never takes two copies of a save, or the only one |
+| coordinator | A node lost after its part was collected left a complete run with too few tasks done | 8 of 10,000 | A complete run reports the list's count |
+| deadlock test | Plain sums of messages sent and received can be equal while a link is broken at one end only | 14 of 3,000 | Each direction of each link has its own weight. Since then any verdict fails a seed, and none has |
+| coordinator | A new leader waited for "ready" from nodes that had been started without the wait | 3 of 50,000 | Inherited nodes count as ready |
+| coordinator | With an old record, an incarnation was given out twice, and results or acknowledgements came from the wrong process | about 10 of 200,000, then 1 of 300,000, then 1 of 1,000,000 | Three more signs of an old record: the incarnation on another machine, a probe number ahead of the record's (now sent with each spawn), and a process that this leader did not spawn |
+| coordinator | The choice of a save from the disks looked only in the folders where nodes then ran. It went back to an older save, or stopped, with the newest one intact | about 5 of 300,000 | It visits every folder first, and takes holders from where the manifests are found |
+| coordinator | `tasks_saved` counted a save that was found on the disks but never committed, and then fell | 2 of 300,000 | Such a save counts only if no commit is known |
+
+It found no wrong value, and no bug in the store. Its first run failed 624 of 3,000 seeds, nearly all through a mistake of
+its own: it gave the walk a new batch each time, and a batch remembers how far the walk has got.
+
+One check was changed, not the system: a lost registry whose machine with the only folder was still off started from zero,
+and the check on `tasks_saved` called that a fall. Nothing could have known of that save. The check used to excuse any
+run with a harmed registry and a second fault of any kind; it now excuses only a damaged disk or an absent machine.
+
+Two more changes were to the checks, after the second million seeds:
+
+- Seed 1,298,156 stopped, naming tiles, after both copies of the last committed save were destroyed and the registry was
+  given a record of an older one, long deleted. The stop is right. The check looked for its excuse only in the record's
+  save, and now also looks at the last one that really committed.
+- The counts of complete and stopped runs fell 0.2% short of the seeds. A fault could depose the leader in the very step
+  that ended the run, and then the final checks were silently skipped. No fault comes after the end now.
+
+## Each rule switched off
+
+| rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seeds of 3,000 that fail | 1,570 | 1,174 | 230 | 91 | 918 | 471 | 10 | 1,401 | 46 | 130 | 89 | 76 | 27 |
+
+Rule 7 at first failed none. I had expected lost versions, but the commit test (rule 11) catches the bad save and
+abandons it. So with rule 11 in force, rule 7 is what lets saves commit, and not what makes them safe. The check that now
+catches it is that no save is abandoned without a fault.
+
+Four guards of the coordinator have no switch. Taking each out by hand, over 30,000 seeds:
+
+| taken out | failures | as |
+| --- | --- | --- |
+| the probe between a restart and the next save | 2 | a commit whose second copy went to a replaced backup |
+| abandoning the round when a node restarts or is told its backups | 52 | a commit that is not whole on a disk |
+| holding actions until the record is durable | 167 | a save number used twice |
+| moving nodes back to folders that they left | 281 | a stop although a copy survived |
+
+The first is too rare for the tests' 10,000 seeds to be sure of. A change there needs a longer run.
+
+## Not covered
+
+An old record can still give out an incarnation twice if no reachable node has seen anything newer than the record.
+Both processes hold only true values, so the risk is to a save's second copy and not to a result.
