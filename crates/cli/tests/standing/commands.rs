@@ -1,11 +1,6 @@
 //! The commands with which modelers use a standing cluster, against real agents.
 
-mod stand_in;
-#[path = "../support/mod.rs"]
-mod support;
-
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use ledgerline_blobs::Blob;
@@ -14,8 +9,9 @@ use ledgerline_cluster::package::{Input, Package};
 use ledgerline_cluster::protocol::{REQUEST_BYTES, Reply, Request, Submission};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{Dialer, Service};
-use stand_in::{StandIn, lossy_way_to};
-use support::{List, Run, Scene, Task, signal, wait_for};
+
+use crate::stand_in::{StandIn, lossy_way_to, script};
+use crate::support::{List, Run, Scene, Task, signal, wait_for};
 
 /// A run that holds its cores until it is cancelled.
 fn endless() -> List {
@@ -23,11 +19,6 @@ fn endless() -> List {
     let tile = list.tile(8, 0);
     list.task(Task::update(tile, &[]).sleeping(3_600_000_000));
     list
-}
-
-fn script(scene: &Scene, name: &str, body: &str) {
-    fs::write(scene.path(name), format!("#!/bin/sh\nset -e\n{body}\n")).unwrap();
-    fs::set_permissions(scene.path(name), fs::Permissions::from_mode(0o755)).unwrap();
 }
 
 fn client(scene: &Scene, cluster: &StandIn) -> Client {

@@ -1,0 +1,211 @@
+//! Machines that die, pause, and come back with empty or old disks, while runs are under way.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+use std::thread;
+
+use serde::Deserialize;
+
+use crate::stand_in::{StandIn, script};
+use crate::support::{Ended, List, Scene, Status, signal, wait_for};
+
+/// The tasks before the brake.
+const FREE: u64 = 200;
+
+/// Run 1, held soon after its first `FREE` tasks.
+struct Held<'a> {
+    scene: &'a Scene,
+    cluster: StandIn<'a>,
+    list: List,
+    /// The most that any status has said was saved.
+    saved: u64,
+}
+
+impl<'a> Held<'a> {
+    /// Starts a cluster and a run, and waits until the tasks before the brake are saved.
+    fn start(scene: &'a Scene, cluster: &str, run: &str) -> Self {
+        let (cluster, list) = (StandIn::up(scene, cluster), List::ring(8, 16384, 1000));
+        // The brake is a folder in the scene, so the program must run there.
+        script(scene, "model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, FREE)));
+        assert_eq!(cluster.json("ana", &format!("submit --save-every 0.2 {run} ./model")), 1);
+        let mut held = Self { scene, cluster, list, saved: 0 };
+        held.until_saved_beyond(FREE);
+        held
+    }
+
+    /// Waits for a status that `wanted` accepts. Every look also checks that nothing saved has been lost.
+    #[track_caller]
+    fn until(&mut self, what: &str, wanted: impl Fn(&Status) -> bool) -> Status {
+        wait_for(what, || {
+            let json = self.cluster.json("ana", "ps 1 --json");
+            let now = Status::deserialize(&json).unwrap();
+            assert!(json["ended"].is_null(), "the run ended before {what}: {json}");
+            assert!(now.tasks_saved >= self.saved, "tasks_saved fell from {}: {json}", self.saved);
+            self.saved = now.tasks_saved;
+            wanted(&now).then_some(now)
+        })
+    }
+
+    #[track_caller]
+    fn until_saved_beyond(&mut self, tasks: u64) -> Status {
+        self.until("a save", |now| now.state == "running" && now.tasks_saved > tasks && now.short_of_copies == 0)
+    }
+
+    /// Waits until the run saves again with no node on `machine`.
+    #[track_caller]
+    fn until_going_without(&mut self, machine: usize) {
+        let name = Some(self.cluster.machines[machine].name.clone());
+        self.until("the nodes to move", |now| now.state == "running" && now.nodes.iter().all(|it| it.machine != name));
+        self.until_saved_beyond(self.saved);
+    }
+
+    fn machine_of(&self, status: &Status, node: usize) -> usize {
+        let name = status.nodes[node].machine.as_ref().unwrap();
+        self.cluster.machines.iter().position(|machine| machine.name == *name).unwrap()
+    }
+
+    fn wipe(&self, machine: usize) {
+        // A dying node may still be writing there.
+        fs::rename(&self.cluster.machines[machine].dir, self.scene.path(&format!("wiped-{machine}"))).unwrap();
+    }
+
+    /// Lets the run end, and checks that it is right and did not start from zero.
+    #[track_caller]
+    fn finish(self) -> Ended {
+        self.scene.release();
+        let ended = self.cluster.ask("ana", "wait 1 --out out").right(&self.list);
+        assert!(ended.count("tasks_executed") < self.list.tasks() + FREE);
+        ended
+    }
+}
+
+#[test]
+fn two_leaders_in_turn_are_destroyed_for_good() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 5", "--nodes 6");
+    for _ in 0..2 {
+        let leader = run.cluster.leader();
+        run.cluster.kill(&[leader]);
+        run.wipe(leader);
+        run.until_going_without(leader);
+        wait_for("two copies of the program", || {
+            (run.cluster.json("admin", "cluster status --json")["short_of_copies"] == 0).then_some(())
+        });
+    }
+    run.finish();
+}
+
+#[test]
+fn all_machines_are_killed_at_once_and_the_founder_comes_back_empty() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 3", "--nodes 4");
+    for wiped in [false, true] {
+        run.cluster.kill(&[0, 1, 2]);
+        if wiped {
+            run.wipe(0);
+        }
+        (0..3).for_each(|machine| run.cluster.restart(machine));
+        run.until("the run to go on", |now| now.state == "running");
+        run.until_saved_beyond(run.saved);
+    }
+    assert_eq!(run.cluster.runs(), 1);
+    run.finish();
+}
+
+#[test]
+fn the_leaders_old_disk_is_put_back() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 3", "--nodes 3");
+    let leader = run.cluster.leader();
+    let dir = run.cluster.machines[leader].dir.clone();
+    run.cluster.kill(&[leader]);
+    wait_for("a whole copy", || {
+        let _ = fs::remove_dir_all(scene.path("backup"));
+        Command::new("cp").arg("-a").args([&dir, &scene.path("backup")]).status().unwrap().success().then_some(())
+    });
+    run.cluster.restart(leader);
+    run.until("the run to go on", |now| now.state == "running");
+    run.until_saved_beyond(run.saved);
+    let small = List::ring(2, 64, 2);
+    fs::write(scene.path("small.jsonl"), small.text()).unwrap();
+    run.cluster.ask("ben", "submit --nodes 2 --wait tasks small.jsonl").says(0, &[]);
+
+    run.cluster.kill(&[0, 1, 2]);
+    run.wipe(leader);
+    fs::rename(scene.path("backup"), dir).unwrap();
+    (0..3).for_each(|machine| run.cluster.restart(machine));
+    run.cluster.ask("ben", "fetch 2 --out out").right(&small);
+    run.until_saved_beyond(run.saved);
+    run.finish();
+}
+
+#[test]
+fn a_paused_leader_is_replaced_and_then_wakes() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 3", "--nodes 4");
+    let (leader, status) = (run.cluster.leader(), run.until_saved_beyond(0));
+    let machine = &run.cluster.machines[leader];
+    let nodes = status.nodes.iter().filter(|node| node.machine.as_ref() == Some(&machine.name));
+    let pids: Vec<_> = nodes.map(|node| node.pid()).chain([machine.pid]).collect();
+    pids.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    run.until_going_without(leader);
+    pids.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    run.until_saved_beyond(run.saved);
+    run.finish();
+}
+
+/// Kills the machines of node 0 and of its backup, and returns them.
+fn lose_both_copies(run: &mut Held) -> [usize; 2] {
+    let status = run.until_saved_beyond(0);
+    let both = [0, status.nodes[0].backups[0]].map(|node| run.machine_of(&status, node));
+    run.cluster.kill(&both);
+    both
+}
+
+#[test]
+fn with_an_owner_and_its_backup_down_the_run_stalls_and_goes_on_when_they_return() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 5", "--nodes 5 --stall-timeout 1000");
+    let both = lose_both_copies(&mut run);
+    run.until("a stall that names tile 0", |now| now.state == "stalled" && now.missing_tiles.contains(&"t0".into()));
+    both.into_iter().for_each(|machine| run.cluster.restart(machine));
+    run.until_saved_beyond(run.saved);
+    run.finish();
+}
+
+#[test]
+fn with_an_owner_and_its_backup_gone_the_run_fails_naming_the_tiles() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 5", "--nodes 5 --stall-timeout 5");
+    lose_both_copies(&mut run);
+    let ended = run.cluster.ask("ana", "wait 1 --out out").failed(3, &["t0"]);
+    assert!(ended.report["missing_tiles"].as_array().unwrap().contains(&"t0".into()));
+}
+
+#[test]
+fn a_crowd_submits_while_the_leader_is_killed_and_each_run_happens_once() {
+    const CLIENTS: usize = 12;
+    const EACH: usize = 3;
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 5");
+    let submit = |number: usize| {
+        let list = List::ring(2 + number % 5, 1024, 1 + number);
+        fs::write(scene.path(&format!("{number}.jsonl")), list.text()).unwrap();
+        let (user, nodes) = (["ana", "ben"][number % 2], 1 + number % 4);
+        (cluster.json(user, &format!("submit --nodes {nodes} tasks {number}.jsonl")).as_u64().unwrap(), list)
+    };
+    let leader = cluster.leader();
+    let runs: Vec<_> = thread::scope(|scope| {
+        let client = |first| scope.spawn(move || (first..first + EACH).map(submit).collect::<Vec<_>>());
+        let clients: Vec<_> = (0..CLIENTS).map(|client| client * EACH).map(client).collect();
+        wait_for("a few submissions", || (cluster.runs() >= EACH).then_some(()));
+        cluster.kill(&[leader]);
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+    assert_eq!(runs.iter().map(|(id, _)| id).collect::<BTreeSet<_>>().len(), CLIENTS * EACH);
+    assert_eq!(cluster.runs(), CLIENTS * EACH);
+    for (id, list) in runs {
+        cluster.ask("ana", &format!("wait {id} --out out")).right(&list);
+    }
+}

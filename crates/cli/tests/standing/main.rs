@@ -1,0 +1,7 @@
+//! A standing cluster of real agents, used through the real commands.
+
+mod commands;
+mod faults;
+mod stand_in;
+#[path = "../support/mod.rs"]
+mod support;
