@@ -1,4 +1,4 @@
-//! The scheme's arithmetic: each function is one pass over part of a row, a vector of cells at a time.
+//! The limiter, the mass balance and the records: each function is one pass over part of a row, a vector of cells at a time.
 //!
 //! Every operation is one that IEEE 754 rounds exactly, and no sum runs across lanes, so every vector width gives the
 //! same bits. A cell holds the discharge through its east face (`qx`) and its south face (`qy`). Slices that are named
@@ -12,9 +12,6 @@ use crate::ground::OUTSIDE;
 pub const FILM_M: f32 = 1e-3;
 /// Speeds are recorded only in water this deep: in a film they are an artefact of the threshold above.
 const SPEED_DEPTH_M: f32 = 0.01;
-/// Once a flood's own speed, 5/3 of its water's, passes that of its waves, every ripple grows without bound. So waves
-/// travel at least as if the depth were this times the water's speed squared: a little over (5/3)² / g.
-const FAST: f32 = 0.33;
 
 /// What is the same for every cell during one step.
 #[derive(Debug, Clone, Copy)]
@@ -37,36 +34,15 @@ pub struct Constants {
     pub arrival_depth: f32,
 }
 
-/// Manning's n, squared.
-#[derive(Clone, Copy)]
-pub enum Roughness<'a> {
-    /// The same everywhere.
-    Uniform(f32),
-    /// This row's, one cell longer, and the next row's.
-    Cells(&'a [f32], &'a [f32]),
-}
-
-/// What the new discharges of one row depend on.
-pub struct Around<'a> {
-    /// Beds: this row's, one cell longer, and the next row's.
-    pub bed: [&'a [f32]; 2],
-    /// Depths, likewise.
-    pub depth: [&'a [f32]; 2],
-    /// Eastward discharges from one cell early: this row's, to one cell late, and the next row's.
-    pub qx: [&'a [f32]; 2],
-    /// Southward discharges to one cell late in the row before and in this row, and the next row's.
-    pub qy: [&'a [f32]; 3],
-    /// Manning's n.
-    pub roughness: Roughness<'a>,
-}
-
+/// The vector that starts at a cell.
 #[inline(always)]
-fn load<S: Simd>(simd: S, row: &[f32], at: usize) -> S::f32s {
+pub fn load<S: Simd>(simd: S, row: &[f32], at: usize) -> S::f32s {
     S::f32s::from_slice(simd, &row[at..at + S::f32s::LEN])
 }
 
+/// Writes a vector from a cell on.
 #[inline(always)]
-fn store<S: Simd>(value: S::f32s, row: &mut [f32], at: usize) {
+pub fn store<S: Simd>(value: S::f32s, row: &mut [f32], at: usize) {
     value.store_slice(&mut row[at..at + S::f32s::LEN]);
 }
 
@@ -74,140 +50,6 @@ fn store<S: Simd>(value: S::f32s, row: &mut [f32], at: usize) {
 #[inline(always)]
 fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
     (0..len / S::f32s::LEN).map(|vector| vector * S::f32s::LEN)
-}
-
-/// h^(−10/3) to 0.03% and h^(−2) to 25%, without a division or a table.
-///
-/// A third of the bits of h, taken from a constant, gives y ≈ h^(−1/3) to 4%. With t = h·y³, the first power is exactly
-/// y¹⁰·t^(−10/3), and t is so near to 1 that a cubic does for the last factor.
-#[inline(always)]
-fn inverse_powers<S: Simd>(simd: S, h: S::f32s) -> [S::f32s; 2] {
-    let bits: S::f32s = h.to_bits().cast_signed().to_float();
-    let guess: S::i32s = bits.mul_add_precise(-1.0 / 3.0, 0x54a0_0000 as f32).to_int();
-    let y = S::f32s::from_bits(guess.cast_unsigned());
-    let y3 = y * y * y;
-    let (t, y6) = (h * y3, y3 * y3);
-    let cubic = S::f32s::splat(simd, -15.483_913).mul_add_precise(t, 53.788_21);
-    [y6 * (y3 * y) * cubic.mul_add_precise(t, -64.448_71).mul_add_precise(t, 27.144_27), y6]
-}
-
-/// One face of each cell in a vector. Index 0 is the cell, and 1 its neighbour beyond the face.
-struct Face<S: Simd> {
-    bed: [S::f32s; 2],
-    depth: [S::f32s; 2],
-    q: S::f32s,
-    /// The sum of the discharges through the faces before and after this one.
-    in_line: S::f32s,
-    /// The sum of the discharges through the four crosswise faces.
-    crosswise: S::f32s,
-    /// g·Δt·n².
-    drag: S::f32s,
-}
-
-impl<S: Simd> Face<S> {
-    /// The momentum equation.
-    #[inline(always)]
-    fn discharge(self, simd: S, constants: &Constants) -> S::f32s {
-        let zero = S::f32s::splat(simd, 0.0);
-        // Levels are taken above the higher bed and never above the datum, which would lose the depths' low bits.
-        let step = self.bed[1] - self.bed[0];
-        let (here, there) = (self.depth[0] - step.max(zero), self.depth[1] + step.min(zero));
-        let rise = there - here;
-        let depth = here.max(there);
-        let [power, inverse_square] = inverse_powers(simd, depth);
-        let (along, across) = (self.in_line * 0.5, self.crosswise * 0.25);
-        let across2 = across * across;
-
-        // Waves travel as they would in water of this depth. Where it is not the real one, the water has less inertia
-        // or more, which changes no steady flow. See `FAST` and `Constants::depth_cap`.
-        let speed2 = along.mul_add_precise(along, across2) * inverse_square;
-        let wave_depth = (speed2 * FAST).max(depth).min(constants.depth_cap);
-
-        let pull = wave_depth * -constants.gravity;
-        let mixed = (along - self.q).mul_add_precise(1.0 - constants.theta, self.q);
-        let (damped, plain) = (pull.mul_add_precise(rise, mixed), pull.mul_add_precise(rise, self.q));
-        let driven = (damped * rise).simd_gt(zero).select(plain, damped);
-
-        // Friction is implicit in the face's own discharge: q·(1 + resistance·(|q| + sideways)) = driven.
-        let resistance = self.drag * wave_depth * power;
-        let sideways = self.q.mul_add_precise(self.q, across2).sqrt() - self.q.abs();
-        let half = (resistance * 0.5).mul_add_precise(sideways, 0.5);
-        let divisor = half + half.mul_add_precise(half, resistance * driven.abs()).sqrt();
-        depth.simd_ge(FILM_M).select(driven / divisor, zero)
-    }
-}
-
-/// The row's new discharges, before the limiter.
-#[inline(always)]
-pub fn discharges<S: Simd>(simd: S, constants: Constants, around: Around<'_>, qx: &mut [f32], qy: &mut [f32]) {
-    match around.roughness {
-        Roughness::Uniform(n2) => {
-            let drag = S::f32s::splat(simd, constants.friction * n2);
-            discharges_with(
-                simd,
-                constants,
-                around,
-                qx,
-                qy,
-                #[inline(always)]
-                |_| [drag, drag],
-            );
-        }
-        Roughness::Cells(here, south) => discharges_with(
-            simd,
-            constants,
-            around,
-            qx,
-            qy,
-            #[inline(always)]
-            |at| {
-                let (own, half) = (load(simd, here, at), 0.5 * constants.friction);
-                [(own + load(simd, here, at + 1)) * half, (own + load(simd, south, at)) * half]
-            },
-        ),
-    }
-}
-
-#[inline(always)]
-fn discharges_with<S: Simd>(
-    simd: S,
-    constants: Constants,
-    around: Around<'_>,
-    new_qx: &mut [f32],
-    new_qy: &mut [f32],
-    drags: impl Fn(usize) -> [S::f32s; 2],
-) {
-    let len = new_qx.len();
-    let new_qy = &mut new_qy[..len];
-    let (z, z_east, z_south) = (&around.bed[0][..len], &around.bed[0][1..][..len], &around.bed[1][..len]);
-    let (h, h_east, h_south) = (&around.depth[0][..len], &around.depth[0][1..][..len], &around.depth[1][..len]);
-    let (qx_west, qx, qx_east) = (&around.qx[0][..len], &around.qx[0][1..][..len], &around.qx[0][2..][..len]);
-    let (qx_south_west, qx_south) = (&around.qx[1][..len], &around.qx[1][1..][..len]);
-    let (qy_north, qy_north_east) = (&around.qy[0][..len], &around.qy[0][1..][..len]);
-    let (qy, qy_east, qy_south) = (&around.qy[1][..len], &around.qy[1][1..][..len], &around.qy[2][..len]);
-    for at in vectors::<S>(len) {
-        let (z, h, qx, qy) = (load(simd, z, at), load(simd, h, at), load(simd, qx, at), load(simd, qy, at));
-        let (qx_west, qy_north) = (load(simd, qx_west, at), load(simd, qy_north, at));
-        let drags = drags(at);
-        let east = Face::<S> {
-            bed: [z, load(simd, z_east, at)],
-            depth: [h, load(simd, h_east, at)],
-            q: qx,
-            in_line: qx_west + load(simd, qx_east, at),
-            crosswise: (qy_north + qy) + (load(simd, qy_north_east, at) + load(simd, qy_east, at)),
-            drag: drags[0],
-        };
-        let south = Face::<S> {
-            bed: [z, load(simd, z_south, at)],
-            depth: [h, load(simd, h_south, at)],
-            q: qy,
-            in_line: qy_north + load(simd, qy_south, at),
-            crosswise: (qx_west + qx) + (load(simd, qx_south_west, at) + load(simd, qx_south, at)),
-            drag: drags[1],
-        };
-        store::<S>(east.discharge(simd, &constants), new_qx, at);
-        store::<S>(south.discharge(simd, &constants), new_qy, at);
-    }
 }
 
 /// The discharges through the four faces of each cell in a row.
@@ -337,24 +179,4 @@ pub fn peaks<S: Simd>(
         (deepest, fastest) = (deepest.max(depth), fastest.max(speed2));
     }
     *top = [deepest, fastest];
-}
-
-#[cfg(test)]
-mod tests {
-    use fearless_simd::{Level, dispatch};
-
-    use super::*;
-
-    fn power<S: Simd>(simd: S, h: f32) -> f32 {
-        inverse_powers(simd, S::f32s::splat(simd, h))[0].as_slice()[0]
-    }
-
-    #[test]
-    fn the_power_is_close_from_a_film_to_an_ocean() {
-        for step in 0..20_000 {
-            let h = FILM_M * 1.000_85_f32.powi(step);
-            let got = dispatch!(Level::new(), simd => power(simd, h));
-            assert!((f64::from(got) / f64::from(h).powf(-10.0 / 3.0) - 1.0).abs() < 3e-4, "at {h} m");
-        }
-    }
 }

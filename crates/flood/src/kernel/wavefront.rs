@@ -11,7 +11,8 @@ use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
 use super::boundary::Boundary;
-use super::rows::{self, Around, Cells, Constants, Faces, Roughness};
+use super::momentum::{self, Around, Roughness};
+use super::rows::{self, Cells, Constants, Faces};
 use super::spans::overlap;
 use super::{CARRY, CHUNK, DEPTH, QX, QY, Tiles, records};
 use crate::Model;
@@ -209,7 +210,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 n2 => Roughness::Cells(&n2[here..], &n2[south..]),
             },
         };
-        rows::discharges(self.simd, self.constants, around, draft.qx.part(span.clone()), draft.qy.part(span.clone()));
+        momentum::discharges(self.simd, self.constants, around, draft.qx.part(span.clone()), draft.qy.part(span.clone()));
 
         for outlet in self.boundary.outlets(row) {
             let (line, col) = match (outlet.layer, outlet.backward) {
