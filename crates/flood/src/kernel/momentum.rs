@@ -1,15 +1,19 @@
 //! The momentum equation: a row's new discharges, before the limiter. This is where most of the time goes.
 //!
 //! One face is a chain of about 100 cycles, too long for a CPU to overlap with the next by itself. So it is cut into three
-//! stages, and each turn of the loop works on three different vectors.
+//! stages, and each turn of the loop works on three different vectors. Multipliers are the scarcest units, so
+//! doublings are sums, constant factors are folded together, and comparisons are made on the floats' bits.
 
 use fearless_simd::prelude::*;
 
-use super::rows::{Constants, FILM_M, load, store};
+use super::rows::{Constants, FILM_M, larger, load, smaller, store};
 
-/// Once a flood's own speed, 5/3 of its water's, passes that of its waves, every ripple grows without bound. So waves
-/// travel at least as if the depth were this times the water's speed squared: a little over (5/3)² / g.
-const FAST: f32 = 0.33;
+/// A float's bits are nearly its logarithm. Two thirds of those of a depth h, taken from this, give y ≈ 0.28·h^(−2/3).
+///
+/// The factor makes 16·y³·h² lie between 0.31 and 0.40 s²/m, a little over (5/3)² / g: see `Geometry::balance`.
+const GUESS: f32 = 0x68df_3000 as f32;
+/// With t = h²·y³, h^(−10/3) is exactly y⁵·t^(−5/3). Over t's narrow range this cubic gives the last factor to 0.01%.
+const CUBIC: [f32; 4] = [-1.467_215_2e8, 1.239_562_2e7, -376_239.22, 4_418.960_4];
 
 /// Manning's n, squared.
 #[derive(Clone, Copy)]
@@ -41,7 +45,7 @@ struct Geometry<S: Simd> {
     rise: S::f32s,
     /// The depth of water over the face, h.
     depth: S::f32s,
-    /// h^(−1/3) to 4%.
+    /// See [`GUESS`].
     y: S::f32s,
 }
 
@@ -52,44 +56,46 @@ impl<S: Simd> Geometry<S> {
         let zero = S::f32s::splat(simd, 0.0);
         // Levels are taken above the higher bed and never above the datum, which would lose the depths' low bits.
         let step = bed[1] - bed[0];
-        let (here, there) = (depth[0] - step.max(zero), depth[1] + step.min(zero));
-        let depth = here.max(there);
-        // A float's bits are nearly its logarithm.
+        let (here, there) = (depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero));
+        let depth = larger::<S>(here, there);
         let bits: S::f32s = depth.to_bits().cast_signed().to_float();
-        let guess: S::i32s = bits.mul_add_precise(-1.0 / 3.0, 0x54a0_0000 as f32).to_int();
+        let guess: S::i32s = bits.mul_add_precise(-2.0 / 3.0, GUESS).to_int();
         Self { rise: there - here, depth, y: S::f32s::from_bits(guess.cast_unsigned()) }
     }
 
-    /// h^(−10/3) to 0.03% and h^(−2) to 25%, without a division or a table. With t = h·y³, the first is exactly
-    /// y¹⁰·t^(−10/3), and t is so near to 1 that a cubic does for the last factor.
+    /// `factor`·h^(−10/3), and y³.
     #[inline(always)]
-    fn inverse_powers(self, simd: S) -> [S::f32s; 2] {
-        let y3 = self.y * self.y * self.y;
-        let (t, y6) = (self.depth * y3, y3 * y3);
-        let cubic = S::f32s::splat(simd, -15.483_913).mul_add_precise(t, 53.788_21);
-        [y6 * (y3 * self.y) * cubic.mul_add_precise(t, -64.448_71).mul_add_precise(t, 27.144_27), y6]
+    fn powers(self, simd: S, factor: f32) -> [S::f32s; 2] {
+        let y2 = self.y * self.y;
+        let y3 = y2 * self.y;
+        let t = self.depth * self.depth * y3;
+        let cubic = S::f32s::splat(simd, CUBIC[0] * factor).mul_add_precise(t, CUBIC[1] * factor);
+        [y2 * y3 * cubic.mul_add_precise(t, CUBIC[2] * factor).mul_add_precise(t, CUBIC[3] * factor), y3]
     }
 
-    /// The second stage. `drag` is g·Δt·n².
+    /// The second stage. `drag` is g·Δt·n² / 8.
     #[inline(always)]
-    fn balance(self, simd: S, constants: &Constants, old: Discharges<S>, drag: S::f32s) -> Balance<S> {
-        let [power, inverse_square] = self.inverse_powers(simd);
-        let (along, across) = (old.in_line * 0.5, old.crosswise * 0.25);
-        let across2 = across * across;
+    fn balance(self, simd: S, constants: &Constants, old: Discharges<S>, drag: f32) -> Balance<S> {
+        let [power, y3] = self.powers(simd, drag);
+        // All three are four times a discharge: this face's, and the means along and across it.
+        let twice = old.own + old.own;
+        let (own, along, across2) = (twice + twice, old.in_line + old.in_line, old.crosswise * old.crosswise);
 
         // Waves travel as they would in water of this depth. Where it is not the real one, the water has less inertia
-        // or more, which changes no steady flow. See `FAST` and `Constants::depth_cap`.
-        let speed2 = along.mul_add_precise(along, across2) * FAST * inverse_square;
-        let wave_depth = speed2.max(self.depth).min(constants.depth_cap);
+        // or more, which changes no steady flow. A flood moves at 5/3 of its water's speed, and if it outran its waves
+        // every ripple would grow without bound.
+        let to_keep_up = along.mul_add_precise(along, across2) * y3;
+        let wave_depth = smaller::<S>(larger::<S>(to_keep_up, self.depth), S::f32s::splat(simd, constants.depth_cap));
 
-        let pull = self.rise * -constants.gravity;
-        let mixed = (along - old.own).mul_add_precise(1.0 - constants.theta, old.own);
-        let (damped, plain) = (pull.mul_add_precise(wave_depth, mixed), pull.mul_add_precise(wave_depth, old.own));
+        let pull = self.rise * constants.gravity * wave_depth;
+        let plain = old.own - pull;
+        let damped = (old.in_line - twice).mul_add_precise(0.5 * (1.0 - constants.theta), plain);
+        let uphill = (damped * self.rise).to_bits().cast_signed().simd_gt(0);
         Balance {
-            flows: self.depth.simd_ge(FILM_M),
-            driven: (damped * self.rise).simd_gt(0.0).select(plain, damped),
-            resistance: drag * wave_depth * power,
-            sideways: old.own.mul_add_precise(old.own, across2).sqrt() - old.own.abs(),
+            flows: self.depth.to_bits().cast_signed().simd_ge(FILM_M.to_bits().cast_signed()),
+            driven: uphill.select(plain, damped),
+            eighth: wave_depth * power,
+            sideways4: own.mul_add_precise(own, across2).sqrt() - own.abs(),
         }
     }
 }
@@ -108,16 +114,19 @@ struct Discharges<S: Simd> {
 struct Balance<S: Simd> {
     flows: S::mask32s,
     driven: S::f32s,
-    resistance: S::f32s,
-    sideways: S::f32s,
+    /// An eighth of the resistance.
+    eighth: S::f32s,
+    /// Four times what the crosswise flow adds to the magnitude of the discharge.
+    sideways4: S::f32s,
 }
 
 impl<S: Simd> Balance<S> {
     /// The third stage.
     #[inline(always)]
     fn solve(self, simd: S) -> S::f32s {
-        let half = (self.resistance * 0.5).mul_add_precise(self.sideways, 0.5);
-        let divisor = half + half.mul_add_precise(half, self.resistance * self.driven.abs()).sqrt();
+        let resistance = S::f32s::from_bits(self.eighth.to_bits() + (3 << 23));
+        let half = self.eighth.mul_add_precise(self.sideways4, 0.5);
+        let divisor = half + half.mul_add_precise(half, resistance * self.driven.abs()).sqrt();
         self.flows.select(self.driven / divisor, S::f32s::splat(simd, 0.0))
     }
 }
@@ -201,15 +210,22 @@ impl Around<'_> {
             in_line: north + load(simd, next, at),
             crosswise: (west + qx) + (load(simd, below, at) + load(simd, below, at + 1)),
         };
-        let drags = match self.roughness {
-            Roughness::Cells(here, below) if VARIES => {
-                let (own, half) = (load(simd, here, at), 0.5 * constants.friction);
-                [(own + load(simd, here, at + 1)) * half, (own + load(simd, below, at)) * half]
+        match self.roughness {
+            Roughness::Uniform(n2) if !VARIES => {
+                let drag = constants.friction * n2 / 8.0;
+                [east.balance(simd, constants, eastward, drag), south.balance(simd, constants, southward, drag)]
             }
-            Roughness::Uniform(n2) if !VARIES => [S::f32s::splat(simd, constants.friction * n2); 2],
+            Roughness::Cells(here, below) if VARIES => {
+                // A face takes the mean of its cells' n².
+                let (own, drag) = (load(simd, here, at), constants.friction / 16.0);
+                let mut east = east.balance(simd, constants, eastward, drag);
+                let mut south = south.balance(simd, constants, southward, drag);
+                east.eighth *= own + load(simd, here, at + 1);
+                south.eighth *= own + load(simd, below, at);
+                [east, south]
+            }
             _ => unreachable!("the pipeline is chosen by the roughness"),
-        };
-        [east.balance(simd, constants, eastward, drags[0]), south.balance(simd, constants, southward, drags[1])]
+        }
     }
 }
 
@@ -220,7 +236,7 @@ mod tests {
     use super::*;
 
     fn power<S: Simd>(simd: S, h: f32) -> f32 {
-        Geometry::new(simd, [S::f32s::splat(simd, 0.0); 2], [S::f32s::splat(simd, h); 2]).inverse_powers(simd)[0].as_slice()[0]
+        Geometry::new(simd, [S::f32s::splat(simd, 0.0); 2], [S::f32s::splat(simd, h); 2]).powers(simd, 1.0)[0].as_slice()[0]
     }
 
     #[test]
@@ -228,7 +244,7 @@ mod tests {
         for step in 0..20_000 {
             let h = FILM_M * 1.000_85_f32.powi(step);
             let got = dispatch!(Level::new(), simd => power(simd, h));
-            assert!((f64::from(got) / f64::from(h).powf(-10.0 / 3.0) - 1.0).abs() < 3e-4, "at {h} m");
+            assert!((f64::from(got) / f64::from(h).powf(-10.0 / 3.0) - 1.0).abs() < 1e-4, "at {h} m");
         }
     }
 }

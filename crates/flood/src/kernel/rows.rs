@@ -46,6 +46,19 @@ pub fn store<S: Simd>(value: S::f32s, row: &mut [f32], at: usize) {
     value.store_slice(&mut row[at..at + S::f32s::LEN]);
 }
 
+/// The larger of two floats, of which at least one is not negative. It compares their bits, which any unit of a CPU
+/// can do, and which treats zeros and NaNs alike on all CPUs.
+#[inline(always)]
+pub fn larger<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
+    S::f32s::from_bits(a.to_bits().cast_signed().max(b.to_bits().cast_signed()).cast_unsigned())
+}
+
+/// The smaller of two floats, likewise.
+#[inline(always)]
+pub fn smaller<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
+    S::f32s::from_bits(a.to_bits().cast_signed().min(b.to_bits().cast_signed()).cast_unsigned())
+}
+
 /// Where each vector starts in a row of `len` cells.
 #[inline(always)]
 fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
@@ -71,17 +84,34 @@ impl<'a> Faces<'a> {
     }
 }
 
+/// The depth that would leave each cell of a vector, given the west, east, north and south discharges.
+#[inline(always)]
+fn leaving<S: Simd>(simd: S, constants: Constants, [west, east, north, south]: [&[f32]; 4], at: usize) -> S::f32s {
+    let zero = S::f32s::splat(simd, 0.0);
+    let along = larger::<S>(load(simd, east, at), zero) - smaller::<S>(load(simd, west, at), zero);
+    let down = larger::<S>(load(simd, south, at), zero) - smaller::<S>(load(simd, north, at), zero);
+    (along + down) * constants.spread
+}
+
+/// Whether the outflows of any cell exceed its water, which is rare.
+#[inline(always)]
+pub fn overdrawn<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &[f32]) -> bool {
+    let faces = faces.rows(depth.len());
+    let mut most = S::f32s::splat(simd, 0.0);
+    for at in vectors::<S>(depth.len()) {
+        most = larger::<S>(most, leaving(simd, constants, faces, at) - load(simd, depth, at));
+    }
+    most.simd_gt(0.0).any_true()
+}
+
 /// For each cell, the share of its outflows that its water can cover.
 #[inline(always)]
 pub fn shares<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &[f32], shares: &mut [f32]) {
     let len = shares.len();
-    let ([west, east, north, south], depth) = (faces.rows(len), &depth[..len]);
-    let (zero, one) = (S::f32s::splat(simd, 0.0), S::f32s::splat(simd, 1.0));
+    let (faces, depth) = (faces.rows(len), &depth[..len]);
     for at in vectors::<S>(len) {
-        let along = load(simd, east, at).max(zero) - load(simd, west, at).min(zero);
-        let down = load(simd, south, at).max(zero) - load(simd, north, at).min(zero);
-        let (leaving, depth) = ((along + down) * constants.spread, load(simd, depth, at));
-        store::<S>(leaving.simd_gt(depth).select(depth / leaving, one), shares, at);
+        let (leaving, depth) = (leaving(simd, constants, faces, at), load(simd, depth, at));
+        store::<S>(leaving.simd_gt(depth).select(depth / leaving, S::f32s::splat(simd, 1.0)), shares, at);
     }
 }
 
@@ -127,11 +157,11 @@ pub fn depths<S: Simd, const SOAK: bool>(simd: S, constants: Constants, faces: F
         let mut change = inside.select(net.mul_add_precise(constants.spread, added), zero);
         let old = load(simd, cells.depth, at);
         if SOAK {
-            let taken = (old + change).max(zero).min(constants.soak);
+            let taken = larger::<S>(old + change, zero).min(constants.soak);
             change -= taken;
             store::<S>(taken, soaked, at);
         }
-        let new = (old + change).max(zero);
+        let new = larger::<S>(old + change, zero);
         store::<S>(new, cells.depth, at);
         store::<S>(change - (new - old), carry, at);
         store::<S>(old, before, at);
@@ -168,15 +198,16 @@ pub fn peaks<S: Simd>(
         if arrives.any_true() {
             store::<S>(arrives.select(S::f32s::splat(simd, time_s), load(simd, arrival, at)), arrival, at);
         }
-        store::<S>(peak.max(depth), peaks.depth, at);
+        store::<S>(larger::<S>(peak, depth), peaks.depth, at);
 
         // In a cell that has just emptied or filled, the smaller depth would give a speed that no water had.
-        let through = depth.max(load(simd, before, at));
+        let through = larger::<S>(depth, load(simd, before, at));
         let (x, y) = (load(simd, west, at) + load(simd, east, at), load(simd, north, at) + load(simd, south, at));
-        let speed2 = x.mul_add_precise(x, y * y) / (through * through * 4.0);
+        let twice = through + through;
+        let speed2 = x.mul_add_precise(x, y * y) / (twice * twice);
         let speed2 = through.simd_ge(SPEED_DEPTH_M).select(speed2, S::f32s::splat(simd, 0.0));
-        store::<S>(load(simd, peak_speed2, at).max(speed2), peak_speed2, at);
-        (deepest, fastest) = (deepest.max(depth), fastest.max(speed2));
+        store::<S>(larger::<S>(load(simd, peak_speed2, at), speed2), peak_speed2, at);
+        (deepest, fastest) = (larger::<S>(deepest, depth), larger::<S>(fastest, speed2));
     }
     *top = [deepest, fastest];
 }

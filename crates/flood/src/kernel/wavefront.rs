@@ -54,6 +54,8 @@ struct Draft {
     qx: Line,
     qy: Line,
     shares: Line,
+    /// Whether any share is under 1.
+    overdrawn: bool,
     span: Range<usize>,
 }
 
@@ -135,7 +137,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     pub fn run(mut self, numbers: Range<usize>) {
         let (block, line) = (self.block, Line::new(&self.block, 0.0));
-        let draft = Draft { qx: line.clone(), qy: line.clone(), shares: line, span: 0..0 };
+        let draft = Draft { qx: line.clone(), qy: line, shares: Line::new(&block, 1.0), overdrawn: false, span: 0..0 };
         let step = |number: usize| {
             let needed_later = 2 * (numbers.end - 1 - number);
             Step {
@@ -194,6 +196,9 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             draft.qx.part(stale.clone()).fill(0.0);
             draft.qy.part(stale).fill(0.0);
         }
+        if take(&mut draft.overdrawn) {
+            draft.shares.part(0..self.block.stride).fill(1.0);
+        }
         if span.is_empty() {
             return;
         }
@@ -222,7 +227,11 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         }
         let (north, south) = (above.qy.from(span.start, false), draft.qy.from(span.start, false));
         let faces = Faces { qx_wide: draft.qx.from(span.start, true), north, south };
-        rows::shares(self.simd, self.constants, faces, &water[at(DEPTH, row)..], draft.shares.part(span.clone()));
+        let depths = &water[at(DEPTH, row)..][..span.len()];
+        if rows::overdrawn(self.simd, self.constants, faces, depths) {
+            rows::shares(self.simd, self.constants, faces, depths, draft.shares.part(span.clone()));
+            draft.overdrawn = true;
+        }
     }
 
     /// Writes a row's final discharges.
@@ -232,7 +241,11 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         let own = draft.shares.from(span.start, false);
         for (layer, q, beyond) in [(QX, &draft.qx, &own[1..]), (QY, &draft.qy, below.shares.from(span.start, false))] {
             let limited = &mut self.tiles.water[row * block.pitch() + layer * block.stride..][span.clone()];
-            rows::limit(self.simd, q.from(span.start, false), own, beyond, limited);
+            if draft.overdrawn || below.overdrawn {
+                rows::limit(self.simd, q.from(span.start, false), own, beyond, limited);
+            } else {
+                limited.copy_from_slice(&q.from(span.start, false)[..span.len()]);
+            }
         }
     }
 
