@@ -1,7 +1,7 @@
 //! The momentum equation: a row's new discharges, before the limiter. This is where most of the time goes.
 //!
-//! One face is a chain of about 100 cycles, too long for a CPU to overlap with the next by itself. So it is cut into three
-//! stages, and each turn of the loop works on three different vectors. Multipliers are the scarcest units, so
+//! One face is a chain of about 100 cycles, too long for a CPU to overlap with the next by itself. So it is cut into four
+//! stages, and each turn of the loop works on four different vectors. Multipliers are the scarcest units, so
 //! doublings are sums, constant factors are folded together, and comparisons are made on the floats' bits.
 
 use fearless_simd::prelude::*;
@@ -123,12 +123,19 @@ struct Balance<S: Simd> {
 impl<S: Simd> Balance<S> {
     /// The third stage.
     #[inline(always)]
-    fn solve(self, simd: S) -> S::f32s {
+    fn solve(self) -> Quotient<S> {
         let resistance = S::f32s::from_bits(self.eighth.to_bits() + (3 << 23));
         let half = self.eighth.mul_add_precise(self.sideways4, 0.5);
-        let divisor = half + half.mul_add_precise(half, resistance * self.driven.abs()).sqrt();
-        self.flows.select(self.driven / divisor, S::f32s::splat(simd, 0.0))
+        let root = half.mul_add_precise(half, resistance * self.driven.abs()).sqrt();
+        Quotient { flows: self.flows, driven: self.driven, divisor: half + root }
     }
+}
+
+#[derive(Clone, Copy)]
+struct Quotient<S: Simd> {
+    flows: S::mask32s,
+    driven: S::f32s,
+    divisor: S::f32s,
 }
 
 /// Writes the new discharges through the east and south faces of a row of at least one vector.
@@ -141,30 +148,35 @@ pub fn discharges<S: Simd>(simd: S, constants: Constants, around: Around<'_>, qx
 }
 
 #[inline(always)]
-fn pipeline<S: Simd, const VARIES: bool>(simd: S, constants: Constants, around: Around<'_>, qx: &mut [f32], qy: &mut [f32]) {
+fn pipeline<S: Simd, const VARIES: bool>(
+    simd: S,
+    constants: Constants,
+    around: Around<'_>,
+    qx: &mut [f32],
+    qy: &mut [f32],
+) {
     let (len, lanes) = (qx.len(), S::f32s::LEN);
     let (around, qy) = (around.cut(len), &mut qy[..len]);
-    let mut balances = around.balances::<S, VARIES>(simd, &constants, around.geometries(simd, 0), 0);
-    let mut at = 0;
-    if len >= 2 * lanes {
-        let mut geometries = around.geometries(simd, lanes);
-        while at + 3 * lanes <= len {
-            let next = around.geometries(simd, at + 2 * lanes);
-            put(simd, balances, [qx, qy], at);
-            balances = around.balances::<S, VARIES>(simd, &constants, geometries, at + lanes);
-            (geometries, at) = (next, at + lanes);
+    let mut geometries = around.geometries(simd, 0);
+    let mut balances = around.balances::<S, VARIES>(simd, &constants, geometries, 0);
+    let mut quotients = [balances[0].solve(), balances[1].solve()];
+    let count = len / lanes;
+    for turn in 1..count + 3 {
+        if turn >= 3 {
+            for (q, Quotient { flows, driven, divisor }) in [(&mut *qx, quotients[0]), (&mut *qy, quotients[1])] {
+                store::<S>(flows.select(driven / divisor, S::f32s::splat(simd, 0.0)), q, (turn - 3) * lanes);
+            }
         }
-        put(simd, balances, [qx, qy], at);
-        at += lanes;
-        balances = around.balances::<S, VARIES>(simd, &constants, geometries, at);
+        if (3..count + 2).contains(&turn) {
+            quotients = [balances[0].solve(), balances[1].solve()];
+        }
+        if (2..count + 1).contains(&turn) {
+            balances = around.balances::<S, VARIES>(simd, &constants, geometries, (turn - 1) * lanes);
+        }
+        if turn < count {
+            geometries = around.geometries(simd, turn * lanes);
+        }
     }
-    put(simd, balances, [qx, qy], at);
-}
-
-#[inline(always)]
-fn put<S: Simd>(simd: S, [east, south]: [Balance<S>; 2], [qx, qy]: [&mut [f32]; 2], at: usize) {
-    store::<S>(east.solve(simd), qx, at);
-    store::<S>(south.solve(simd), qy, at);
 }
 
 impl Around<'_> {
@@ -199,7 +211,8 @@ impl Around<'_> {
         at: usize,
     ) -> [Balance<S>; 2] {
         let ([row, below], [above, here, next]) = (self.qx, self.qy);
-        let (west, qx, north, qy) = (load(simd, row, at), load(simd, row, at + 1), load(simd, above, at), load(simd, here, at));
+        let (west, qx, north, qy) =
+            (load(simd, row, at), load(simd, row, at + 1), load(simd, above, at), load(simd, here, at));
         let eastward = Discharges::<S> {
             own: qx,
             in_line: west + load(simd, row, at + 2),
@@ -236,7 +249,8 @@ mod tests {
     use super::*;
 
     fn power<S: Simd>(simd: S, h: f32) -> f32 {
-        Geometry::new(simd, [S::f32s::splat(simd, 0.0); 2], [S::f32s::splat(simd, h); 2]).powers(simd, 1.0)[0].as_slice()[0]
+        Geometry::new(simd, [S::f32s::splat(simd, 0.0); 2], [S::f32s::splat(simd, h); 2]).powers(simd, 1.0)[0]
+            .as_slice()[0]
     }
 
     #[test]

@@ -215,7 +215,13 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 n2 => Roughness::Cells(&n2[here..], &n2[south..]),
             },
         };
-        momentum::discharges(self.simd, self.constants, around, draft.qx.part(span.clone()), draft.qy.part(span.clone()));
+        momentum::discharges(
+            self.simd,
+            self.constants,
+            around,
+            draft.qx.part(span.clone()),
+            draft.qy.part(span.clone()),
+        );
 
         for outlet in self.boundary.outlets(row) {
             let (line, col) = match (outlet.layer, outlet.backward) {
