@@ -144,11 +144,6 @@ impl Flow {
         self.export_array_raw(array, file, start)
     }
 
-    /// Makes a call unless an earlier one has failed, and keeps its error.
-    pub(crate) fn attempt<V>(&mut self, call: impl FnOnce(&mut Self) -> Result<V>) -> Option<V> {
-        self.check().and_then(|()| call(self)).map_err(|error| self.refuse(error)).ok()
-    }
-
     fn typed_array<T: Pod>(
         &mut self,
         name: &str,

@@ -14,3 +14,10 @@ pub fn bad_input(message: impl std::fmt::Display) -> Error {
 pub(crate) fn is_bad_input(error: &Error) -> bool {
     error.is::<BadInput>()
 }
+
+/// The exit code for a program whose flow has closed with `outcome`. An error is printed.
+pub fn exit_code(outcome: Result<()>) -> u8 {
+    let Err(error) = outcome else { return 0 };
+    eprintln!("error: {error:#}");
+    if is_bad_input(&error) { 2 } else { 1 }
+}

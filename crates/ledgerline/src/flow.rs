@@ -186,6 +186,7 @@ impl Flow {
     }
 
     /// The error of an earlier call, if there was one.
+    #[inline]
     pub fn check(&self) -> Result<()> {
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error:#}")))
     }

@@ -48,7 +48,7 @@ pub use kernel::Outcome;
 pub use ledgerline_core::walk::Group;
 pub use placement::Placement;
 pub use reduce::Reduction;
-pub use sequential::{AUDIT_ENV, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
+pub use sequential::{AUDIT_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
 pub use tiling::{Block, Tiling};
 
 /// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.
@@ -59,11 +59,5 @@ pub fn main(program: impl FnOnce(&mut Flow) -> Result<()>) -> ExitCode {
     let mut flow = Flow::open();
     let outcome = catch_unwind(AssertUnwindSafe(|| program(&mut flow)))
         .unwrap_or_else(|panic| Err(anyhow::anyhow!("the program panicked: {}", kernel::panic_message(&*panic))));
-    match flow.close(outcome) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(if error::is_bad_input(&error) { 2 } else { 1 })
-        }
-    }
+    error::exit_code(flow.close(outcome)).into()
 }

@@ -14,12 +14,19 @@ use parking_lot::Mutex;
 pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;
 pub use crate::backend::Shape;
+pub use crate::error::exit_code;
 pub use crate::kernel::Kernel;
 pub use crate::outputs::Rows;
 pub use crate::reduce::{Op, RawReduction, folding};
 use crate::{Error, Flow, Group, Result};
 
 impl Flow {
+    /// Makes untyped calls unless an earlier one has failed, and keeps their error for [`Flow::check`].
+    #[inline]
+    pub fn attempt<V>(&mut self, call: impl FnOnce(&mut Self) -> Result<V>) -> Option<V> {
+        self.check().and_then(|()| call(self)).map_err(|error| self.refuse(error)).ok()
+    }
+
     /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
     /// one zeroed output.
     pub fn declare_raw(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
@@ -102,6 +109,11 @@ impl Flow {
         }
         Ok(())
     }
+}
+
+/// The outcome of a kernel that follows C's custom of returning 0 for success.
+pub fn status(code: i32) -> Result<(), String> {
+    if code == 0 { Ok(()) } else { Err(format!("it returned the status {code}")) }
 }
 
 /// A kernel's name that lasts as long as the process. Each distinct name is stored once.

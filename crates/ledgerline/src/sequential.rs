@@ -28,7 +28,8 @@ pub const AUDIT_ENV: &str = "LEDGERLINE_AUDIT";
 /// The seconds that the command spent before it started a sequential run, which count in its total time.
 pub const ELAPSED_ENV: &str = "LEDGERLINE_ELAPSED";
 
-const DEFAULT_OUT: &str = "ledgerline-out";
+/// Where a sequential run writes its files if [`OUT_ENV`] is not set.
+pub const DEFAULT_OUT: &str = "ledgerline-out";
 
 pub(crate) struct Sequential {
     out: Option<PathBuf>,
@@ -77,6 +78,8 @@ impl Sequential {
         let (out, dump) = (env::var_os(OUT_ENV).map(PathBuf::from), env::var_os(DUMP_ENV).is_some());
         let elapsed = env::var(ELAPSED_ENV).ok().and_then(|text| Duration::try_from_secs_f64(text.parse().ok()?).ok());
         let opened = elapsed.and_then(|elapsed| Instant::now().checked_sub(elapsed)).unwrap_or_else(Instant::now);
+        // An earlier run's results there must not pass for this one's, however this one ends.
+        let out = out.or_else(|| Path::new(DEFAULT_OUT).is_dir().then(|| DEFAULT_OUT.into()));
         Self { out, keep_files: true, dump, values, opened, ..Self::new(None) }
     }
 

@@ -1,13 +1,16 @@
 //! The command line and environment of a run's program.
 
 use std::env;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::OnceLock;
 
 /// What the environment must settle, or nodes would walk different lists or round differently. Python's output is
-/// also unbuffered, since a node never gets to flush it.
-const SETTLED: [(&str, &str); 8] = [
+/// also unbuffered, since a node never gets to flush it, and a script ends with its flow however it is run.
+const SETTLED: [(&str, &str); 9] = [
+    ("LEDGERLINE_LAUNCHED", "1"),
     ("PYTHONHASHSEED", "0"),
     ("PYTHONUNBUFFERED", "1"),
     ("OMP_NUM_THREADS", "1"),
@@ -37,16 +40,17 @@ pub fn is_python(program: &Path) -> bool {
     program.extension().is_some_and(|extension| extension == "py")
 }
 
-/// The Python that `LEDGERLINE_PYTHON` names, or that of the environment into which this command was installed, which
-/// has the matching module, or else the one on the `PATH`.
+/// The Python that `LEDGERLINE_PYTHON` names, or the one into which this command was installed, which has the matching
+/// module, or else the one on the `PATH`.
 fn python() -> PathBuf {
-    let beside = || {
-        let python = env::current_exe().ok()?.with_file_name("python3");
-        let prefix = python.parent()?.parent()?;
-        let is_environment = ["pyvenv.cfg", "conda-meta"].iter().any(|mark| prefix.join(mark).exists());
-        (is_environment && python.exists()).then_some(python)
+    static INSTALLER: OnceLock<Option<PathBuf>> = OnceLock::new();
+    // pip puts this script beside the command and points it at its own Python, in an environment or not.
+    let ask = || {
+        let answer = Command::new(env::current_exe().ok()?.with_file_name("ledgerline-python")).output().ok()?;
+        answer.status.success().then(|| OsStr::from_bytes(answer.stdout.trim_ascii_end()).into())
     };
-    env::var_os("LEDGERLINE_PYTHON").map(PathBuf::from).or_else(beside).unwrap_or("python3".into())
+    let named = env::var_os("LEDGERLINE_PYTHON").map(PathBuf::from);
+    named.or_else(|| INSTALLER.get_or_init(ask).clone()).unwrap_or("python3".into())
 }
 
 /// How to start a run's program on this machine.

@@ -1,4 +1,4 @@
-//! An ensemble of reservoirs, each under its own random rain. `peaks.npy` has each member's highest storage, and the
+//! An ensemble of reservoirs, each under its own random rain. `peak.npy` has each member's highest storage, and the
 //! report has their mean.
 
 use std::process::ExitCode;
@@ -49,7 +49,7 @@ fn main() -> ExitCode {
         let total = total.sum(flow);
         let mean = flow.read(total)?[0] / members as f64;
         flow.report("mean_peak", mean);
-        flow.export_npy(peak, "peaks.npy");
+        flow.export_npy(peak, "peak.npy");
         Ok(())
     })
 }

@@ -1,0 +1,145 @@
+//! The C interface, from which `include/ledgerline.h` is generated. It converts arguments and holds no other logic.
+//!
+//! Every function is unsafe in the usual way for C: a pointer is null, or is valid for the size that goes with it.
+#![allow(non_camel_case_types, clippy::missing_safety_doc, clippy::undocumented_unsafe_blocks)]
+
+mod array;
+mod convert;
+mod reduction;
+mod results;
+
+use std::ffi::{c_char, c_int, c_void};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use ledgerline::raw::{Access, Mode, Shape, fold_bytes};
+use ledgerline::{Arg, Flow, Group};
+use smallvec::SmallVec;
+
+use crate::convert::{attempt, items, kernel_of, text};
+
+/// A program's one sequential list of tiles and tasks.
+pub struct ll_flow(Flow);
+
+/// A tile's number. Tiles are numbered from 0 as they are declared.
+pub type ll_tile = u32;
+
+/// What a call that has failed returns in place of a tile.
+pub const LL_NO_TILE: ll_tile = 0xFFFF_FFFF;
+
+/// The kernel sees the value from before the task, and must not change it.
+pub const LL_READ: u32 = 0;
+/// The kernel sees the value from before the task, and changes it.
+pub const LL_UPDATE: u32 = 1;
+/// The kernel gets zeros, and writes the new value.
+pub const LL_WRITE: u32 = 2;
+/// The kernel gets arbitrary contents, and must set every byte.
+pub const LL_FILL: u32 = 3;
+
+/// One of a task's uses of a tile.
+#[repr(C)]
+pub struct ll_access {
+    /// The tile.
+    pub tile: ll_tile,
+    /// LL_READ, LL_UPDATE, LL_WRITE or LL_FILL.
+    pub mode: u32,
+}
+
+/// A tile's memory, aligned to 64 bytes. It is valid until the kernel returns.
+#[repr(C)]
+pub struct ll_view {
+    /// Its first byte.
+    pub data: *mut c_void,
+    /// Its size.
+    pub bytes: usize,
+}
+
+/// A deterministic function that gets one view for each access, in order, and a copy of its argument. Several threads
+/// may run it at once. Any result but 0 fails the run.
+pub type ll_kernel = Option<unsafe extern "C" fn(views: *const ll_view, count: usize, arg: *const c_void) -> c_int>;
+
+/// Joins the run that started this process, or else begins a sequential one.
+#[unsafe(no_mangle)]
+pub extern "C" fn ll_open() -> *mut ll_flow {
+    Box::into_raw(Box::new(ll_flow(Flow::open())))
+}
+
+/// Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
+/// On a node it doesn't return.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_close(flow: *mut ll_flow) -> c_int {
+    let closed =
+        if flow.is_null() { Err(anyhow!("the flow is null")) } else { unsafe { Box::from_raw(flow) }.0.close(Ok(())) };
+    ledgerline::raw::exit_code(closed).into()
+}
+
+/// Fails the run with a message, unless it has failed already. Call ll_close next.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_fail(flow: *mut ll_flow, message: *const c_char) {
+    unsafe { attempt::<()>(flow, |_| bail!("{}", text(message)?)) };
+}
+
+/// How many nodes the run has. Use it for placement only: the list must not depend on it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_nodes(flow: *const ll_flow) -> usize {
+    unsafe { flow.as_ref() }.map_or(1, |flow| flow.0.nodes())
+}
+
+/// Declares a tile on node `group` mod N. It starts as zeros, and then as what `recipe` writes, unless that is null.
+/// The recipe gets one view. It runs on the owner, and again whenever the value is needed after a restart.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_declare(
+    flow: *mut ll_flow,
+    name: *const c_char,
+    bytes: usize,
+    group: u64,
+    recipe: ll_kernel,
+    arg: *const c_void,
+    arg_bytes: usize,
+) -> ll_tile {
+    let declare = |flow: &mut Flow| {
+        let (name, arg) = unsafe { (text(name)?, items(arg.cast(), arg_bytes)?) };
+        let fingerprint = fold_bytes(name.fold(recipe.is_some().into()), arg);
+        let local = || (name.to_owned(), recipe.map(|recipe| kernel_of("first value", recipe, arg)));
+        flow.declare_raw(Shape { bytes, group: Group::from(group), fingerprint }, local)
+    };
+    unsafe { attempt(flow, declare) }.unwrap_or(LL_NO_TILE)
+}
+
+/// Adds a task. It runs on the owner of its outputs, which must all be in one group. The argument's bytes are hashed
+/// into the walk, so they must be the same on every node: no pointers, and no padding that isn't zeroed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_task(
+    flow: *mut ll_flow,
+    name: *const c_char,
+    kernel: ll_kernel,
+    accesses: *const ll_access,
+    count: usize,
+    arg: *const c_void,
+    arg_bytes: usize,
+) {
+    let add = |flow: &mut Flow| {
+        let (name, given, arg) = unsafe { (text(name)?, items(accesses, count)?, items(arg.cast(), arg_bytes)?) };
+        let kernel = kernel.with_context(|| format!("the kernel of {name} is null"))?;
+        let mut accesses = SmallVec::<[Access; 8]>::new();
+        for &ll_access { tile, mode } in given {
+            let known = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill].get(mode as usize).copied();
+            accesses.push(Access { tile, mode: known.with_context(|| format!("{name} has the unknown mode {mode}"))? });
+        }
+        flow.task_raw(name, fold_bytes(name.fold(0), arg), &accesses, || kernel_of(name, kernel, arg))
+    };
+    unsafe { attempt(flow, add) };
+}
+
+/// Copies a small tile's current value into `value`, on every node, for loops and branches that depend on data. It
+/// waits until the value is computed. Returns 0, or 1 if the run has failed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_read_value(flow: *mut ll_flow, tile: ll_tile, value: *mut c_void, bytes: usize) -> c_int {
+    let read = |flow: &mut Flow| {
+        let got = flow.read_raw(tile)?;
+        ensure!(!value.is_null(), "ll_read_value is given a null pointer");
+        ensure!(got.len() == bytes, "tile {tile} has {} bytes, and ll_read_value is given {bytes}", got.len());
+        unsafe { std::ptr::copy_nonoverlapping(got.as_ptr(), value.cast(), bytes) };
+        Ok(())
+    };
+    unsafe { attempt(flow, read) }.is_none().into()
+}

@@ -1,0 +1,199 @@
+//! Grids with halos.
+
+use std::sync::Arc;
+
+use anyhow::bail;
+use ledgerline::grid::{self, Block, Layout};
+use ledgerline::raw::{Access, TileId, View};
+use ledgerline::{Arg, Flow, Placement, Pod, Result};
+use numpy::{PyArrayDescr, PyArrayDescrMethods};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyTuple};
+use smallvec::SmallVec;
+
+use crate::call::{self, Call, Cells, Operands, describe};
+use crate::kernel::Kernel;
+use crate::tiles::slices;
+use crate::views::{Axes, invoke, lend};
+use crate::walker::Walker;
+
+/// A list of accesses that is known only at run time.
+struct Listed(call::Accesses);
+
+impl ledgerline::Accesses for Listed {
+    type Slices<'a> = SmallVec<[View<'a>; 8]>;
+
+    fn list(&self, each: &mut impl FnMut(Access)) {
+        self.0.iter().copied().for_each(each);
+    }
+
+    fn slices<'a>(&self, views: &mut impl Iterator<Item = View<'a>>) -> Self::Slices<'a> {
+        views.take(self.0.len()).collect()
+    }
+}
+
+/// A block as NumPy sees it: layers, if there are several, then rows and columns with their halos.
+fn cells<'a>(block: &Block, bytes: &'a mut [u8], dtype: &'a Py<PyArrayDescr>) -> Cells<'a> {
+    let axes = |all: [usize; 3]| Axes::from_slice(&all[usize::from(block.layers == 1)..]);
+    let shape = axes([block.layers, block.rows + 2 * block.halo, block.cols + 2 * block.halo]);
+    Cells { bytes, dtype, shape, strides: axes([block.stride, block.pitch(), 1]) }
+}
+
+/// The rows and columns of the whole grid that a block covers, with `margin` more on each side.
+fn window<'py>(py: Python<'py>, block: &Block, margin: usize) -> PyResult<Bound<'py, PyAny>> {
+    let span = |first: usize, len: usize| (first as isize - margin as isize, (first + len + margin) as isize);
+    slices(py, &[span(block.row, block.rows), span(block.col, block.cols)])
+}
+
+type Dtype = Arc<Py<PyArrayDescr>>;
+
+/// A grid of items of some size. Halos are only copied, so the size is all that the grid needs to know.
+trait AnyGrid: Send {
+    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype);
+    fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()>;
+    fn tile(&self, block: &Block) -> TileId;
+}
+
+impl<T: Pod> AnyGrid for grid::Grid<T> {
+    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype) {
+        let (blocks, mut accesses, shared) = (0..self.layout().blocks().len(), call::Accesses::new(), call.clone());
+        let arguments = blocks.fold(0, |hash, at| describe(&call.operands, at, 0, &mut accesses).fold(hash));
+        let others = |block: &Block| {
+            describe(&call.operands, block.index, 0, &mut accesses);
+            Listed(accesses.clone())
+        };
+        grid::Grid::sweep(self, flow, name, arguments, others, move |_, block, items, mut views| {
+            shared.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &dtype)), &mut views)
+        });
+    }
+
+    fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
+        self.export_npy_raw(flow, descr, file)
+    }
+
+    fn tile(&self, block: &Block) -> TileId {
+        grid::Grid::tile(self, block).expect("every block has been added").0.id()
+    }
+}
+
+/// What a grid is made from.
+pub struct Plan<'a> {
+    pub name: &'a str,
+    pub layout: Layout,
+    pub placement: &'a Placement,
+    /// Fills a block with its halo, given the window of the grid that they cover.
+    pub recipe: Arc<Py<PyAny>>,
+}
+
+fn build<T: Pod>(flow: &mut Flow, plan: &Plan, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
+    let mut grid = grid::Grid::<T>::empty(flow, plan.name, plan.layout);
+    flow.check()?;
+    let groups = plan.placement.groups(plan.layout.counts().into(), flow.nodes())?;
+    for (block, group) in plan.layout.blocks().zip(groups) {
+        let (recipe, dtype) = (plan.recipe.clone(), dtype.clone());
+        grid.add(flow, block, group, move |items: &mut [T]| {
+            let Cells { bytes, dtype, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &dtype);
+            lend(|loan| {
+                let array = loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))?;
+                invoke(&recipe, loan.py, &[array, window(loan.py, &block, block.halo)?])
+            })
+        });
+    }
+    Ok(Box::new(grid))
+}
+
+/// A two-dimensional grid in blocks, whose tasks find their halos filled.
+#[pyclass(frozen, module = "ledgerline")]
+pub struct Grid {
+    pub walker: Arc<Walker>,
+    pub layout: Layout,
+    /// The name that it was declared with.
+    #[pyo3(get)]
+    name: String,
+    dtype: Dtype,
+    /// Locked only inside the walker's calls, so never contended.
+    inner: Mutex<Box<dyn AnyGrid>>,
+}
+
+impl Grid {
+    pub fn new(walker: Arc<Walker>, plan: Plan, dtype: Bound<PyArrayDescr>) -> PyResult<Self> {
+        let (py, size, dtype) = (dtype.py(), dtype.itemsize(), Arc::new(dtype.unbind()));
+        let inner = walker.patiently(py, |flow| match size {
+            1 => build::<u8>(flow, &plan, &dtype),
+            2 => build::<u16>(flow, &plan, &dtype),
+            4 => build::<u32>(flow, &plan, &dtype),
+            8 => build::<u64>(flow, &plan, &dtype),
+            16 => build::<[u64; 2]>(flow, &plan, &dtype),
+            _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
+        })?;
+        Ok(Self { walker, layout: plan.layout, name: plan.name.to_owned(), dtype, inner: Mutex::new(inner) })
+    }
+
+    pub fn tiles(&self) -> PyResult<Vec<TileId>> {
+        self.walker.quickly(|_| Ok(self.layout.blocks().map(|block| self.inner.lock().tile(&block)).collect()))
+    }
+
+    pub fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
+        self.inner.lock().export(flow, descr, file)
+    }
+}
+
+#[pymethods]
+impl Grid {
+    /// Adds one task for each block. The kernel gets the block with its halo, then the arguments as in `Kernel.map`.
+    #[pyo3(signature = (kernel, /, *args, **keywords))]
+    fn sweep(&self, kernel: &Kernel, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
+        let (py, mut operands) = (args.py(), Operands::new());
+        kernel.check_sweeps(self.dtype.bind(py))?;
+        kernel.parse(args, keywords, 1, true, &mut operands)?;
+        kernel.walker(&operands, Some(&self.walker))?;
+        kernel.count(&operands, Some(self.layout.blocks().len()))?;
+        let call = Arc::new(kernel.bound(py, &self.walker, operands)?);
+        self.walker.patiently(py, |flow| {
+            self.inner.lock().sweep(flow, kernel.name, call, self.dtype.clone());
+            Ok(())
+        })
+    }
+
+    /// The shape of the whole grid, with layers first if there are several.
+    #[getter]
+    fn shape<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        let Layout { cells: (rows, cols), layers, .. } = self.layout;
+        PyTuple::new(py, &[layers, rows, cols][usize::from(layers == 1)..])
+    }
+
+    /// How many blocks it has down and across.
+    #[getter]
+    fn grid(&self) -> (usize, usize) {
+        self.layout.counts()
+    }
+
+    /// The type of its items.
+    #[getter]
+    fn dtype(&self, py: Python) -> Py<PyArrayDescr> {
+        self.dtype.clone_ref(py)
+    }
+
+    /// For each block, its rows and columns of the whole grid, without the halo.
+    #[getter]
+    fn blocks<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        self.layout.blocks().map(|block| window(py, &block, 0)).collect()
+    }
+
+    /// For each block, the items from the start of one line to the next, which a compiled kernel needs.
+    #[getter]
+    fn strides(&self) -> Vec<usize> {
+        self.layout.blocks().map(|block| block.stride).collect()
+    }
+
+    /// The current bytes of a block without its halo, in C's order.
+    fn _read<'py>(&self, py: Python<'py>, index: usize) -> PyResult<Bound<'py, PyBytes>> {
+        let (block, size) = (self.layout.nth(index), self.dtype.bind(py).itemsize());
+        let tile = self.walker.patiently(py, |flow| flow.read_raw(self.inner.lock().tile(&block)))?;
+        let starts =
+            (0..block.layers).flat_map(|layer| (0..block.rows as isize).map(move |row| block.at(layer, row, 0)));
+        let lines: Vec<&[u8]> = starts.map(|start| &tile[start * size..][..block.cols * size]).collect();
+        Ok(PyBytes::new(py, &lines.concat()))
+    }
+}

@@ -1,0 +1,205 @@
+//! Kernels. Calling one adds a task.
+
+use std::sync::Arc;
+
+use ledgerline::Arg;
+use ledgerline::raw::{self, Mode, intern};
+use numpy::PyArrayDescr;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyList, PyTuple};
+
+use crate::call::{Accesses, Body, Call, Operand, Operands, describe};
+use crate::foreign::{Declared, Foreign};
+use crate::tiles::{Array, Tile, Tiles};
+use crate::value::{Each, Value};
+use crate::walker::Walker;
+
+/// `map` looks for Ctrl-C after this many tasks.
+const TASKS_BETWEEN_SIGNALS: usize = 1 << 16;
+
+/// A function over tiles. Calling it adds a task to the flow of the tiles that it is given.
+#[pyclass(frozen, dict, module = "ledgerline")]
+pub struct Kernel {
+    pub name: &'static str,
+    fingerprint: u64,
+    /// Each parameter's name, and its mode if it is a tile.
+    parameters: Vec<(String, Option<Mode>)>,
+    body: Body,
+    /// Turns keywords and defaults into positional arguments.
+    bind: Py<PyAny>,
+}
+
+#[pymethods]
+impl Kernel {
+    #[new]
+    #[pyo3(signature = (name, parameters, function, bind, compiled=None))]
+    fn new(
+        name: &str,
+        parameters: Vec<(String, Option<usize>)>,
+        function: Py<PyAny>,
+        bind: Py<PyAny>,
+        compiled: Option<(usize, Vec<Declared>, bool)>,
+    ) -> PyResult<Self> {
+        let modes = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill];
+        let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| modes[mode]))).collect();
+        let body = match compiled {
+            Some((address, slots, status)) => Body::Compiled(Arc::new(Foreign::new(function, address, slots, status)?)),
+            None => Body::Python(function),
+        };
+        Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, bind })
+    }
+
+    #[pyo3(signature = (*args, **keywords))]
+    fn __call__(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
+        let (py, mut accesses, mut operands) = (args.py(), Accesses::new(), Operands::new());
+        self.parse(args, keywords, 0, false, &mut operands)?;
+        let walker = self.walker(&operands, None)?;
+        let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
+        if walker.quickly(|flow| flow.skip_raw(self.name, fingerprint, &accesses))? {
+            return Ok(());
+        }
+        let walker = walker.clone();
+        let call = self.bound(py, &walker, operands)?;
+        let kernel = || raw::Kernel::new(self.name, move |views| call.run(0, None, views));
+        walker.patiently(py, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
+    }
+
+    /// Adds one task for each tile of the arrays and selections that it is given, as a loop over them would.
+    #[pyo3(signature = (*args, **keywords))]
+    fn map(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
+        let (py, mut operands) = (args.py(), Operands::new());
+        self.parse(args, keywords, 0, true, &mut operands)?;
+        let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
+        let call = Arc::new(self.bound(py, &walker, operands)?);
+        for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
+            walker.patiently(py, |flow| {
+                let mut accesses = Accesses::new();
+                (first..count.min(first + TASKS_BETWEEN_SIGNALS)).try_for_each(|at| {
+                    let fingerprint = describe(&call.operands, at, self.fingerprint, &mut accesses);
+                    flow.task_raw(self.name, fingerprint, &accesses, || {
+                        let call = call.clone();
+                        raw::Kernel::new(self.name, move |views| call.run(at, None, views))
+                    })
+                })
+            })?;
+            py.check_signals()?;
+        }
+        Ok(())
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<kernel {}>", self.name)
+    }
+}
+
+impl Kernel {
+    /// Checks the arguments against the parameters, of which the first `given` are filled in by the caller.
+    #[inline]
+    pub fn parse(
+        &self,
+        args: &Bound<PyTuple>,
+        keywords: Option<&Bound<PyDict>>,
+        given: usize,
+        many: bool,
+        operands: &mut Operands,
+    ) -> PyResult<()> {
+        if keywords.is_some_and(|keywords| !keywords.is_empty()) || args.len() + given != self.parameters.len() {
+            let args = self.bind.bind(args.py()).call1((given, args, keywords))?;
+            return self.parse(args.cast()?, None, given, many, operands);
+        }
+        for (index, arg) in (given..).zip(args.iter_borrowed()) {
+            let operand = match self.parameters[index].1 {
+                Some(mode) => self.tiles(index, mode, &arg, many)?,
+                None => self.value(index, &arg, many)?,
+            };
+            if matches!(self.body, Body::Compiled(_)) {
+                operand.families().try_for_each(|family| self.check_dtype(index, family.dtype.bind(args.py())))?;
+            }
+            operands.push(operand);
+        }
+        Ok(())
+    }
+
+    /// Checks that the first parameter can take a grid's block.
+    pub fn check_sweeps(&self, dtype: &Bound<PyArrayDescr>) -> PyResult<()> {
+        match self.parameters.first() {
+            Some((_, Some(Mode::Update))) => self.check_dtype(0, dtype),
+            _ => Err(PyTypeError::new_err(format!("{}: a sweep's first parameter must be an `Update`", self.name))),
+        }
+    }
+
+    /// The one flow that all the tiles belong to.
+    #[inline]
+    pub fn walker<'a>(&self, operands: &'a [Operand], mut found: Option<&'a Arc<Walker>>) -> PyResult<&'a Arc<Walker>> {
+        let mut mixed = false;
+        for operand in operands {
+            operand
+                .families()
+                .for_each(|family| mixed |= !Arc::ptr_eq(found.get_or_insert(&family.walker), &family.walker));
+        }
+        found.filter(|_| !mixed).ok_or_else(|| {
+            PyValueError::new_err(format!("{}: a task needs at least one tile, and all from one flow", self.name))
+        })
+    }
+
+    /// The number of tasks, on which all the operands must agree.
+    pub fn count(&self, operands: &[Operand], known: Option<usize>) -> PyResult<usize> {
+        let counts: Vec<usize> = known.into_iter().chain(operands.iter().filter_map(Operand::count)).collect();
+        counts.first().copied().filter(|first| counts.iter().all(|count| count == first)).ok_or_else(|| {
+            let rule = "give at least one array, selection or `each`, and all of one length";
+            PyValueError::new_err(format!("{}: {rule}; these have the lengths {counts:?}", self.name))
+        })
+    }
+
+    /// Fixes what the tasks will run, as it is now.
+    pub fn bound(&self, py: Python, walker: &Walker, operands: Operands) -> PyResult<Call> {
+        let body = match &self.body {
+            Body::Python(function) => Body::Python(walker.freeze.call1(py, (function,))?),
+            Body::Compiled(function) => Body::Compiled(function.clone()),
+        };
+        Ok(Call { body, operands })
+    }
+
+    #[inline]
+    fn tiles(&self, index: usize, mode: Mode, arg: &Bound<PyAny>, many: bool) -> PyResult<Operand> {
+        if let Ok(tile) = arg.cast_exact::<Tile>() {
+            return Ok(Operand::Tile(mode, tile.get().clone()));
+        }
+        if arg.is_none() {
+            return Ok(Operand::Absent);
+        }
+        let several = arg.cast::<Tiles>().map(|tiles| tiles.get().clone());
+        if let Ok(tiles) = several.or_else(|_| arg.cast::<Array>().map(|array| array.get().all())) {
+            let why = "takes one tile. Use `.map` for one task a tile, or `list(tiles)` for one task on them all";
+            return if many { Ok(Operand::Tiles(mode, tiles)) } else { Err(self.wrong(index, why)) };
+        }
+        let is_list = arg.is_instance_of::<PyList>() || arg.is_instance_of::<PyTuple>();
+        let tiles = arg.extract::<Vec<Bound<Tile>>>().ok().filter(|_| is_list && matches!(self.body, Body::Python(_)));
+        let tiles = tiles.ok_or_else(|| self.wrong(index, &format!("takes a tile, not a {}", arg.get_type())))?;
+        Ok(Operand::List(mode, tiles.iter().map(|tile| tile.get().clone()).collect()))
+    }
+
+    #[inline]
+    fn value(&self, index: usize, arg: &Bound<PyAny>, many: bool) -> PyResult<Operand> {
+        if let Ok(values) = arg.cast_exact::<Each>() {
+            let each = many.then(|| Operand::Each(values.get().clone()));
+            return each.ok_or_else(|| self.wrong(index, "is given an `each`, which only `.map` and sweeps take"));
+        }
+        Value::of(arg).map(Operand::Value).map_err(|error| {
+            let advice = "If it is a tile, annotate it as `Read`, `Update`, `Write` or `Fill`";
+            self.wrong(index, &format!("must be a value that can be pickled ({error}). {advice}"))
+        })
+    }
+
+    fn check_dtype(&self, index: usize, dtype: &Bound<PyArrayDescr>) -> PyResult<()> {
+        let Body::Compiled(function) = &self.body else { return Ok(()) };
+        let wrong = |wanted| Err(self.wrong(index, &format!("points to {wanted}, and the tile holds {dtype}")));
+        function.mismatch(index, dtype).map_or(Ok(()), wrong)
+    }
+
+    #[cold]
+    fn wrong(&self, index: usize, why: &str) -> PyErr {
+        PyTypeError::new_err(format!("{}: the parameter `{}` {why}", self.name, self.parameters[index].0))
+    }
+}

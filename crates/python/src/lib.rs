@@ -1,0 +1,33 @@
+//! The compiled part of the Python module: whatever a task passes through. Defaults, documentation and the public
+//! classes are in `python/ledgerline`.
+
+mod call;
+mod foreign;
+mod grid;
+mod kernel;
+mod session;
+mod tiles;
+mod value;
+mod views;
+mod walker;
+
+use pyo3::prelude::*;
+
+pyo3::create_exception!(ledgerline, Error, pyo3::exceptions::PyException, "The run has failed.");
+
+#[pymodule(name = "_native")]
+fn native(module: &Bound<PyModule>) -> PyResult<()> {
+    module.add("Error", module.py().get_type::<Error>())?;
+    module.add("DEFAULT_OUT", ledgerline::DEFAULT_OUT)?;
+    module.add("OUT_ENV", ledgerline::OUT_ENV)?;
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<grid::Grid>()?;
+    module.add_class::<kernel::Kernel>()?;
+    module.add_class::<session::Placement>()?;
+    module.add_class::<session::Session>()?;
+    module.add_class::<tiles::Array>()?;
+    module.add_class::<tiles::Tile>()?;
+    module.add_class::<tiles::Tiles>()?;
+    module.add_class::<value::Each>()?;
+    module.add_function(wrap_pyfunction!(foreign::fail_compiled_kernel, module)?)
+}

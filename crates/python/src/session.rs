@@ -1,0 +1,272 @@
+//! The calls behind the Python class `Flow`.
+
+use std::sync::Arc;
+
+use ledgerline::grid::Layout;
+use ledgerline::raw::{self, Op, RawArray, RawReduction, Shape, TileId, View, intern};
+use ledgerline::{Arg, Block, Flow, Group, Tiling};
+use numpy::{PyArrayDescr, PyArrayDescrMethods};
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::grid::{Grid, Plan};
+use crate::tiles::{Array, Cut, Family, Tile, block_key};
+use crate::views::{Axes, invoke, lend};
+use crate::walker::Walker;
+
+/// How an array's tiles are spread over the nodes. It changes speed and never results.
+#[pyclass(frozen, module = "ledgerline")]
+pub struct Placement(ledgerline::Placement);
+
+#[pymethods]
+impl Placement {
+    /// Each node gets one compact patch. Best for stencils.
+    #[staticmethod]
+    fn blocks() -> Self {
+        Self(ledgerline::Placement::blocks())
+    }
+
+    /// Squares of `side` by `side` tiles are dealt out in turn. Best when the work moves across the array.
+    #[staticmethod]
+    #[pyo3(signature = (side=1))]
+    fn block_cyclic(side: usize) -> Self {
+        Self(ledgerline::Placement::block_cyclic(side))
+    }
+
+    /// Compact patches of about equal total cost. `costs` has one for each tile.
+    #[staticmethod]
+    fn weighted(costs: &Bound<PyAny>) -> PyResult<Self> {
+        Ok(Self(ledgerline::Placement::weighted(flat(costs)?.extract::<Vec<f64>>()?)))
+    }
+
+    /// `groups` has a number for each tile. Group g lives on node g mod N, unless `nodes` has a node for each tile.
+    #[staticmethod]
+    #[pyo3(signature = (groups, nodes=None))]
+    fn by_hand(groups: &Bound<PyAny>, nodes: Option<&Bound<PyAny>>) -> PyResult<Self> {
+        let ids: Vec<u64> = flat(groups)?.extract()?;
+        let nodes: Vec<usize> = flat(nodes.unwrap_or(groups))?.extract()?;
+        if nodes.len() != ids.len() {
+            return Err(PyValueError::new_err(format!("there are {} groups and {} nodes", ids.len(), nodes.len())));
+        }
+        let groups = ids.into_iter().zip(nodes).map(|(id, node)| Group::on(id, node));
+        Ok(Self(ledgerline::Placement::listed(groups)))
+    }
+}
+
+fn flat<'py>(values: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    values.py().import("numpy")?.call_method1("ravel", (values,))?.call_method0("tolist")
+}
+
+/// An open flow.
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Session(Arc<Walker>);
+
+type Dtype<'py> = Bound<'py, PyArrayDescr>;
+
+fn bytes_of(shape: &[usize], dtype: &Dtype) -> usize {
+    shape.iter().fold(dtype.itemsize(), |bytes, len| bytes.saturating_mul(*len))
+}
+
+/// A Python function that writes tiles' first values.
+struct Recipe {
+    function: Py<PyAny>,
+    dtype: Py<PyArrayDescr>,
+}
+
+impl Recipe {
+    /// The kernel for a tile of `shape`. The function also gets the tile's `block` of an array, if it has one.
+    fn kernel(self: &Arc<Self>, shape: Axes, block: Option<Block>) -> raw::Kernel {
+        let recipe = self.clone();
+        raw::Kernel::new("first value", move |views| {
+            lend(|loan| {
+                let array = loan.array(&mut views[0], &recipe.dtype, &shape, None)?;
+                let key = block.as_ref().map(|block| block_key(loan.py, block, shape.len())).transpose()?;
+                invoke(&recipe.function, loan.py, &[array].into_iter().chain(key).collect::<Vec<_>>())
+            })
+        })
+    }
+}
+
+impl Session {
+    fn recipe(&self, function: Option<Py<PyAny>>, dtype: &Dtype) -> Option<Arc<Recipe>> {
+        function.map(|function| Arc::new(Recipe { function, dtype: dtype.clone().unbind() }))
+    }
+
+    fn family(&self, name: &str, dtype: Dtype, first: TileId, grid: &[usize], cut: Cut) -> Family {
+        Family { walker: self.0.clone(), name: name.into(), dtype: dtype.unbind(), first, grid: grid.into(), cut }
+    }
+
+    fn own(&self, walker: &Arc<Walker>) -> PyResult<()> {
+        Arc::ptr_eq(&self.0, walker).then_some(()).ok_or_else(|| PyValueError::new_err("it belongs to another flow"))
+    }
+
+    fn id(&self, tile: &Tile) -> PyResult<TileId> {
+        self.own(&tile.family.walker).map(|()| tile.id())
+    }
+
+    fn combine(&self, py: Python, parts: &Array, kernel: &raw::Kernel) -> PyResult<Tile> {
+        let Family { name, dtype, first, .. } = &*parts.family;
+        let reduction = RawReduction { first: *first, parts: parts.family.len() };
+        let total = self.0.patiently(py, |flow| reduction.combine(flow, kernel))?;
+        let family = self.family(name, dtype.bind(py).clone(), total, &[], Cut::Alike(parts.family.shape(0)));
+        Ok(Tile { family: Arc::new(family), index: 0 })
+    }
+}
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn open(py: Python, freeze: Py<PyAny>) -> Self {
+        Self(Arc::new(Walker::new(py.detach(Flow::open), freeze)))
+    }
+
+    fn close(&self, py: Python, error: Option<String>) -> PyResult<()> {
+        self.0.close(py, error)
+    }
+
+    fn nodes(&self) -> PyResult<usize> {
+        self.0.quickly(|flow| Ok(flow.nodes()))
+    }
+
+    fn tile(
+        &self,
+        name: &str,
+        shape: Vec<usize>,
+        dtype: Dtype,
+        group: &Bound<PyAny>,
+        init: Option<Py<PyAny>>,
+    ) -> PyResult<Tile> {
+        let group = match group.cast::<Tile>() {
+            Ok(beside) => self.id(beside.get()).and_then(|id| self.0.quickly(|flow| flow.group_raw(id)))?,
+            Err(_) => group.extract::<u64>()?.into(),
+        };
+        let (recipe, bytes) = (self.recipe(init, &dtype), bytes_of(&shape, &dtype));
+        let declared = Shape { bytes, group, fingerprint: name.fold(recipe.is_some().into()) };
+        let local = || (name.to_owned(), recipe.map(|recipe| recipe.kernel(shape[..].into(), None)));
+        let id = self.0.patiently(dtype.py(), |flow| flow.declare_raw(declared, local))?;
+        Ok(Tile { family: Arc::new(self.family(name, dtype, id, &[], Cut::Alike(shape.into()))), index: 0 })
+    }
+
+    fn array(
+        &self,
+        name: &str,
+        shape: Vec<usize>,
+        tile: Vec<usize>,
+        dtype: Dtype,
+        placement: &Placement,
+        init: Option<Py<PyAny>>,
+    ) -> PyResult<Array> {
+        let tiling = match (&shape[..], &tile[..]) {
+            (&[len], &[tile]) => Tiling::vector(len, tile),
+            (&[rows, cols], &[down, across]) => Tiling::matrix([rows, cols], [down, across]),
+            _ => return Err(PyValueError::new_err("an array and its tiles have one axis each, or two each")),
+        };
+        let (recipe, size, axes) = (self.recipe(init, &dtype), dtype.itemsize(), shape.len());
+        let array = self.0.patiently(dtype.py(), |flow| {
+            let kernel = recipe.map(|recipe| {
+                move |block: Block| recipe.kernel([block.rows.len(), block.cols.len()][..axes].into(), Some(block))
+            });
+            flow.array_raw(name, tiling, size, &placement.0, kernel.as_ref().map(|kernel| kernel as _))
+        })?;
+        Ok(Array::new(self.family(name, dtype, array.first, &tiling.grid()[..axes], Cut::Array(tiling))))
+    }
+
+    /// `sizes` are those of the grid, a block, the halo and the layers.
+    fn grid(
+        &self,
+        name: &str,
+        sizes: ((usize, usize), (usize, usize), usize, usize),
+        dtype: Dtype,
+        placement: &Placement,
+        init: Py<PyAny>,
+    ) -> PyResult<Grid> {
+        let (cells, block, halo, layers) = sizes;
+        let layout = Layout { cells, block, halo, layers };
+        Grid::new(self.0.clone(), Plan { name, layout, placement: &placement.0, recipe: Arc::new(init) }, dtype)
+    }
+
+    /// Declares a reduction, and returns its parts.
+    fn reduction(&self, name: &str, beside: &Bound<PyAny>, shape: Vec<usize>, dtype: Dtype) -> PyResult<Array> {
+        let tiles: Vec<TileId> = match beside.cast::<Grid>() {
+            Ok(grid) => self.own(&grid.get().walker).and_then(|()| grid.get().tiles())?,
+            Err(_) => beside.try_iter()?.map(|tile| self.id(tile?.cast::<Tile>()?.get())).collect::<PyResult<_>>()?,
+        };
+        let grid: Vec<usize> = beside.getattr_opt("grid")?.map_or(Ok(vec![tiles.len()]), |grid| grid.extract())?;
+        let bytes = bytes_of(&shape, &dtype);
+        let reduction = self.0.patiently(dtype.py(), |flow| flow.reduction_raw(name, bytes, &tiles))?;
+        Ok(Array::new(self.family(name, dtype, reduction.first, &grid, Cut::Alike(shape.into()))))
+    }
+
+    /// Combines a reduction's parts without Python, if they are floats.
+    fn combine_floats(&self, py: Python, parts: &Array, op: &str) -> PyResult<Option<Tile>> {
+        let op = match op {
+            "sum" => Op::Sum,
+            "min" => Op::Min,
+            _ => Op::Max,
+        };
+        let is = |other: Dtype| parts.family.dtype.bind(py).is_equiv_to(&other);
+        let double = is(numpy::dtype::<f64>(py)).then(|| op.kernel::<f64>());
+        let kernel = double.or_else(|| is(numpy::dtype::<f32>(py)).then(|| op.kernel::<f32>()));
+        kernel.map(|kernel| self.combine(py, parts, &kernel)).transpose()
+    }
+
+    fn combine_with(&self, py: Python, parts: &Array, name: &str, fold: Py<PyAny>) -> PyResult<Tile> {
+        let family = parts.family.clone();
+        let kernel = raw::folding(intern(name), move |total: &mut [u8], next| {
+            lend(|loan| {
+                let mut array = |mut view: View| loan.array(&mut view, &family.dtype, &family.shape(0), None);
+                let arrays = [array(View::Output(total))?, array(View::Input(next))?];
+                invoke(&fold, loan.py, &arrays)
+            })
+        });
+        self.combine(py, parts, &kernel)
+    }
+
+    fn read<'py>(&self, py: Python<'py>, tile: &Tile) -> PyResult<Bound<'py, PyBytes>> {
+        let id = self.id(tile)?;
+        Ok(PyBytes::new(py, &self.0.patiently(py, |flow| flow.read_raw(id))?))
+    }
+
+    fn export(&self, data: &Bound<PyAny>, descr: &str, file: &str) -> PyResult<()> {
+        if let Ok(grid) = data.cast::<Grid>().map(Bound::get) {
+            self.own(&grid.walker)?;
+            return self.0.quickly(|flow| grid.export(flow, descr, file));
+        }
+        if let Ok(tile) = data.cast::<Tile>().map(Bound::get) {
+            let id = self.id(tile)?;
+            return self.0.quickly(|flow| {
+                let start = flow.write_npy_header(file, descr, &tile.family.shape(tile.index))?;
+                flow.export_raw(id, file, start)
+            });
+        }
+        let family = &data.cast::<Array>()?.get().family;
+        self.own(&family.walker)?;
+        let Cut::Array(tiling) = family.cut else {
+            return Err(PyTypeError::new_err("a reduction's parts can't be exported; export its total"));
+        };
+        let array = RawArray { first: family.first, tiling, item_bytes: family.dtype.bind(data.py()).itemsize() };
+        self.0.quickly(|flow| flow.export_npy_raw(array, descr, file))
+    }
+
+    fn write_file(&self, file: &str, bytes: &[u8]) -> PyResult<()> {
+        self.0.quickly(|flow| {
+            flow.write_file(file, bytes);
+            Ok(())
+        })
+    }
+
+    fn report(&self, key: &str, json: &str) -> PyResult<()> {
+        self.0.quickly(|flow| {
+            flow.report(key, serde_json::from_str::<serde_json::Value>(json)?);
+            Ok(())
+        })
+    }
+
+    fn progress(&self, py: Python, share: f64) -> PyResult<()> {
+        self.0.patiently(py, |flow| {
+            flow.progress(share);
+            Ok(())
+        })
+    }
+}

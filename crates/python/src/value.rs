@@ -1,0 +1,161 @@
+//! A task's arguments other than tiles: hashed alike on every node, and fixed as they were when the task was added.
+
+use std::sync::Arc;
+
+use ledgerline::Arg;
+use ledgerline::raw::fold_bytes;
+use numpy::PyReadonlyArray1;
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyString, PyTuple, PyType};
+
+/// What a compiled kernel can take.
+#[derive(Clone, Copy)]
+pub enum Number {
+    Int(i64),
+    Float(f64),
+}
+
+impl Number {
+    #[inline]
+    fn of(object: &Bound<PyAny>) -> Option<Self> {
+        match object.cast::<PyFloat>() {
+            Ok(float) => Some(Number::Float(float.value())),
+            Err(_) => whole_number(object).map(Number::Int),
+        }
+    }
+
+    #[inline]
+    fn hash(self) -> u64 {
+        match self {
+            Number::Int(int) => int.fold(1),
+            Number::Float(float) => float.fold(1 << 62),
+        }
+    }
+}
+
+/// The value of a Python or NumPy integer that fits 64 bits. A `bool` is not one.
+#[inline]
+pub fn whole_number(object: &Bound<PyAny>) -> Option<i64> {
+    static INTEGER: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    let is_numpy = || object.is_instance(INTEGER.import(object.py(), "numpy", "integer")?);
+    (object.is_exact_instance_of::<PyInt>() || is_numpy().unwrap_or(false)).then(|| object.extract().ok()).flatten()
+}
+
+/// One argument.
+pub struct Value {
+    pub hash: u64,
+    pub number: Option<Number>,
+    kept: Kept,
+}
+
+enum Kept {
+    /// An object that can't change.
+    Itself(Py<PyAny>),
+    /// Any other. The script may change it before the task runs, so each run of the kernel unpickles a copy.
+    Pickled(Py<PyAny>),
+}
+
+/// The hash of an object that can't change, if it is of the common kinds.
+fn plain_hash(object: &Bound<PyAny>) -> Option<u64> {
+    if let Ok(text) = object.cast_exact::<PyString>() {
+        Some(text.to_str().ok()?.fold(2))
+    } else if let Ok(items) = object.cast_exact::<PyTuple>() {
+        // Deeper tuples are pickled, so that this recursion has an end.
+        let flat = |item: Bound<PyAny>| (!item.is_instance_of::<PyTuple>()).then(|| plain_hash(&item)).flatten();
+        items.iter().try_fold(3, |hash, item| Some(flat(item)?.fold(hash)))
+    } else if let Ok(flag) = object.cast_exact::<PyBool>() {
+        Some(flag.is_true().fold(4))
+    } else if object.is_none() {
+        Some(6)
+    } else {
+        Number::of(object).map(Number::hash)
+    }
+}
+
+impl Value {
+    #[inline]
+    pub fn of(object: &Bound<PyAny>) -> PyResult<Self> {
+        static PICKLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let number = Number::of(object);
+        if let Some(hash) = number.map(Number::hash).or_else(|| plain_hash(object)) {
+            return Ok(Self { hash, number, kept: Kept::Itself(object.clone().unbind()) });
+        }
+        let pickled = PICKLE.import(object.py(), "ledgerline._capture", "pickle_argument")?.call1((object,))?;
+        let hash = fold_bytes(7, pickled.cast::<PyBytes>()?.as_bytes());
+        // NumPy's narrower floats are no `float`s, yet compiled kernels take them.
+        let is_float = object.get_type().name()?.to_str()?.starts_with("float");
+        let number = if is_float { object.extract().ok().map(Number::Float) } else { None };
+        Ok(Self { hash, number, kept: Kept::Pickled(pickled.unbind()) })
+    }
+
+    pub fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        match &self.kept {
+            Kept::Itself(object) => Ok(object.bind(py).clone()),
+            Kept::Pickled(bytes) => LOADS.import(py, "pickle", "loads")?.call1((bytes,)),
+        }
+    }
+}
+
+/// One argument for each task of a `Kernel.map`.
+#[pyclass(frozen, module = "ledgerline")]
+#[derive(Clone)]
+pub struct Each(Arc<Column>);
+
+enum Column {
+    Ints(Vec<i64>),
+    Floats(Vec<f64>),
+    Values(Vec<Value>),
+}
+
+#[pymethods]
+impl Each {
+    #[new]
+    fn new(values: &Bound<PyAny>) -> PyResult<Self> {
+        let column = if let Ok(ints) = values.extract::<PyReadonlyArray1<i64>>() {
+            Column::Ints(ints.as_array().to_vec())
+        } else if let Ok(floats) = values.extract::<PyReadonlyArray1<f64>>() {
+            Column::Floats(floats.as_array().to_vec())
+        } else {
+            Column::Values(values.try_iter()?.map(|value| Value::of(&value?)).collect::<PyResult<_>>()?)
+        };
+        Ok(Self(Arc::new(column)))
+    }
+
+    pub fn __len__(&self) -> usize {
+        match &*self.0 {
+            Column::Ints(ints) => ints.len(),
+            Column::Floats(floats) => floats.len(),
+            Column::Values(values) => values.len(),
+        }
+    }
+}
+
+impl Each {
+    #[inline]
+    pub fn number(&self, at: usize) -> Option<Number> {
+        match &*self.0 {
+            Column::Ints(ints) => Some(Number::Int(ints[at])),
+            Column::Floats(floats) => Some(Number::Float(floats[at])),
+            Column::Values(values) => values[at].number,
+        }
+    }
+
+    #[inline]
+    pub fn hash(&self, at: usize) -> u64 {
+        match &*self.0 {
+            Column::Values(values) => values[at].hash,
+            _ => self.number(at).map_or(0, Number::hash),
+        }
+    }
+
+    pub fn object<'py>(&self, py: Python<'py>, at: usize) -> PyResult<Bound<'py, PyAny>> {
+        match &*self.0 {
+            Column::Ints(ints) => ints[at].into_bound_py_any(py),
+            Column::Floats(floats) => floats[at].into_bound_py_any(py),
+            Column::Values(values) => values[at].object(py),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The one open flow that a script's tiles and kernels add to.
+
+use anyhow::anyhow;
+use ledgerline::Flow;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use crate::Error;
+
+/// A flow, and the rule that only the thread that opened it may use it.
+pub struct Walker {
+    flow: Mutex<Option<Flow>>,
+    thread: usize,
+    /// Gives a Python function with the outside variables that it uses bound to their present values.
+    pub freeze: Py<PyAny>,
+}
+
+/// A number that no other living thread has. It is cheaper to get than a `ThreadId`.
+fn this_thread() -> usize {
+    thread_local!(static MARK: u8 = const { 0 });
+    MARK.with(|mark| std::ptr::from_ref(mark).addr())
+}
+
+pub fn raise(error: anyhow::Error) -> PyErr {
+    Error::new_err(format!("{error:#}"))
+}
+
+impl Walker {
+    pub fn new(flow: Flow, freeze: Py<PyAny>) -> Self {
+        Self { flow: Mutex::new(Some(flow)), thread: this_thread(), freeze }
+    }
+
+    /// Makes a call that never waits. An error spends the flow, even if the script catches it.
+    #[inline]
+    pub fn quickly<V>(&self, call: impl FnOnce(&mut Flow) -> anyhow::Result<V>) -> PyResult<V> {
+        let mut flow = self.lock()?;
+        let flow = flow.as_mut().ok_or_else(|| Error::new_err("the flow has ended; use it inside its `with` block"))?;
+        let outcome = flow.attempt(call);
+        flow.check().map_err(raise)?;
+        Ok(outcome.expect("a failed attempt fails the check"))
+    }
+
+    /// Makes a call without the GIL, which the kernels that it may wait for need.
+    pub fn patiently<V: Send>(
+        &self,
+        py: Python,
+        call: impl FnOnce(&mut Flow) -> anyhow::Result<V> + Send,
+    ) -> PyResult<V> {
+        py.detach(|| self.quickly(call))
+    }
+
+    /// Ends the list, as failed if there is an `error`.
+    pub fn close(&self, py: Python, error: Option<String>) -> PyResult<()> {
+        let Some(flow) = self.lock()?.take() else { return Ok(()) };
+        py.detach(|| flow.close(error.map_or(Ok(()), |message| Err(anyhow!(message))))).map_err(raise)
+    }
+
+    #[inline]
+    fn lock(&self) -> PyResult<parking_lot::MutexGuard<'_, Option<Flow>>> {
+        // In a sequential run a kernel is on the same thread, and finds the lock taken.
+        (self.thread == this_thread()).then(|| self.flow.try_lock()).flatten().ok_or_else(|| {
+            Error::new_err("a kernel or another thread can't use the flow; only the code in its `with` block can")
+        })
+    }
+}

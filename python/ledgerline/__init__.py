@@ -1,0 +1,45 @@
+"""Write one sequential list of tasks over tiles, and run it on one thread or on 1,000 nodes, with the same bits.
+
+    import ledgerline as ll
+
+    @ll.kernel
+    def scale(x: ll.Update, by: float) -> None:
+        x *= by
+
+    with ll.Flow() as flow:
+        x = flow.array("x", 1_000_000, tile=100_000, init=1.0)
+        for tile in x:
+            scale(tile, 2.0)
+        flow.export(x)
+
+`python model.py` is the sequential reference, and `ledgerline run --nodes 32 --out out model.py` is the cluster.
+"""
+
+from ._flow import Flow, Reduction
+from ._kernel import Fill, Mode, Read, Update, Write, compiled, each, kernel
+from ._native import Array, Each, Error, Grid, Kernel, Placement, Tile, Tiles, __version__
+from ._results import Results, load
+
+__all__ = [
+    "Array",
+    "Each",
+    "Error",
+    "Fill",
+    "Flow",
+    "Grid",
+    "Kernel",
+    "Mode",
+    "Placement",
+    "Read",
+    "Reduction",
+    "Results",
+    "Tile",
+    "Tiles",
+    "Update",
+    "Write",
+    "__version__",
+    "compiled",
+    "each",
+    "kernel",
+    "load",
+]

@@ -1,0 +1,43 @@
+"""Reads the folder that a run leaves."""
+
+import json
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._native import DEFAULT_OUT, OUT_ENV, Error
+
+
+class Results(Mapping[str, NDArray[Any]]):
+    """The arrays that a complete run exported, by name. They are mapped read-only, so they may exceed memory."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        try:
+            self.report: dict[str, Any] = json.loads((folder / "report.json").read_bytes())
+        except FileNotFoundError:
+            raise Error(f"{folder} holds no results; give the folder of `run --out` or of `fetch`") from None
+        if self.report["status"] != "complete" or not (folder / "tiles.jsonl").exists():
+            raise Error(f"the run in {folder} is not complete: {self.report.get('error') or 'it has no tiles.jsonl'}")
+        self._files = {str(path.relative_to(folder).with_suffix("")): path for path in sorted(folder.rglob("*.npy"))}
+
+    def __getitem__(self, name: str) -> NDArray[Any]:
+        return np.asarray(np.load(self._files[name.removesuffix(".npy")], mmap_mode="r"))
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._files)
+
+    def __len__(self) -> int:
+        return len(self._files)
+
+    def __repr__(self) -> str:
+        return f"<results in {self.folder}: {', '.join(self)}>"
+
+
+def load(folder: str | os.PathLike[str] | None = None) -> Results:
+    """The results in `folder`, which by default is where `python model.py` writes them. A failed run is refused."""
+    return Results(Path(os.environ.get(OUT_ENV, DEFAULT_OUT) if folder is None else folder))

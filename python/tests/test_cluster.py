@@ -1,0 +1,137 @@
+"""Scripts under the installed command."""
+
+import os
+import subprocess
+import sys
+
+import ledgerline as ll
+import pytest
+from conftest import assert_same_bits
+
+
+def test_kernels_see_the_script_as_it_was_when_their_task_was_added(scene):
+    script = scene.script("""
+        import time
+
+        def rate():
+            return dt
+
+        @ll.kernel
+        def step(x: ll.Update, weights, options):
+            time.sleep(0.002)
+            x[:] = x / 2 + rate() + weights[0] + options["lift"]
+            weights[0] = options["lift"] = -1
+
+        with ll.Flow() as flow:
+            x = flow.array("x", 3, tile=1)
+            weights, options = np.zeros(1), {}
+            for dt in range(20):
+                weights[0], options["lift"] = 10 * dt, 100 * dt
+                step.map(x, weights, options)
+            for i in range(3):
+                flow.export(flow.tile(f"own{i}", 1, group=i, init=lambda tile: tile.fill(i)))
+            flow.export(x)
+    """)
+    results = scene.run("--nodes", 3, script)
+    assert results["x"].tolist() == [sum(111 * dt / 2 ** (19 - dt) for dt in range(20))] * 3
+    assert [results[f"own{i}"].item() for i in range(3)] == [0, 1, 2]
+    subprocess.run([sys.executable, script], check=True)
+    assert_same_bits(results, ll.load())
+
+
+SET_OF_STRINGS = """
+    @ll.kernel
+    def stir(x: ll.Update, name):
+        x[:] = x / 2 + len(name) + int(name[5:])
+
+    with ll.Flow() as flow:
+        x = flow.array("x", 4, tile=1)
+        for name in {f"river{number}" for number in range(50)}:
+            stir.map(x, name)
+        flow.export(x)
+"""
+
+
+def test_a_set_of_strings_is_walked_alike_everywhere(scene, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "random")
+    script = scene.script(SET_OF_STRINGS)
+    assert_same_bits(scene.run("--nodes", 4, script), scene.run("--sequential", script, out="reference"))
+
+
+def test_walks_that_differ_are_told_where(scene):
+    scene.script(SET_OF_STRINGS)
+    wrapper = scene.folder / "unsettled.sh"
+    wrapper.write_text(f'#!/bin/sh\nPYTHONHASHSEED=$$ exec "{sys.executable}" "{scene.folder}/model.py"\n')
+    wrapper.chmod(0o755)
+    error = scene.fail("--nodes", 4, wrapper)
+    assert "differ" in error and "(stir" in error
+
+
+@pytest.mark.parametrize(
+    ("body", "message"),
+    [("raise ValueError('dry river')", "line 7, in flood"), ("np.kept = x[1:]", "kept a view")],
+)
+def test_a_failing_kernel_names_its_task(scene, body, message):
+    script = scene.script(f"""
+        @ll.kernel
+        def flood(x: ll.Update, number):
+            if number == 5:
+                {body}
+
+        with ll.Flow() as flow:
+            flood.map(flow.array("x", 16, tile=2), ll.each(range(1, 9)))
+    """)
+    error = scene.fail("--nodes", 2, script)
+    assert "task 5 (flood)" in error and message in error
+
+
+def test_the_scripts_own_exception_is_the_runs_error(scene):
+    script = scene.script("with ll.Flow() as flow:\n    open('no-such-terrain.tif')")
+    assert "no-such-terrain.tif" in scene.fail("--nodes", 2, script)
+
+
+def test_a_walk_that_fills_its_window_lets_kernels_run(scene):
+    script = scene.script("""
+        @ll.kernel
+        def count(other: ll.Read, x: ll.Update):
+            x[0] = other[0] + 1 if x[0] % 1000 == 0 else x[0] + 1
+
+        with ll.Flow() as flow:
+            one, x = flow.tile("one", 1, group=0), flow.tile("x", 1, group=1)
+            for _ in range(100_500):
+                count(one, x)
+            flow.export(x)
+    """)
+    assert scene.run("--nodes", 3, "--workers", 2, script)["x"] == 500
+
+
+def test_a_reduction_has_the_same_bits_on_any_number_of_nodes(scene):
+    script = scene.script("""
+        @ll.kernel
+        def copy(x: ll.Read, part: ll.Fill):
+            part[:] = x
+
+        with ll.Flow() as flow:
+            costs = ll.Placement.weighted(np.arange(40))
+            x = flow.array("x", 40, tile=1, placement=costs, init=np.tile([1e16, 1, -1e16, 1], 10))
+            total = flow.reduction("total", x)
+            copy.map(x, total.parts)
+            flow.export(total.sum())
+    """)
+    reference = scene.run("--sequential", script, out="reference")
+    for nodes in (1, 2, 4):
+        assert_same_bits(scene.run("--nodes", nodes, script), reference)
+
+
+def test_the_command_finds_its_python_and_ends_a_script_with_its_flow(scene, monkeypatch):
+    monkeypatch.setenv("PATH", os.defpath)
+    script = scene.script("""
+        import sys
+
+        with ll.Flow() as flow:
+            flow.report("python", sys.prefix)
+        open("after", "w")
+    """)
+    for way in (["--nodes", 2], ["--sequential"]):
+        assert scene.run(*way, script).report["python"] == sys.prefix
+    assert not (scene.folder / "after").exists()

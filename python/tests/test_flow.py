@@ -1,0 +1,138 @@
+"""Tiles, arrays, grids, reductions and results, on the sequential reference."""
+
+import ledgerline as ll
+import numpy as np
+import pytest
+
+
+@ll.kernel
+def add(x: ll.Update, amount=1):
+    x += amount
+
+
+@ll.kernel
+def add_up(x: ll.Read, part: ll.Fill):
+    part[0] = x.sum()
+
+
+@pytest.mark.parametrize("dtype", ["f4", "u1", "c16", ">i2", [("depth", "f4"), ("wet", "?")]])
+def test_a_ragged_array_comes_back_as_it_went_in(dtype):
+    values = np.arange(35).reshape(5, 7).astype(dtype)
+    with ll.Flow() as flow:
+        a = flow.array("a", (5, 7), dtype, tile=(2, 3), init=values)
+        assert (a.grid, a[2, 2].shape, a[-1, 0].shape) == ((3, 3), (1, 1), (1, 3))
+        np.testing.assert_array_equal(flow.read(a), values, strict=True)
+        flow.export(a)
+        flow.export(a[0, 1], "maps/corner")
+    np.testing.assert_array_equal(ll.load()["a"], values, strict=True)
+    np.testing.assert_array_equal(ll.load()["maps/corner"], values[:2, 3:6], strict=True)
+
+
+def test_reports_and_files_reach_the_results():
+    with ll.Flow() as flow:
+        flow.report("peak", {"depth": np.float32(1.5), "cell": np.array([1, 2])})
+        flow.write_file("notes.txt", "naïve")
+    assert ll.load().report["peak"] == {"depth": 1.5, "cell": [1, 2]}
+    assert (ll.load().folder / "notes.txt").read_bytes() == "naïve".encode()
+
+
+def test_a_failed_script_leaves_no_earlier_results_to_pass_for_its_own():
+    with ll.Flow() as flow:
+        flow.export(flow.tile("x", 1))
+    with pytest.raises(ZeroDivisionError), ll.Flow() as flow:
+        flow.export(flow.tile("x", 1, init=1 / 0))
+    with pytest.raises(ll.Error):
+        ll.load()
+
+
+def test_map_makes_the_same_list_as_a_loop():
+    rows, cols, amounts = np.array([0, 2, 2, -1]), np.array([1, 0, 0, 2]), np.array([0.5, 1, 2, 4])
+
+    def outcome(fill):
+        with ll.Flow() as flow:
+            a = flow.array("a", (3, 3), tile=1)
+            fill(a)
+            flow.export(a)
+        return ll.load().report["list_hash"], ll.load()["a"].tolist()
+
+    looped = outcome(lambda a: [add(a[i, j], amount=x) for i, j, x in zip(rows, cols, amounts, strict=True)])
+    assert looped[1] == [[0, 0.5, 0], [0, 0, 0], [3, 0, 4]]
+    assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts))) == looped
+    assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts.tolist()))) == looped
+    assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts + 1)))[0] != looped[0]
+
+
+@pytest.mark.parametrize("shape", [(7, 11), (3, 7, 11)])
+@pytest.mark.parametrize("dtype", ["f8", "i2"])
+def test_a_grid_matches_a_padded_array(shape, dtype):
+    @ll.kernel
+    def shift(u: ll.Update, part: ll.Fill, block):
+        u[..., 2:-2, 2:-2] = u[..., :-4, 4:] + u[..., 3:-1, 1:-3]
+        part[0] = u[..., 2:-2, 2:-2].sum() + block[0].start
+
+    first = np.arange(np.prod(shape), dtype=dtype).reshape(shape)
+    padded = np.pad(first, [(0, 0)] * (len(shape) - 2) + [(2, 2)] * 2, constant_values=-3)
+    with ll.Flow() as flow:
+        grid = flow.grid("grid", shape, dtype, block=(3, 4), halo=2, init=first, boundary=-3)
+        total = flow.reduction("total", grid)
+        for _ in range(3):
+            grid.sweep(shift, total.parts, ll.each(grid.blocks))
+            padded[..., 2:-2, 2:-2] = padded[..., :-4, 4:] + padded[..., 3:-1, 1:-3]
+        expected = padded[..., 2:-2, 2:-2]
+        assert flow.read(total.sum()) == expected.sum() + 3 * (0 + 3 + 6)
+        np.testing.assert_array_equal(flow.read(grid), expected, strict=True)
+        flow.export(grid)
+    np.testing.assert_array_equal(ll.load()["grid"], expected, strict=True)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "i8"])
+def test_reductions(dtype):
+    values = np.arange(40) % 7 - 2
+
+    def keep_last(total, part):
+        total[:] = part
+
+    with ll.Flow() as flow:
+        x = flow.array("x", 40, dtype, tile=1, init=values)
+        parts = flow.reduction("parts", x, dtype=dtype)
+        add_up.map(x, parts.parts)
+        found = [flow.read(way()).item() for way in (parts.sum, parts.min, parts.max, lambda: parts.combine(keep_last))]
+    assert found == [values.sum(), -2, 4, values[-1]]
+
+
+@pytest.mark.parametrize(
+    ("misuse", "kind", "message"),
+    [
+        (lambda flow, a: add(a[4]), IndexError, "out of bounds"),
+        (lambda flow, a: add(a), TypeError, r"Use `\.map`"),
+        (lambda flow, a: add(np.zeros(2)), TypeError, "`x` takes a tile"),
+        (lambda flow, a: add(a[0], a[1]), TypeError, "annotate it"),
+        (lambda flow, a: add(a[0], 1, 2), TypeError, "add: too many"),
+        (lambda flow, a: add_up.map(a[:2], a), ValueError, r"lengths \[2, 4\]"),
+        (lambda flow, a: add([a[0], a[1]]), ll.Error, r"task 1 \(add\) is refused.*different groups"),
+        (lambda flow, a: flow.array("b", 4, object, tile=2), TypeError, "plain items"),
+        (lambda flow, a: flow.array("b", 4, tile=0), ValueError, "at least 1"),
+        (lambda flow, a: flow.array("b", 4, tile=2, init=[1, 2]), ValueError, "has the shape"),
+        (lambda flow, a: flow.array("b", 4, int, tile=2, init=0.5), TypeError, "cast"),
+        (lambda flow, a: flow.array("b", 4, "u1", tile=2, init=-1), ValueError, "fit"),
+        (lambda flow, a: flow.array("b", 4, tile=2, placement=ll.Placement.by_hand([0])), ll.Error, "1 groups for 2"),
+        (lambda flow, a: flow.grid("g", (8, 8), block=2, halo=3), ll.Error, "halo"),
+        (lambda flow, a: flow.read(flow.tile("big", 1 << 20)), ll.Error, "at most 1 MiB"),
+        (lambda flow, a: flow.export(a, "../a"), ll.Error, "inside the output folder"),
+    ],
+)
+def test_misuse_is_refused(misuse, kind, message):
+    with pytest.raises(kind, match=message), ll.Flow() as flow:
+        misuse(flow, flow.array("a", 8, tile=2))
+
+
+def test_tiles_serve_only_their_own_open_flow():
+    with ll.Flow() as flow:
+        old = flow.tile("x", 1)
+    with pytest.raises(ll.Error, match="has ended"):
+        add(old)
+    with ll.Flow() as flow:
+        with pytest.raises(ValueError, match="one flow"):
+            add_up(old, flow.tile("y", 1))
+        with pytest.raises(ValueError, match="another flow"):
+            flow.read(old)
