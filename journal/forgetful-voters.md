@@ -50,6 +50,14 @@ time, which is stamped inside it. Trust returns, durably, when the member reache
 restore. With the survey switched off all four fail: C, which lacks the entry, is elected. The storage passes openraft's
 own suite.
 
+A later test writes without pause while members restart at random, one of them with its file deleted, old or cut short.
+It failed for 4 of the first 40 seeds, one of them with openraft's "committed log should never be truncated". The survey
+trusted the membership on the member's own disk to say whom to ask. A founder's file, cut back far enough, says that it is
+the only voter, so it asked nobody and led. We had listed that as a limit of very old backups, and missed that one bad
+bit early in the file has the same effect. Now the file is rewritten at each change of membership, so its first record
+always has the newest. And a sole voter first listens for callers, for 1 s, or for the grace if its disk is not trusted.
+After that 120 of 120 seeds passed.
+
 On a 32-core machine at a load average of about 50, in the dev profile: founding a group and committing a first command
 took 11 to 25 ms (5 tries). From stopping the leader to the next commit took 2.08 to 2.39 s (8 tries). There was no
 election in 30 idle seconds. Heartbeats are 150 ms apart, and a follower stands after 2.0 to 2.4 s, with a pre-vote.
@@ -63,4 +71,5 @@ openraft offers the heartbeat interval as the time-out of an append. One sync of
   machine was destroyed, and that case has to come back.
 - With one voter of three wiped and another dead, the group waits for the dead one. It does not guess.
 - If all voters answer, the group goes on from the best log among them, even when two of three disks were wiped.
-- A backup from the time when its member was the only voter knows of nobody to ask, except its seeds.
+- A backup from the time when its member was the only voter knows of nobody to ask. If its seeds are silent and no
+  other member calls while it listens, it leads a group of one beside the real group.

@@ -28,6 +28,18 @@ pub(crate) enum Change {
     Trust,
 }
 
+impl Change {
+    fn replaces_file(&self) -> bool {
+        match self {
+            // The first record always has the newest membership. Otherwise a file cut short by damage could make its
+            // member believe in an earlier one, such as the founder's, in which it needs nobody's vote.
+            Self::Append(entries) => entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_))),
+            Self::Vote(_) | Self::TruncateAfter(_) => false,
+            Self::Purge(_) | Self::Snapshot(..) | Self::Trust => true,
+        }
+    }
+}
+
 /// The file holds one of these, and then the changes made since.
 #[derive(Default, Serialize, Deserialize)]
 struct State {
@@ -159,7 +171,7 @@ impl Disk {
     fn start(&self, change: Change, done: Box<dyn FnOnce(io::Result<()>) + Send>) -> io::Result<()> {
         // The lock is held until the job is queued, so that the file has the changes in memory's order.
         let mut state = self.state.lock();
-        let replace = !state.written || matches!(change, Change::Purge(_) | Change::Snapshot(..) | Change::Trust);
+        let replace = !state.written || change.replaces_file();
         let appended = (!replace).then(|| postcard::to_stdvec(&change));
         state.apply(change);
         state.written = true;

@@ -1,6 +1,6 @@
 //! One member's life: it waits to belong to a group, surveys the others, runs Raft, catches up, and reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
@@ -37,8 +37,8 @@ pub(crate) struct Local<M: Machine> {
     pub status: watch::Sender<Status>,
     /// The log that a candidate must have, until this member has it too.
     floor: Mutex<Option<LogId>>,
-    /// The last member that called. An empty disk knows of no other.
-    caller: Mutex<Option<SocketAddr>>,
+    /// The members that have called. An empty or old disk may know of none of them.
+    callers: Mutex<BTreeSet<SocketAddr>>,
     joined: Notify,
     founder: AtomicBool,
 }
@@ -72,7 +72,7 @@ impl<M: Machine> Local<M> {
             raft: OnceLock::new(),
             status: watch::Sender::default(),
             floor: Mutex::default(),
-            caller: Mutex::default(),
+            callers: Mutex::default(),
             joined: Notify::new(),
             founder: AtomicBool::new(false),
             config,
@@ -108,7 +108,7 @@ impl<M: Machine> Local<M> {
     }
 
     async fn survey(&self) -> Floor {
-        let contacts = || self.config.seeds.iter().copied().chain(*self.caller.lock()).collect();
+        let contacts = || self.config.seeds.iter().copied().chain(self.callers.lock().clone()).collect();
         survey(&self.network, self.disk.standing(self.config.id), contacts).await
     }
 
@@ -172,12 +172,15 @@ impl<M: Machine> Local<M> {
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         loop {
             match link.recv(REQUEST_LIMIT).await? {
-                Request::Survey => link.send(&Some(self.disk.standing(self.config.id))).await?,
+                Request::Survey { from } => {
+                    self.callers.lock().insert(from);
+                    link.send(&Some(self.disk.standing(self.config.id))).await?;
+                }
                 Request::Raft { from, to, group, rpc } => {
                     if to != self.config.id || !self.disk.join(group) {
                         return Err(io::Error::other("the request is for another member, or another group"));
                     }
-                    *self.caller.lock() = Some(from);
+                    self.callers.lock().insert(from);
                     self.joined.notify_one();
                     self.answer(*rpc, &mut link).await?;
                 }

@@ -34,7 +34,7 @@ const IDLE_LINKS_MAX: usize = 4;
 /// Each is answered with an `Option` of its reply: `None` means that the member won't take part yet.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Survey,
+    Survey { from: SocketAddr },
     Raft { from: SocketAddr, to: u64, group: u64, rpc: Box<Rpc> },
 }
 
@@ -62,7 +62,7 @@ impl Network {
     }
 
     pub async fn ask(&self, address: SocketAddr) -> Option<Standing> {
-        self.call(address, &Request::Survey).await.ok()
+        self.call(address, &Request::Survey { from: self.address }).await.ok()
     }
 
     /// A link goes back to the pool only after a whole exchange, so a dropped call leaves nothing half sent.

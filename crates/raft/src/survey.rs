@@ -21,6 +21,8 @@ use crate::{LogId, Membership, Vote, voters};
 
 /// How long a majority waits for a silent voter before it goes on without it.
 const GRACE: Duration = Duration::from_secs(10);
+/// How long a sole voter listens for callers. A leader or a surveying member calls more often than this.
+const LISTEN: Duration = Duration::from_secs(1);
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
 
 /// What one member's disk holds.
@@ -41,17 +43,17 @@ pub(crate) struct Floor {
     pub last: Option<LogId>,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Verdict {
     Go,
-    GoAfterGrace,
+    GoAfter(Duration),
     Wait,
 }
 
 /// Asks until enough voters have answered. `contacts` gives other agents that may know who the voters are.
 pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn() -> Vec<SocketAddr>) -> Floor {
     let mut answers = BTreeMap::from([(own.id, own.clone())]);
-    let mut grace_ends = None;
+    let (mut last_verdict, mut since) = (Verdict::Wait, Instant::now());
     loop {
         let known = newest_membership(&answers).cloned();
         let silent = known.iter().flat_map(voters).filter(|voter| !answers.contains_key(&voter.id));
@@ -61,9 +63,13 @@ pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn()
                 answers.insert(answer.id, answer);
             }
         }
-        match newest_membership(&answers).map_or(Verdict::Wait, |newest| verdict(&own, newest, &answers)) {
+        let now = newest_membership(&answers).map_or(Verdict::Wait, |newest| verdict(&own, newest, &answers));
+        if now != last_verdict {
+            (last_verdict, since) = (now, Instant::now());
+        }
+        match now {
             Verdict::Go => break,
-            Verdict::GoAfterGrace if Instant::now() >= *grace_ends.get_or_insert(Instant::now() + GRACE) => break,
+            Verdict::GoAfter(wait) if since.elapsed() >= wait => break,
             _ if newest_membership(&answers) != known.as_ref() => {}
             _ => tokio::time::sleep(RETRY).await,
         }
@@ -85,12 +91,15 @@ fn newest_membership(answers: &BTreeMap<u64, Standing>) -> Option<&Membership> {
 fn verdict(own: &Standing, membership: &Membership, answers: &BTreeMap<u64, Standing>) -> Verdict {
     let sound = |id: &&u64| answers.get(id).is_some_and(|answer| answer.trusted);
     let meets_every_majority = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(sound).count() >= voters.len();
-    if membership.voter_ids().all(|id| answers.contains_key(&id)) {
+    if membership.voter_ids().eq([own.id]) {
+        // It has nobody to ask, but the group may have grown since this disk was current.
+        Verdict::GoAfter(if own.trusted { LISTEN } else { GRACE })
+    } else if membership.voter_ids().all(|id| answers.contains_key(&id)) {
         Verdict::Go
     } else if !membership.get_joint_config().iter().all(meets_every_majority) {
         Verdict::Wait
     } else if membership.voter_ids().any(|id| id == own.id) {
-        Verdict::GoAfterGrace
+        Verdict::GoAfter(GRACE)
     } else {
         // A newcomer is often there to replace the silent voter, and it is in no majority yet.
         Verdict::Go
@@ -113,11 +122,11 @@ mod tests {
 
     #[test]
     fn an_unsound_disk_never_stands_in_for_a_silent_voter() {
-        for voters in ["t", "u", "ttt", "utt", "uut"] {
+        for voters in ["ttt", "utt", "uut"] {
             assert_eq!(judge(0, voters), Verdict::Go, "{voters}");
         }
-        for voters in ["tt-", "ttt--", "uttt-"] {
-            assert_eq!(judge(0, voters), Verdict::GoAfterGrace, "{voters}");
+        for voters in ["u", "tt-", "ttt--", "uttt-"] {
+            assert_eq!(judge(0, voters), Verdict::GoAfter(GRACE), "{voters}");
         }
         for voters in ["t--", "ut-", "tu-", "utt--", "uutt-"] {
             assert_eq!(judge(0, voters), Verdict::Wait, "{voters}");

@@ -281,6 +281,20 @@ async fn a_wiped_founder_neither_founds_again_nor_leads_its_first_membership() {
 }
 
 #[tokio::test]
+async fn a_founder_restored_to_when_it_was_alone_rejoins_the_grown_group() {
+    let cluster = Cluster::new(3, 1).await;
+    let old = fs::read(cluster.file(0)).unwrap();
+    cluster.set_voters(&[0, 1, 2]).await;
+    cluster.push(1).await;
+    cluster.stop(0).await;
+    cluster.push(2).await;
+    fs::write(cluster.file(0), old).unwrap();
+    cluster.start(0).await;
+    cluster.holds(0, 2).await;
+    assert_eq!(cluster.list().await, [1, 2]);
+}
+
+#[tokio::test]
 async fn a_second_founding_never_mixes_with_the_first() {
     let cluster = Cluster::new(3, 3).await;
     cluster.push(1).await;
@@ -311,4 +325,51 @@ async fn a_dead_voter_and_then_the_leader_are_replaced_from_a_snapshot() {
     cluster.stop(0).await;
     cluster.stop(1).await;
     assert_eq!(cluster.list().await, before);
+}
+
+/// The faults follow `RAFT_SEED`, and their timing doesn't. One disk at a time forgets, which the group must survive.
+async fn random_faults(voters: usize) {
+    let cluster = Cluster::new(voters, voters).await;
+    let done = std::cell::Cell::new(false);
+    let writer = async {
+        let mut count = 0;
+        while !done.get() {
+            cluster.push(count).await;
+            count += 1;
+            sleep(Duration::from_millis(2)).await;
+        }
+        count
+    };
+    let faults = async {
+        let mut rng = fastrand::Rng::with_seed(std::env::var("RAFT_SEED").map_or(12, |seed| seed.parse().unwrap()));
+        for _ in 0..8 {
+            let victim = rng.usize(..voters);
+            let old = fs::read(cluster.file(victim)).unwrap();
+            sleep(Duration::from_millis(rng.u64(20..300))).await;
+            let mut down = Vec::from_iter((0..voters).filter(|&id| id == victim || rng.bool()));
+            for &id in &down {
+                cluster.stop(id).await;
+            }
+            match rng.u8(..3) {
+                0 => fs::remove_file(cluster.file(victim)).unwrap(),
+                1 => fs::write(cluster.file(victim), old).unwrap(),
+                _ => fs::write(cluster.file(victim), &old[..rng.usize(..old.len())]).unwrap(),
+            }
+            rng.shuffle(&mut down);
+            for &id in &down {
+                cluster.start(id).await;
+                sleep(Duration::from_millis(rng.u64(..300))).await;
+            }
+            cluster.leader().await;
+            eventually(async || cluster.group(victim).status().borrow().caught_up.then_some(())).await;
+        }
+        done.set(true);
+    };
+    let (count, ()) = tokio::join!(writer, faults);
+    assert_eq!(cluster.list().await, Vec::from_iter(0..count));
+}
+
+#[tokio::test]
+async fn no_confirmed_item_is_lost_while_members_restart_and_forget() {
+    tokio::join!(random_faults(3), random_faults(5));
 }
