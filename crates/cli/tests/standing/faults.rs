@@ -7,6 +7,7 @@ use std::thread;
 
 use serde::Deserialize;
 
+use crate::network::Network;
 use crate::stand_in::{StandIn, script};
 use crate::support::{Ended, List, Scene, Status, signal, wait_for};
 
@@ -25,7 +26,11 @@ struct Held<'a> {
 impl<'a> Held<'a> {
     /// Starts a cluster and a run, and waits until the tasks before the brake are saved.
     fn start(scene: &'a Scene, cluster: &str, run: &str) -> Self {
-        let (cluster, list) = (StandIn::up(scene, cluster), List::ring(8, 16384, 1000));
+        Self::on(scene, StandIn::up(scene, cluster), run)
+    }
+
+    fn on(scene: &'a Scene, cluster: StandIn<'a>, run: &str) -> Self {
+        let list = List::ring(8, 16384, 1000);
         // The brake is a folder in the scene, so the program must run there.
         script(scene, "model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, FREE)));
         assert_eq!(cluster.json("ana", &format!("submit --save-every 0.2 {run} ./model")), 1);
@@ -152,6 +157,49 @@ fn a_paused_leader_is_replaced_and_then_wakes() {
     run.until_going_without(leader);
     pids.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
     run.until_saved_beyond(run.saved);
+    run.finish();
+}
+
+#[test]
+fn a_leader_that_is_cut_off_changes_nothing_and_the_rest_go_on() {
+    let scene = Scene::new();
+    let Some(network) = Network::new(&scene, 3) else { return eprintln!("skipped: no network namespaces here") };
+    let mut run = Held::on(&scene, StandIn::on(&scene, &network, 3), "--nodes 3");
+    let small = List::ring(2, 64, 2);
+    fs::write(scene.path("small.jsonl"), small.text()).unwrap();
+    run.cluster.ask("ana", "submit --nodes 2 --wait tasks small.jsonl").says(0, &[]);
+    for _ in 0..2 {
+        let leader = run.cluster.leader();
+        network.cut(leader);
+        run.cluster.enter = network.enter(Some(leader)).into();
+        for request in ["rm 2 --patience 2", "cancel 1 --patience 2", "submit --patience 2 tasks small.jsonl"] {
+            run.cluster.ask("ana", request).says(1, &["did not answer"]);
+        }
+        run.cluster.enter = network.enter(None).into();
+        run.until_going_without(leader);
+        network.heal(leader);
+        wait_for("the machine to return", || (run.cluster.count_machines("up") == 3).then_some(()));
+        run.until_saved_beyond(run.saved);
+    }
+    assert_eq!(run.cluster.runs(), 2);
+    run.cluster.ask("ana", "fetch 2 --out out").right(&small);
+    run.finish();
+}
+
+#[test]
+fn a_node_is_moved_and_the_leader_drains_and_leaves() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 4", "--nodes 4");
+    let before = run.until_saved_beyond(0).nodes[1].machine.clone();
+    run.cluster.ask("ben", "move 1 1").says(2, &["belongs to ana"]);
+    run.cluster.ask("ana", "move 1 1").says(0, &[]);
+    run.until("the move", |now| now.state == "running" && now.nodes[1].machine != before);
+    let leader = run.cluster.leader();
+    run.cluster.ask("ana", &format!("cluster drain m{leader}")).says(2, &["only the admin"]);
+    run.cluster.ask("admin", &format!("cluster drain m{leader}")).says(0, &[]);
+    run.until_going_without(leader);
+    run.cluster.ask("admin", &format!("cluster leave m{leader}")).says(0, &[]);
+    assert_eq!([run.cluster.count_machines("up"), run.cluster.count_machines("voter")], [3, 3]);
     run.finish();
 }
 

@@ -2,6 +2,7 @@
 
 mod commands;
 mod faults;
+mod network;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;

@@ -11,7 +11,10 @@ use std::thread;
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::network::Network;
 use crate::support::{Ended, Run, Scene, is_alive, signal, wait_for};
+
+pub const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
 
 #[derive(Deserialize)]
 pub struct Machine {
@@ -26,6 +29,8 @@ pub struct Machine {
 pub struct StandIn<'a> {
     scene: &'a Scene,
     pub machines: Vec<Machine>,
+    /// The words before a user's command, which put it in the right network namespace.
+    pub enter: Vec<String>,
     /// `cluster up`, and the agents that have been started again.
     processes: Vec<Run<'a>>,
 }
@@ -33,22 +38,43 @@ pub struct StandIn<'a> {
 impl<'a> StandIn<'a> {
     /// Starts a cluster, with credentials for the modelers ana and ben.
     pub fn up(scene: &'a Scene, options: &str) -> Self {
-        scene.ledgerline("credentials init cluster").says(0, &["admin.pem", "machine.pem"]);
-        for name in ["ana", "ben"] {
-            scene.ledgerline(&format!("credentials add {name} --credentials cluster/admin.pem")).says(0, &[]);
-        }
+        make_credentials(scene);
         let up = Run::start(scene, scene.command(&format!("cluster up --dir cluster --cores 2 {options}")));
         wait_for("the cluster to come up", || scene.path("cluster/env").exists().then_some(()));
         let list: Value = serde_json::from_slice(&fs::read(scene.path("cluster/machines.json")).unwrap()).unwrap();
-        Self { scene, machines: Vec::deserialize(&list["machines"]).unwrap(), processes: vec![up] }
+        Self { scene, machines: Vec::deserialize(&list["machines"]).unwrap(), enter: Vec::new(), processes: vec![up] }
+    }
+
+    /// Starts an agent on each of the first `count` machines of `network`.
+    pub fn on(scene: &'a Scene, network: &Network, count: usize) -> Self {
+        make_credentials(scene);
+        let machine = |number| {
+            let (name, address) = (format!("m{number}"), Network::address(number));
+            let found = if number == 0 { "--found" } else { "--join 10.0.0.1" };
+            let agent = format!("agent --name {name} --dir cluster/{name} --listen {address} --cores 2 {found}");
+            let mut command = [&network.enter(Some(number))[..], &[COMMAND.into()]].concat();
+            command.extend(agent.split(' ').chain(["--credentials", "cluster/machine.pem"]).map(String::from));
+            Machine { dir: scene.path("cluster").join(&name), name, address, pid: 0, command }
+        };
+        let machines = (0..count).map(machine).collect();
+        let mut cluster = Self { scene, machines, enter: network.enter(None).into(), processes: Vec::new() };
+        (0..count).for_each(|machine| cluster.restart(machine));
+        wait_for("all machines to vote", || (cluster.count_machines("voter") == count).then_some(()));
+        cluster
     }
 
     /// `ledgerline` with these arguments, and the credentials of `user`.
     pub fn command(&self, user: &str, line: &str) -> Command {
         let agents: Vec<_> = self.machines.iter().map(|machine| machine.address.to_string()).collect();
-        let mut command = self.scene.command(line);
+        let mut command = self.spell(self.enter.iter().map(String::as_str).chain([COMMAND]).chain(line.split(' ')));
         command.env("LEDGERLINE_CLUSTER", agents.join(",")).env("LEDGERLINE_PATIENCE", "300");
         command.env("LEDGERLINE_CREDENTIALS", self.scene.path(&format!("cluster/{user}.pem")));
+        command
+    }
+
+    fn spell<'w>(&self, mut words: impl Iterator<Item = &'w str>) -> Command {
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(self.scene.path(""));
         command
     }
 
@@ -73,6 +99,12 @@ impl<'a> StandIn<'a> {
         })
     }
 
+    /// How many machines have this flag in `cluster status`.
+    pub fn count_machines(&self, flag: &str) -> usize {
+        let view = self.json("admin", "cluster status --json");
+        view["machines"].as_array().unwrap().iter().filter(|machine| machine[flag] == true).count()
+    }
+
     /// Kills agents at one moment. Their nodes die with them.
     pub fn kill(&self, machines: &[usize]) {
         let pids = || machines.iter().map(|&machine| self.machines[machine].pid);
@@ -82,16 +114,20 @@ impl<'a> StandIn<'a> {
     }
 
     pub fn restart(&mut self, machine: usize) {
-        let machine = &mut self.machines[machine];
-        let mut command = Command::new(&machine.command[0]);
-        command.args(&machine.command[1..]);
-        let agent = Run::start(self.scene, command);
-        machine.pid = agent.pid();
+        let agent = Run::start(self.scene, self.spell(self.machines[machine].command.iter().map(String::as_str)));
+        self.machines[machine].pid = agent.pid();
         self.processes.push(agent);
     }
 
     pub fn runs(&self) -> usize {
         self.json("ana", "ps --json").as_array().unwrap().len()
+    }
+}
+
+fn make_credentials(scene: &Scene) {
+    scene.ledgerline("credentials init cluster").says(0, &["admin.pem", "machine.pem"]);
+    for name in ["ana", "ben"] {
+        scene.ledgerline(&format!("credentials add {name} --credentials cluster/admin.pem")).says(0, &[]);
     }
 }
 

@@ -1,0 +1,71 @@
+//! Machines in network namespaces of their own, joined by a bridge in one more. None of it touches the host's network.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::process::Command;
+
+use crate::support::{Run, Scene, wait_for};
+
+/// Each namespace lives as long as the process that holds it.
+pub struct Network<'a> {
+    hub: Run<'a>,
+    machines: Vec<Run<'a>>,
+}
+
+impl<'a> Network<'a> {
+    /// `None` where this user may not make namespaces and bridges.
+    pub fn new(scene: &'a Scene, machines: usize) -> Option<Self> {
+        let trial = "ip link add hub type bridge && ip link add name a type veth peer name b && command -v nsenter";
+        Command::new("unshare").args(["--net", "sh", "-c", trial]).output().ok().filter(|it| it.status.success())?;
+        let network = Self { hub: namespace(scene), machines: (0..machines).map(|_| namespace(scene)).collect() };
+        ip(&network.hub, "link add hub up type bridge");
+        ip(&network.hub, "address add 10.0.0.254/24 dev hub");
+        for (number, machine) in network.machines.iter().enumerate() {
+            ip(
+                &network.hub,
+                &format!("link add m{number} up master hub type veth peer name eth netns {}", machine.pid()),
+            );
+            ip(machine, &format!("address add {}/24 dev eth", Self::address(number).ip()));
+            ip(machine, "link set eth up");
+            ip(machine, "link set lo up");
+        }
+        Some(network)
+    }
+
+    pub fn address(machine: usize) -> SocketAddr {
+        ([10, 0, 0, 1 + machine as u8], 7411).into()
+    }
+
+    /// The words before a command that is to run on `machine`, or else on the bridge.
+    pub fn enter(&self, machine: Option<usize>) -> [String; 2] {
+        enter(machine.map_or(&self.hub, |machine| &self.machines[machine]))
+    }
+
+    /// Drops all of a machine's packets, without a word to either side.
+    pub fn cut(&self, machine: usize) {
+        ip(&self.hub, &format!("link set m{machine} nomaster"));
+    }
+
+    pub fn heal(&self, machine: usize) {
+        ip(&self.hub, &format!("link set m{machine} master hub"));
+    }
+}
+
+fn namespace(scene: &Scene) -> Run<'_> {
+    let mut command = Command::new("unshare");
+    command.args(["--net", "sleep", "1000"]);
+    let holder = Run::start(scene, command);
+    // Until it has left the host's namespace, a command that entered it would change the host's network.
+    let is_sleep = || fs::read_to_string(format!("/proc/{}/comm", holder.pid())).is_ok_and(|name| name == "sleep\n");
+    wait_for("a namespace", || is_sleep().then_some(()));
+    holder
+}
+
+fn enter(holder: &Run) -> [String; 2] {
+    ["nsenter".into(), format!("--net=/proc/{}/ns/net", holder.pid())]
+}
+
+fn ip(holder: &Run, line: &str) {
+    let [program, target] = enter(holder);
+    assert!(Command::new(program).args([&target, "ip"]).args(line.split(' ')).status().unwrap().success(), "ip {line}");
+}
