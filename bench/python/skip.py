@@ -1,4 +1,7 @@
-"""Times tasks that don't concern a node. Run it on two nodes: all the tiles are node 1's, and node 0 reports."""
+"""Times tasks that don't concern a node, in CPU time.
+
+Run it on two nodes: all the tiles are node 1's, and node 0 reports.
+"""
 
 import ctypes
 import time
@@ -17,9 +20,9 @@ gemm = ll.compiled(nothing, a=ll.Read, b=ll.Read, c=ll.Update, dt=ctypes.c_doubl
 def timed(name: str, add: Callable[[], None]) -> None:
     times = []
     for _ in range(REPEATS):
-        began = time.perf_counter()
+        began = time.thread_time()
         add()
-        times.append(time.perf_counter() - began)
+        times.append(time.thread_time() - began)
     flow.report(f"ns_{name}", round(float(np.median(times)) / TASKS * 1e9, 1))
 
 
