@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +36,7 @@ class Loss:
         with ThreadPoolExecutor(1) as pool:
             running = pool.submit(bench.run, f"{options} --state {state}", what)
             while not running.done():
-                time.sleep(0.05)
+                time.sleep(0.1)
                 words: Words = [bench.command, "status", "--state", state, "--json"]
                 asked = subprocess.run(list(map(str, words)), capture_output=True, check=False)
                 if asked.returncode == 0:
@@ -81,9 +81,9 @@ def fennmoor(bench: Bench) -> None:
     what: Words = ["tasks", generate(bench, "fennmoor size=16384")]
     reference = bench.run("--sequential", what)
     columns = ("nodes", "node lost at task", "run_seconds", "total_seconds", "saves", "tasks redone", "seconds away")
-    header("`fennmoor size=16384` on 20 stand-in machines, saving on, one run each", *columns)
+    header("`fennmoor size=16384` on 20 stand-in machines, saving every 2 s, one run each", *columns)
     for nodes in (600, 1000):
-        options, loss = f"--nodes {nodes} --machines 20", Loss(2_400_000, victim=bench.seed() % nodes)
+        options, loss = f"--nodes {nodes} --machines 20 --save-every 2", Loss(2_400_000, victim=bench.seed() % nodes)
         for lose in (False, True):
             result = (loss.run(bench, options, what) if lose else bench.run(options, what)).checked(reference)
             times = [figure(result.report[key]) for key in ("run_seconds", "total_seconds")]
@@ -94,8 +94,10 @@ def fennmoor(bench: Bench) -> None:
 def billion(bench: Bench) -> None:
     what: Words = [RELEASE / "examples" / "long_list"]
     loss = Loss(950_000_000, victim=bench.seed() % 24)
-    result = loss.run(bench, "--nodes 24 --workers 1", what)
-    result.checked(bench.run("--sequential", what))
+    # The reference takes minutes on its one core, so it runs meanwhile.
+    with ThreadPoolExecutor(1) as pool:
+        reference = pool.submit(replace(bench, scratch=bench.scratch / "reference").run, "--sequential", what)
+        result = loss.run(bench, "--nodes 24 --workers 1", what).checked(reference.result())
     header("A billion tasks on 24 nodes, saving on, one run", "measure", "figure")
     row("run_seconds", figure(result.seconds))
     for tasks in (100_000_000, 500_000_000, 900_000_000):
