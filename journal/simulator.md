@@ -27,6 +27,7 @@ from one queue of timed events. A seed takes about 900 steps and 1 ms.
 | coordinator | With an old record, an incarnation was given out twice, and results or acknowledgements came from the wrong process | about 10 of 200,000, then 1 of 300,000, then 1 of 1,000,000 | Three more signs of an old record: the incarnation on another machine, a probe number ahead of the record's (now sent with each spawn), and a process that this leader did not spawn |
 | coordinator | The choice of a save from the disks looked only in the folders where nodes then ran. It went back to an older save, or stopped, with the newest one intact | about 5 of 300,000 | It visits every folder first, and takes holders from where the manifests are found |
 | coordinator | `tasks_saved` counted a save that was found on the disks but never committed, and then fell | 2 of 300,000 | Such a save counts only if no commit is known |
+| coordinator | An old record gave a save number out twice, and the disks then offered a save made of both rounds' manifests | 1 of 3,000,000 | A failed save's number also shows up an old record, and a save with two different manifests for one node is never chosen |
 
 It found no wrong value, and no bug in the store. Its first run failed 624 of 3,000 seeds, nearly all through a mistake of
 its own: it gave the walk a new batch each time, and a batch remembers how far the walk has got.

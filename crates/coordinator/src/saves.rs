@@ -214,6 +214,9 @@ impl Coordinator {
 
     /// Tries again, then moves the failing disk's node, and in the end stops a run that can't be kept safe.
     pub(crate) fn save_failed(&mut self, number: u64, disk: NodeId, error: String) {
+        if number > self.record.announced {
+            return self.record_is_stale();
+        }
         if disk >= self.config.nodes || self.saves.round.take_if(|round| round.number == number).is_none() {
             return;
         }

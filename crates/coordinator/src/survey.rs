@@ -43,9 +43,15 @@ impl Survey {
     /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
     fn whole_saves(&self, nodes: NodeId) -> Vec<Vec<Ack>> {
         let mut saves: BTreeMap<(u64, u64), BTreeMap<NodeId, &Ack>> = BTreeMap::new();
+        let mut ambiguous = BTreeSet::new();
         for ack in self.manifests.values().flatten().filter(|ack| ack.node < nodes) {
-            saves.entry((ack.save.number, ack.save.epoch)).or_default().insert(ack.node, ack);
+            let key = (ack.save.number, ack.save.epoch);
+            // An old record can give a number out twice, and a node might restore the manifest that wasn't tested.
+            if saves.entry(key).or_default().insert(ack.node, ack).is_some_and(|other| other != ack) {
+                ambiguous.insert(key);
+            }
         }
+        saves.retain(|key, _| !ambiguous.contains(key));
         let whole = saves.into_values().filter(|owners| owners.len() == usize::from(nodes));
         let whole = whole.map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
         whole.filter(|acks| overheard(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
