@@ -1,15 +1,15 @@
 //! The flood's tiles, and the tasks that move its water.
 //!
-//! A block has no tiles and no tasks until water comes near it. Blocks that wake as a flood spreads are dealt to the
-//! nodes in turn, so every node has the same number of them wherever the water goes.
+//! A block has no tiles and no tasks until water comes near it. The [`Dealer`] then chooses its node.
 
 use std::sync::Arc;
 
 use ledgerline::grid::{Block, Grid};
 use ledgerline::{Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Field, Placement, Window};
+use ledgerline_flood_io::{Field, Initial, Window};
 
 use crate::clock::Batch;
+use crate::dealer::Dealer;
 use crate::ground::{self, Ground};
 use crate::kernel::{self, Tiles, records};
 use crate::survey::{self, Pending, Survey, Tree};
@@ -34,8 +34,7 @@ pub struct Basin {
     companions: Vec<Option<Companions>>,
     /// The tallies of the blocks that are awake, in the order in which they woke.
     tallies: Vec<(Tile<Tally>, Group)>,
-    /// Each block's group, unless blocks are dealt out as they wake.
-    groups: Vec<Group>,
+    dealer: Dealer,
     tree: Tree,
     spell: Option<usize>,
     time_s: f64,
@@ -50,21 +49,22 @@ impl Basin {
             water: Grid::empty(flow, "water", layout),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
-            groups: match model.settings.placement {
-                Placement::Compact => layout.groups(&ledgerline::Placement::blocks(), flow.nodes())?,
-                Placement::Scattered => Vec::new(),
-            },
-            tree: Tree::default(),
+            dealer: Dealer::new(flow, model)?,
+            tree: Tree::new("survey"),
             spell: None,
             time_s: 0.0,
         };
+        if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
+            let survey = probe(flow, model)?;
+            basin.follow(flow, &survey);
+        }
         let inflows = scenario.inflows.iter().map(|inflow| Window::new(inflow.cell.row, inflow.cell.col, 1, 1));
         let sources = inflows.chain(scenario.levels.iter().map(|level| level.cells));
         // A run with no water at all still needs a block to survey.
-        let first = 0..if model.settings.wet_anywhere { layout.blocks().len() } else { 1 };
+        let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
         let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
-            basin.wake(flow, index);
+            basin.wake(flow, index, 0.0);
         }
         basin.for_blocks(flow, |flow, model, block, water, tiles| {
             let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
@@ -77,7 +77,11 @@ impl Basin {
 
     /// Wakes the blocks that a survey has found water near.
     pub fn follow(&mut self, flow: &mut Flow, survey: &Survey) {
-        (0..self.companions.len()).filter(|&index| survey.is_near(index)).for_each(|index| self.wake(flow, index));
+        self.dealer.observe(survey);
+        let mut waking: Vec<_> = survey.near().filter(|&(index, _)| self.companions[index].is_none()).collect();
+        // Dealing the heaviest first leaves the light ones to even things out.
+        waking.sort_by(|a, b| b.1.total_cmp(&a.1));
+        waking.into_iter().for_each(|(index, load)| self.wake(flow, index, load));
     }
 
     /// Adds the tasks that take every block through a batch of steps.
@@ -122,13 +126,13 @@ impl Basin {
         self.companions[block.index].map(|tiles| tiles.records)
     }
 
-    fn wake(&mut self, flow: &mut Flow, index: usize) {
+    fn wake(&mut self, flow: &mut Flow, index: usize, load: f64) {
         if self.companions[index].is_some() {
             return;
         }
         let Model { scenario, settings, .. } = &*self.model;
         let block = settings.layout.nth(index);
-        let group = self.groups.get(index).copied().unwrap_or(Group::on(index as u64, self.tallies.len()));
+        let group = self.dealer.deal(index, load);
         let name = |part: &str| format!("{part} {},{}", block.row, block.col);
 
         let model = Arc::clone(&self.model);
@@ -168,4 +172,20 @@ impl Basin {
             }
         }
     }
+}
+
+/// Surveys the water at time 0 without keeping any, so that blocks far from it can stay asleep.
+fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
+    let probe = |block: Block| {
+        let (model, group) =
+            (Arc::clone(model), Group::from((model.settings.layout.blocks().len() + block.index) as u64));
+        let tile =
+            flow.tile_with(&format!("probe {},{}", block.row, block.col), 1, group, move |tally: &mut [Tally]| {
+                let mut water = vec![0.0; block.tile_len()];
+                stock::pour(&model.scenario, &block, &mut water).map(|()| kernel::locate(&block, &water, &mut tally[0]))
+            });
+        (tile, group)
+    };
+    let probes: Vec<_> = model.settings.layout.blocks().map(probe).collect();
+    Tree::new("first survey").gather(flow, model, &probes, 0.0).read(flow, model)
 }

@@ -4,6 +4,7 @@
 
 mod basin;
 mod clock;
+mod dealer;
 mod ground;
 mod kernel;
 mod recorder;

@@ -4,7 +4,7 @@
 
 use ledgerline::grid::Layout;
 use ledgerline::{Result, bad_input};
-use ledgerline_flood_io::{Field, Initial, Placement, Scenario};
+use ledgerline_flood_io::{Field, Grid, Placement, Scenario};
 
 use crate::kernel::{CHUNK, LAYERS};
 
@@ -13,6 +13,8 @@ const STEPS_PER_TASK: usize = 7;
 const MOST_STEPS_PER_TASK: usize = 63;
 /// Past this α a step leaves no room for the depth to grow before the next one is chosen.
 const MOST_ALPHA: f64 = 0.6;
+/// A survey has a byte for each block, and must be small enough to read.
+const MOST_BLOCKS: usize = 1_000_000;
 /// The most values that `Flow::read` returns at once.
 pub const MOST_READINGS: usize = (1 << 20) / size_of::<f32>();
 
@@ -33,8 +35,8 @@ pub struct Settings {
     pub max_dt_s: f64,
     /// How blocks are dealt to nodes.
     pub placement: Placement,
-    /// Whether water can appear in any block, as opposed to spreading from inflows and level boundaries.
-    pub wet_anywhere: bool,
+    /// Whether it ever rains, so that water can appear in any block.
+    pub rains: bool,
 }
 
 impl Settings {
@@ -52,17 +54,26 @@ impl Settings {
 
         let rains = scenario.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)));
         let halo = (2 * steps_per_task + 1).next_multiple_of(CHUNK);
-        let (rows, cols) = given.block.map_or_else(|| default_block(grid.rows, grid.cols, rains), |side| (side, side));
+        let (rows, cols) = given
+            .block
+            .map_or_else(|| if rains { block_for_rain(grid) } else { block_for_rivers(grid) }, |side| (side, side));
         let block = (rows.min(grid.rows).max(halo), cols.min(grid.cols).max(halo).next_multiple_of(CHUNK));
+        let layout = Layout { cells: (grid.rows, grid.cols), block, halo, layers: LAYERS };
+        if layout.blocks().len() > MOST_BLOCKS {
+            let (rows, cols) = block;
+            return Err(bad_input(format!(
+                "the grid has over {MOST_BLOCKS} blocks of {rows} by {cols}; raise [solver] block"
+            )));
+        }
         Ok(Self {
-            layout: Layout { cells: (grid.rows, grid.cols), block, halo, layers: LAYERS },
+            layout,
             steps_per_task,
             steps_per_batch: steps_per_batch(grid.rows * grid.cols),
             alpha,
             theta,
             max_dt_s: given.max_dt_s.unwrap_or(5.0),
             placement: given.placement.unwrap_or(if rains { Placement::Compact } else { Placement::Scattered }),
-            wet_anywhere: rains || !matches!(scenario.initial, Initial::Dry),
+            rains,
         })
     }
 }
@@ -75,17 +86,26 @@ fn within(name: &str, value: f64, least: f64, most: f64) -> Result<()> {
 }
 
 /// Blocks are wide, since a row's halo costs two whole vectors at every step. A small grid is cut into 16 blocks or a
-/// multiple of that, which share out evenly over the cores of one machine. Without rain they are smaller, so that the
-/// few that are wet can be spread.
-fn default_block(rows: usize, cols: usize, rains: bool) -> (usize, usize) {
+/// multiple of that, which share out evenly over the cores of one machine.
+fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
+    const LARGEST: (usize, usize) = (256, 512);
     const FEWEST_ROWS: usize = 64;
-    let (most_rows, most_cols) = if rains { (256, 512) } else { (256, 256) };
-    let (down, across) = (rows.div_ceil(most_rows), cols.div_ceil(most_cols));
+    let (down, across) = (rows.div_ceil(LARGEST.0), cols.div_ceil(LARGEST.1));
     if down * across >= 128 {
-        return (most_rows, most_cols);
+        return LARGEST;
     }
     let even = (down..down + 16).find(|down| (down * across).is_multiple_of(16)).unwrap_or(down);
     (rows.div_ceil(even).max(FEWEST_ROWS), cols.div_ceil(across))
+}
+
+/// A river wets few blocks, which have to be small to spread evenly over the nodes.
+fn block_for_rivers(grid: &Grid) -> (usize, usize) {
+    match grid.rows * grid.cols {
+        ..8_000_000 => (64, 128),
+        8_000_000..32_000_000 => (128, 128),
+        32_000_000..128_000_000 => (128, 256),
+        _ => (256, 256),
+    }
 }
 
 /// Every node hears the result of each batch. Large grids run on many nodes, where that takes longer.

@@ -10,6 +10,7 @@ use crate::Model;
 use crate::tally::Tally;
 
 const FAN_IN: usize = 32;
+const LOAD_STEPS: f64 = 254.0;
 const TALLY_WORDS: usize = size_of::<Tally>() / size_of::<u64>();
 
 /// The state of the whole flood at one time.
@@ -18,14 +19,20 @@ pub struct Survey {
     pub time_s: f64,
     /// All the blocks' figures, merged.
     pub tally: Tally,
-    /// A bit for each block that water can reach within the next two batches.
-    near: Vec<u64>,
+    /// For each block, 0 if water can't reach it within the next two batches, and otherwise 1 plus its load in
+    /// [`LOAD_STEPS`]. Empty where every block is awake from the start.
+    near: Vec<u8>,
 }
 
 impl Survey {
-    /// Whether water can reach a block within the next two batches.
-    pub fn is_near(&self, block: usize) -> bool {
-        self.near[block / 64] >> (block % 64) & 1 == 1
+    /// The share of a block that is being computed, if water can reach it within the next two batches.
+    pub fn load(&self, block: usize) -> Option<f64> {
+        Some(f64::from(self.near.get(block)?.checked_sub(1)?) / LOAD_STEPS)
+    }
+
+    /// The blocks that water can reach within the next two batches, with their loads.
+    pub fn near(&self) -> impl Iterator<Item = (usize, f64)> {
+        (0..self.near.len()).filter_map(|block| Some((block, self.load(block)?)))
     }
 }
 
@@ -72,9 +79,9 @@ pub fn blocks_near(model: &Model, wet: Window) -> impl Iterator<Item = usize> + 
     })
 }
 
-/// The tree's tiles. Each holds a tally and then the bits of [`Survey::near`].
-#[derive(Default)]
+/// The tree's tiles. Each holds a tally and then the bytes of [`Survey::near`].
 pub struct Tree {
+    name: &'static str,
     /// Two trees, used in turn, since one survey is read after the next has been added. Each is a list of levels.
     levels: [Vec<Vec<Tile<u64>>>; 2],
     surveys: usize,
@@ -83,6 +90,11 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// A tree whose tiles' names start with `name`.
+    pub fn new(name: &'static str) -> Self {
+        Self { name, levels: Default::default(), surveys: 0, level: Vec::new() }
+    }
+
     /// Adds the tasks that merge the blocks' tallies. There is at least one block, and blocks are only ever appended.
     pub fn gather(
         &mut self,
@@ -91,14 +103,15 @@ impl Tree {
         tallies: &[(Tile<Tally>, Group)],
         time_s: f64,
     ) -> Pending {
-        let words = TALLY_WORDS + model.settings.layout.blocks().len().div_ceil(64);
-        let (turn, levels) = (self.surveys % 2, &mut self.levels[self.surveys % 2]);
+        let followed = if model.settings.rains { 0 } else { model.settings.layout.blocks().len() };
+        let words = TALLY_WORDS + followed.div_ceil(size_of::<u64>());
+        let (name, turn, levels) = (self.name, self.surveys % 2, &mut self.levels[self.surveys % 2]);
         self.surveys += 1;
         // A parent lives with its first child.
         let mut parent = |flow: &mut Flow, height: usize, index: usize, group: Group| {
             levels.resize_with(levels.len().max(height + 1), Vec::new);
             if index == levels[height].len() {
-                levels[height].push(flow.tile(&format!("survey {turn}.{height}.{index}"), words, group));
+                levels[height].push(flow.tile(&format!("{name} {turn}.{height}.{index}"), words, group));
             }
             (levels[height][index], group)
         };
@@ -135,21 +148,21 @@ fn reads<T: bytemuck::Pod>(children: &[(Tile<T>, Group)]) -> [Option<Read<T>>; F
     std::array::from_fn(|child| children.get(child).map(|child| child.0.read()))
 }
 
-fn split(words: &mut [u64]) -> (&mut Tally, &mut [u64]) {
+fn split(words: &mut [u64]) -> (&mut Tally, &mut [u8]) {
     let (tally, near) = words.split_at_mut(TALLY_WORDS);
-    (&mut bytemuck::cast_slice_mut(tally)[0], near)
+    (&mut bytemuck::cast_slice_mut(tally)[0], bytemuck::cast_slice_mut(near))
 }
 
 fn add_block(model: &Model, words: &mut [u64], child: &Tally) {
     let (tally, near) = split(words);
     tally.merge(child);
-    for block in child.wet().into_iter().flat_map(|wet| blocks_near(model, wet)) {
-        near[block / 64] |= 1 << (block % 64);
-    }
+    let Some(wet) = child.wet().filter(|_| !near.is_empty()) else { return };
+    blocks_near(model, wet).for_each(|block| near[block] = near[block].max(1));
+    near[model.settings.layout.holding(wet.row as usize, wet.col as usize).index] = 1 + (child.load * LOAD_STEPS) as u8;
 }
 
 fn add_survey(words: &mut [u64], child: &[u64]) {
     let ((tally, near), (child_tally, child_near)) = (split(words), child.split_at(TALLY_WORDS));
     tally.merge(&bytemuck::cast_slice(child_tally)[0]);
-    near.iter_mut().zip(child_near).for_each(|(near, child)| *near |= child);
+    near.iter_mut().zip(bytemuck::cast_slice(child_near)).for_each(|(near, &child)| *near = u8::max(*near, child));
 }

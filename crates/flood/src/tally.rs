@@ -24,6 +24,8 @@ pub struct Tally {
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
+    /// The share of a block's tile that its last task computed.
+    pub load: f64,
     /// The first sign of instability.
     pub fault: Fault,
 }
@@ -56,7 +58,7 @@ impl Fault {
 }
 
 impl Tally {
-    /// Takes in another's figures, except for its wet rectangle.
+    /// Takes in another's figures, except for its wet rectangle and load.
     pub fn merge(&mut self, other: &Tally) {
         self.initial_m3 += other.initial_m3;
         self.rain_m3 += other.rain_m3;

@@ -96,8 +96,9 @@ fn advance_with<S: Simd>(
     }
 }
 
-/// Notes how many of the block's own cells are computed, and the rectangle that they lie in.
+/// Notes how many cells some steps compute, and the rectangle that the block's own among them lie in.
 fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut Tally) {
+    tally.load = spans.iter().map(Range::len).sum::<usize>() as f64 / (spans.len() * block.stride) as f64;
     let (mut rows, mut cols) = (0..0, 0..0);
     for (row, span) in spans[block.halo..][..block.rows].iter().enumerate() {
         let own = spans::overlap(span, &(block.halo..block.halo + block.cols));
@@ -108,6 +109,12 @@ fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut T
         }
     }
     tally.wet = [block.row + rows.start, block.col + cols.start, rows.len(), cols.len()].map(|cells| cells as i64);
+}
+
+/// Notes where the water is in a tile that has taken no step yet.
+pub fn locate(block: &Block, water: &[f32], tally: &mut Tally) {
+    let wet: Vec<_> = water.chunks(block.pitch()).map(|row| spans::wet(block, row)).collect();
+    count_work(block, &wet, 0, tally);
 }
 
 /// The cell whose records are furthest past the limits.

@@ -69,11 +69,14 @@ fn every_cut_gives_the_same_maps() {
 #[test]
 fn skipping_dry_cells_changes_nothing_but_the_work() {
     let mut scenario = river();
+    let pond = |cell: Cell| if cell.row.abs_diff(100) < 9 && cell.col.abs_diff(190) < 9 { 1.0 } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pond));
     let skipping = Run::of(&scenario);
     // A rate that is zero as a 32-bit float adds no water, and has every cell computed.
     scenario.rain = vec![rain(0.0, 1e-60)];
     let computing = Run::of(&scenario);
     assert_same(&skipping, &computing, &[], "no cell skipped");
+    assert_eq!(skipping.m3("initial"), 17.0 * 17.0 * 100.0);
     let all = computing.number("report.json", "steps") * 330.0 * 250.0;
     assert_eq!(computing.number("report.json", "cell_updates"), all);
     assert!(skipping.number("report.json", "cell_updates") < 0.2 * all);

@@ -1,0 +1,69 @@
+//! Choosing the node for a block that wakes.
+//!
+//! A block stays where it is first put. But in a river flood blocks wake one after another as the front moves, so
+//! each can go to the node that has the least work by then, which makes up for earlier blocks that turned out wetter or
+//! drier than expected.
+
+use ledgerline::{Flow, Group, Result};
+use ledgerline_flood_io::Placement;
+
+use crate::Model;
+use crate::survey::Survey;
+
+/// What a dry block costs, as a share of a wet one.
+const DRY_LOAD: f64 = 0.05;
+/// What a block that has just woken is expected to cost.
+const YOUNG_LOAD: f64 = 0.3;
+/// For how many batches a block may still be filling.
+const YOUNG_BATCHES: usize = 60;
+
+struct Dealt {
+    block: usize,
+    node: usize,
+    batch: usize,
+}
+
+/// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
+pub struct Dealer {
+    /// Every block's group, if the placement is compact.
+    fixed: Vec<Group>,
+    dealt: Vec<Dealt>,
+    /// The work that each node is expected to have.
+    loads: Vec<f64>,
+    batch: usize,
+}
+
+impl Dealer {
+    /// A dealer for the model's placement.
+    pub fn new(flow: &Flow, model: &Model) -> Result<Self> {
+        let fixed = match model.settings.placement {
+            Placement::Compact => model.settings.layout.groups(&ledgerline::Placement::blocks(), flow.nodes())?,
+            Placement::Scattered => Vec::new(),
+        };
+        Ok(Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], batch: 0 })
+    }
+
+    /// Takes the nodes' loads from a new survey.
+    pub fn observe(&mut self, survey: &Survey) {
+        self.batch += 1;
+        self.loads.fill(0.0);
+        for dealt in &self.dealt {
+            self.loads[dealt.node] += expected(survey.load(dealt.block).unwrap_or(0.0), self.batch - dealt.batch);
+        }
+    }
+
+    /// The group of a block that wakes with a share `load` of its cells wet.
+    pub fn deal(&mut self, block: usize, load: f64) -> Group {
+        if let Some(&group) = self.fixed.get(block) {
+            return group;
+        }
+        let node = (0..self.loads.len()).min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b])).unwrap_or(0);
+        self.loads[node] += expected(load, 0);
+        self.dealt.push(Dealt { block, node, batch: self.batch });
+        Group::on(block as u64, node)
+    }
+}
+
+fn expected(load: f64, age_batches: usize) -> f64 {
+    (DRY_LOAD + load).max(if age_batches < YOUNG_BATCHES { YOUNG_LOAD } else { 0.0 })
+}
