@@ -98,6 +98,12 @@ impl Job {
         Self { writer: Writer::Recipe(tile), operands }
     }
 
+    /// Runs no kernel, which leaves a recipe's output as zeros.
+    pub fn zeros(self) -> Outputs {
+        let Ok(zeros) = self.run(|_| Ok::<_, std::convert::Infallible>(()));
+        zeros
+    }
+
     /// The size of its outputs together.
     pub fn output_bytes(&self) -> usize {
         let size = |operand: &Operand| match operand {

@@ -94,6 +94,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         !self.halted && (tasks || !schedule.recipes.is_empty())
     }
 
+    /// How many tasks are ready to run.
+    pub fn ready_tasks(&self) -> usize {
+        self.schedule.ready.len()
+    }
+
     /// Starts the next piece of work, if any can start. Even when none can, actions and messages may be due.
     pub fn next_work(&mut self) -> Option<Work<K>> {
         let mut work = None;

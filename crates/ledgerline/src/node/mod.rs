@@ -40,6 +40,16 @@ type Engine = ledgerline_core::Engine<Kernel, Arc<Spilled>>;
 /// How long a thread with a core of its own tries for the state's lock before it sleeps.
 const LOCK_SPIN: Duration = Duration::from_micros(100);
 
+/// What a task costs under the lock when workers on different cores take turns at it.
+const TASK_TIME_A_WORKER: Duration = Duration::from_micros(4);
+/// What tasks are taken to last until some have been timed.
+const UNKNOWN_TASK_TIME: Duration = Duration::from_millis(1);
+
+pub(crate) fn knob(name: &str, default: u64) -> u64 { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default) }
+#[macro_export]
+#[doc(hidden)]
+macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| $crate::node::knob($n, $d)); *V }}; }
+
 /// Everything that a node's threads share. It lives as long as the process.
 struct Node {
     launch: Launch,
@@ -72,6 +82,10 @@ struct State {
     sleeping_workers: usize,
     /// Whether a worker is polling, and so will notice new work by itself.
     polling_worker: bool,
+    awake_workers: usize,
+    batch_full: bool,
+    /// A moving mean of recent tasks' times.
+    task_time: Duration,
     start: Option<ledgerline_core::control::Start>,
     go: bool,
 }
@@ -83,6 +97,7 @@ enum Wait {
     Go,
     Drained,
     Window,
+    Taken,
     /// The log of reads is this long.
     Reads(usize),
     Computed,
@@ -91,6 +106,11 @@ enum Wait {
 }
 
 impl State {
+    /// How many workers the lock can feed. More would only fight over it.
+    fn useful_workers(&self) -> usize {
+        1 + (self.task_time.as_nanos() / TASK_TIME_A_WORKER.as_nanos()) as usize
+    }
+
     fn has_come(&self, wait: Wait) -> bool {
         match wait {
             Wait::Start => self.start.is_some(),
@@ -99,6 +119,7 @@ impl State {
             Wait::Window => self.engine.window_has_room(),
             Wait::Reads(bytes) => self.engine.reads().len() >= bytes,
             Wait::Computed => self.engine.is_computed(),
+            Wait::Taken => !self.batch_full || self.engine.ready_tasks() < crate::k!("K_READY", 64) as usize || self.task_time > Duration::from_micros(20),
             Wait::End => false,
         }
     }
@@ -150,7 +171,13 @@ impl Node {
             self.has_work.store(has_work, Relaxed);
         }
         if has_work && state.sleeping_workers > 0 && !state.polling_worker {
-            self.wake_worker.notify_one();
+            if state.awake_workers >= state.useful_workers() {
+                // The pump's thread will see if the tasks have turned long.
+                self.pump.remind();
+            } else if self.wake_worker.notify_one() {
+                state.sleeping_workers -= 1;
+                state.awake_workers += 1;
+            }
         }
         if state.walker_waits.is_some_and(|wait| state.has_come(wait)) {
             state.walker_waits = None;

@@ -48,6 +48,7 @@ pub(super) struct Pump {
     /// Nanoseconds after the node's birth.
     lease_ends: AtomicU64,
     last_flush: AtomicU64,
+    done_at_tick: AtomicU64,
 }
 
 struct Traffic {
@@ -71,6 +72,7 @@ impl Pump {
             ticking: AtomicU8::new(NOT_TICKING),
             lease_ends: AtomicU64::new(0),
             last_flush: AtomicU64::new(0),
+            done_at_tick: AtomicU64::new(0),
         })
     }
 
@@ -135,9 +137,9 @@ impl Node {
     }
 
     /// Sends what is due now, unless the caller will be back after `busy_for` and more can gather by then.
-    pub(super) fn flush_within(&'static self, busy_for: Duration, now: Instant) {
+    pub(super) fn flush_within(&'static self, busy_for: Duration, now: Instant, backlog: Duration) {
         let waited = Duration::from_nanos(self.clock(now).saturating_sub(self.pump.last_flush.load(Relaxed)));
-        if waited.saturating_add(busy_for) < GATHER { self.pump.remind() } else { self.flush() }
+        if waited.saturating_add(busy_for) < Duration::from_micros(crate::k!("K_GATHER", 50)) { self.pump.remind() } else if backlog > Duration::from_micros(crate::k!("K_DELEGATE", 10000000)) { self.pump.last_flush.store(self.clock(now), Relaxed); self.pump.wake() } else { self.flush() }
     }
 
     /// Sends what is due, or leaves that to the thread that has the links.
@@ -175,9 +177,16 @@ impl Node {
         if events.is_empty() {
             _ = self.pump.ticking.fetch_update(SeqCst, SeqCst, |was| Some(was.min(TICKING).saturating_sub(LAST_TICK)));
         }
-        if chores && let Some(mut batch) = self.batch.try_lock().filter(|batch| !batch.is_empty()) {
+        if chores && events.is_empty() {
+            let batch = self.batch.try_lock().filter(|batch| !batch.is_empty());
             let mut state = self.lock();
-            state.engine.apply(&mut batch);
+            let done = state.engine.counters().tasks_executed;
+            if self.pump.done_at_tick.swap(done, Relaxed) == done {
+                state.task_time = super::UNKNOWN_TASK_TIME;
+            }
+            if let Some(mut batch) = batch && !state.batch_full {
+                state.engine.apply(&mut batch);
+            }
         }
         let mut traffic = self.pump.links.lock();
         for &Event { flags, data, .. } in events.iter().filter(|event| { event.data }.u64() != WAKER) {

@@ -70,13 +70,13 @@ fn config(launch: &Launch) -> Config {
     Config {
         me: launch.node,
         nodes: launch.nodes,
-        window: WINDOW,
-        receive_buffer: settings.receive_buffer,
+        window: crate::k!("K_WINDOW", WINDOW as u64) as usize,
+        receive_buffer: crate::k!("K_RB", 256) << 20,
         memory: settings.memory,
-        copy_budget: COPY_BUDGET,
+        copy_budget: crate::k!("K_COPY", 32) << 20,
         replay_budget: settings.replay_budget,
         relay_bytes: RELAY_BYTES,
-        relay_fanout: RELAY_FANOUT,
+        relay_fanout: crate::k!("K_FAN", 4) as usize,
         rules: Rules::ALL,
     }
 }
@@ -86,7 +86,7 @@ impl Node {
         // Until the save is restored, the engine is an empty one that takes no cuts.
         let engine = Engine::new(config(&launch), None, u64::MAX);
         let state =
-            State { engine, walker_waits: None, sleeping_workers: 0, polling_worker: false, start: None, go: false };
+            State { engine, walker_waits: None, sleeping_workers: 0, polling_worker: false, awake_workers: 0, task_time: super::UNKNOWN_TASK_TIME, batch_full: false, start: None, go: false };
         Ok(Self {
             born: Instant::now(),
             agent,

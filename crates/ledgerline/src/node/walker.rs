@@ -46,7 +46,20 @@ impl Walker {
 
     /// Hands the batch over if it is large enough.
     fn gather(&self, batch: MutexGuard<Batch<Kernel>>) {
-        if batch.len() >= BATCH {
+        if batch.len() >= crate::k!("K_BATCH", 512) as usize {
+            let node = self.node;
+            if crate::k!("K_TAKE", 1) > 0 {
+                let mut state = node.lock();
+                if !state.has_come(Wait::Taken) || { state.batch_full = true; !state.has_come(Wait::Taken) } {
+                    drop((state, batch));
+                    node.wait_for(Wait::Taken);
+                    let batch = node.batch.lock();
+                    node.lock().batch_full = false;
+                    if !batch.is_empty() { self.hand_over(batch, None); }
+                    return;
+                }
+                state.batch_full = false;
+            }
             self.hand_over(batch, None);
         } else {
             drop(batch);
@@ -65,7 +78,7 @@ impl Walker {
         let to_send = state.engine.has_messages();
         drop(state);
         if to_send {
-            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Instant::now());
+            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Instant::now(), Duration::ZERO);
         }
         if let Some(wait) = wait {
             node.wait_for(wait);

@@ -27,6 +27,7 @@ struct Done {
     outputs: Outputs,
     /// Memory set aside for an audit.
     borrowed: u64,
+    took: Duration,
 }
 
 impl Node {
@@ -34,7 +35,18 @@ impl Node {
     pub(super) fn work(&'static self, borrowed: bool) {
         let mut runner = Runner::new(self.launch.settings.audit);
         let mut state = self.lock();
+        state.awake_workers += 1;
         while !borrowed || self.borrowing.load(Relaxed) {
+            if state.awake_workers > state.useful_workers() && !state.polling_worker {
+                self.dispatch(&mut state);
+                self.pump.remind();
+                self.sleep(&mut state);
+                continue;
+            }
+            if state.batch_full && state.engine.ready_tasks() < 2 * crate::k!("K_READY", 64) as usize && !state.engine.window_is_full() && let Some(mut batch) = self.batch.try_lock() {
+                state.engine.apply(&mut batch);
+                state.batch_full = false;
+            }
             let work = state.engine.next_work();
             let audit = match &work {
                 Some(Work::Run(_, Some(kernel), job)) if runner.audit_is_due(kernel, job) => job.output_bytes() as u64,
@@ -43,6 +55,7 @@ impl Node {
             let audit = if audit > 0 && state.engine.borrow(audit) { audit } else { 0 };
             self.dispatch(&mut state);
             let to_send = state.engine.has_messages().then(|| state.engine.bytes_to_send());
+            let backlog = state.task_time * state.engine.ready_tasks().min(1000) as u32;
             let Some(work) = work else {
                 state = self.idle(state, to_send.is_some());
                 continue;
@@ -52,19 +65,20 @@ impl Node {
                 (None, _) => {}
                 (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
                 (Some(_), Work::Run(_, Some(kernel), _)) => {
-                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), Instant::now());
+                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), Instant::now(), backlog);
                 }
                 (Some(_), _) => self.flush(),
             }
-            let Done { ticket, outputs, borrowed } = self.perform(&mut runner, work, audit);
+            let Done { ticket, outputs, borrowed, took } = self.perform(&mut runner, work, audit);
             state = self.lock();
+            state.task_time = (state.task_time * 7 + took.min(super::UNKNOWN_TASK_TIME)) / 8;
             if borrowed > 0 {
                 state.engine.give_back(borrowed);
             }
             state.engine.finish(ticket, outputs);
         }
         drop(state);
-        self.update(|_| ());
+        self.update(|state| state.awake_workers -= 1);
     }
 
     /// Sends what is due, and waits until there may be work.
@@ -88,46 +102,50 @@ impl Node {
             if poll {
                 self.pump.end_lease();
             }
-            state.sleeping_workers += 1;
-            self.wake_worker.wait(&mut state);
-            state.sleeping_workers -= 1;
+            self.sleep(&mut state);
         }
         state
     }
 
-    fn perform(&self, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
-        match work {
-            Work::Run(ticket, kernel, job) => {
-                Done { ticket, outputs: self.run(runner, kernel, job, borrowed > 0), borrowed }
-            }
-            Work::Collect(ticket, name, buffer) => {
-                self.deliver(name, &buffer);
-                Done { ticket, outputs: Outputs::new(), borrowed }
-            }
-        }
+    /// Sleeps until [`Node::dispatch`] counts this worker as awake again.
+    fn sleep(&self, state: &mut MutexGuard<State>) {
+        state.awake_workers -= 1;
+        state.sleeping_workers += 1;
+        self.wake_worker.wait(state);
     }
 
-    fn run(&self, runner: &mut Runner, kernel: Option<Kernel>, job: Job, audited: bool) -> Outputs {
-        let Some(kernel) = kernel else {
-            let Ok(zeros) = job.run(|_| Ok::<_, std::convert::Infallible>(()));
-            return zeros;
+    fn perform(&self, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
+        let (ticket, (outputs, took)) = match work {
+            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(runner, &kernel, job, borrowed > 0)),
+            Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
+            Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, &buffer))),
         };
+        Done { ticket, outputs, borrowed, took }
+    }
+
+    fn run(&self, runner: &mut Runner, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
         let task = if let Writer::Task(number) = job.writer { number } else { 0 };
-        match crash::blaming(task, kernel.name, || runner.run(&kernel, job, audited)) {
+        match crash::blaming(task, kernel.name, || runner.run(kernel, job, audited)) {
             Ok((outputs, took)) => {
                 self.busy_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
-                outputs
+                (outputs, took)
             }
             Err(Failure::Panic(error)) => self.agent.exit_with(Report::Panicked { task, error }),
             Err(Failure::Final(error)) => self.agent.exit_with(Report::Failed { error, bad_input: false }),
         }
     }
 
-    fn deliver(&self, name: Name, buffer: &Buffer) {
+    fn deliver(&self, name: Name, buffer: &Buffer) -> Outputs {
         let (outputs, part) = self.delivery.get().expect("tiles are collected once the part is open");
         let label = self.name_of(name.tile).expect("a node knows its own tiles' names");
         if let Err(error) = outputs.deliver_tile(part, name, &label, buffer, self.launch.settings.dump) {
             self.disk_failed("write the results", format_args!("{error:#}"));
         }
+        Outputs::new()
     }
+}
+
+fn timed(work: impl FnOnce() -> Outputs) -> (Outputs, Duration) {
+    let began = Instant::now();
+    (work(), began.elapsed())
 }
