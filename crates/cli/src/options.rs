@@ -22,7 +22,7 @@ pub struct Options {
     /// machine's memory]
     #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
     pub memory: Option<u64>,
-    /// Each node's bound on bytes that it has asked for and not yet used [default: 256MiB, or 1/4 of --memory if less]
+    /// Each node's bound on bytes that it has asked for and not yet used [default: 64MiB, or 1/4 of --memory if less]
     #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
     pub receive_buffer: Option<u64>,
     /// The aim for the time between saves: seconds, `never`, or `auto` to follow the measured cost of a save

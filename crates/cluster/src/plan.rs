@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sysinfo::{MemoryRefreshKind, System};
 
 /// The default receive buffer, where memory allows.
-pub const RECEIVE_BUFFER: u64 = 256 << 20;
+pub const RECEIVE_BUFFER: u64 = 64 << 20;
 /// The default replay budget, where memory allows.
 pub const REPLAY_BUDGET: u64 = 256 << 20;
 

@@ -191,8 +191,6 @@ impl Links {
     fn add(&mut self, peer: NodeId, stream: Stream) {
         let entry = self.connections.vacant_entry();
         let (token, socket) = (entry.key(), stream.socket());
-        if crate::k!("K_SOCK", 0) > 0 { use std::os::fd::AsRawFd; let v = (crate::k!("K_SOCK", 0) << 10) as i32; unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, (&raw const v).cast(), 4); libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, (&raw const v).cast(), 4); } }
-        if crate::k!("K_CC", 0) > 0 { use std::os::fd::AsRawFd; unsafe { assert_eq!(0, libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_CONGESTION, c"reno".as_ptr().cast(), 4)); let v: u64 = u64::MAX; let one = 1u32; libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, (&raw const v).cast(), 8); _ = one; } }
         let watched = socket
             .set_nonblocking(true)
             .and_then(|()| Ok(epoll::add(self.epoll, socket, EventData::new_u64(token as u64), EventFlags::IN)?));

@@ -45,10 +45,10 @@ const TASK_TIME_A_WORKER: Duration = Duration::from_micros(4);
 /// What tasks are taken to last until some have been timed.
 const UNKNOWN_TASK_TIME: Duration = Duration::from_millis(1);
 
-pub(crate) fn knob(name: &str, default: u64) -> u64 { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default) }
-#[macro_export]
-#[doc(hidden)]
-macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| $crate::node::knob($n, $d)); *V }}; }
+/// Tasks up to this long are short: fetching their records from another core's cache would take about as long.
+const SHORT_TASK: Duration = Duration::from_micros(20);
+/// With this many short tasks ready, the workers are in no hurry for more.
+const PLENTY_READY: usize = 64;
 
 /// Everything that a node's threads share. It lives as long as the process.
 struct Node {
@@ -83,7 +83,8 @@ struct State {
     /// Whether a worker is polling, and so will notice new work by itself.
     polling_worker: bool,
     awake_workers: usize,
-    batch_full: bool,
+    /// Whether the walker waits for a worker to take in its batch.
+    batch_offered: bool,
     /// A moving mean of recent tasks' times.
     task_time: Duration,
     start: Option<ledgerline_core::control::Start>,
@@ -97,6 +98,7 @@ enum Wait {
     Go,
     Drained,
     Window,
+    /// A worker has taken in the batch, or the walker had better do it.
     Taken,
     /// The log of reads is this long.
     Reads(usize),
@@ -106,6 +108,16 @@ enum Wait {
 }
 
 impl State {
+    fn has_short_tasks(&self, count: usize) -> bool {
+        self.task_time <= SHORT_TASK && self.engine.ready_tasks() >= count
+    }
+
+    /// Gives the engine what the walk has found.
+    fn take_in(&mut self, batch: &mut Batch<Kernel>) {
+        self.engine.apply(batch);
+        self.batch_offered = false;
+    }
+
     /// How many workers the lock can feed. More would only fight over it.
     fn useful_workers(&self) -> usize {
         1 + (self.task_time.as_nanos() / TASK_TIME_A_WORKER.as_nanos()) as usize
@@ -119,7 +131,7 @@ impl State {
             Wait::Window => self.engine.window_has_room(),
             Wait::Reads(bytes) => self.engine.reads().len() >= bytes,
             Wait::Computed => self.engine.is_computed(),
-            Wait::Taken => !self.batch_full || self.engine.ready_tasks() < crate::k!("K_READY", 64) as usize || self.task_time > Duration::from_micros(20),
+            Wait::Taken => !(self.batch_offered && self.has_short_tasks(PLENTY_READY)),
             Wait::End => false,
         }
     }

@@ -22,7 +22,7 @@ use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
 use super::links::{Dial, Links, News};
-use super::{Node, SMALL_STACK};
+use super::{Node, PLENTY_READY, SMALL_STACK, UNKNOWN_TASK_TIME};
 
 /// While threads put off sending, the pump's thread looks this often, in case one is held up.
 const TICK: Duration = Duration::from_millis(1);
@@ -33,8 +33,8 @@ const GATHER: Duration = Duration::from_micros(50);
 
 const WAKER: u64 = u64::MAX;
 
+/// How many ticks are still to come: a reminder asks for two.
 const NOT_TICKING: u8 = 0;
-const LAST_TICK: u8 = 1;
 const TICKING: u8 = 2;
 
 pub(super) struct Pump {
@@ -48,7 +48,6 @@ pub(super) struct Pump {
     /// Nanoseconds after the node's birth.
     lease_ends: AtomicU64,
     last_flush: AtomicU64,
-    done_at_tick: AtomicU64,
 }
 
 struct Traffic {
@@ -72,7 +71,6 @@ impl Pump {
             ticking: AtomicU8::new(NOT_TICKING),
             lease_ends: AtomicU64::new(0),
             last_flush: AtomicU64::new(0),
-            done_at_tick: AtomicU64::new(0),
         })
     }
 
@@ -122,9 +120,7 @@ impl Node {
         self.pump.links.lock().open = true;
         self.spawn("pump", SMALL_STACK, move || {
             _ = self.pump.thread.set(thread::current());
-            loop {
-                self.pump_once();
-            }
+            self.pump_for_ever();
         });
     }
 
@@ -136,10 +132,19 @@ impl Node {
         result
     }
 
-    /// Sends what is due now, unless the caller will be back after `busy_for` and more can gather by then.
-    pub(super) fn flush_within(&'static self, busy_for: Duration, now: Instant, backlog: Duration) {
-        let waited = Duration::from_nanos(self.clock(now).saturating_sub(self.pump.last_flush.load(Relaxed)));
-        if waited.saturating_add(busy_for) < Duration::from_micros(crate::k!("K_GATHER", 50)) { self.pump.remind() } else if backlog > Duration::from_micros(crate::k!("K_DELEGATE", 10000000)) { self.pump.last_flush.store(self.clock(now), Relaxed); self.pump.wake() } else { self.flush() }
+    /// Sends what is due, unless the caller will be back after `busy_for` and more can gather by then. A caller
+    /// with a `backlog` of work leaves the sending to the pump's thread, if that has a core.
+    pub(super) fn flush_within(&'static self, busy_for: Duration, backlog: Duration) {
+        let now = self.clock(Instant::now());
+        let waited = Duration::from_nanos(now.saturating_sub(self.pump.last_flush.load(Relaxed)));
+        if waited.saturating_add(busy_for) < GATHER {
+            self.pump.remind();
+        } else if backlog > GATHER && self.launch.spin {
+            self.pump.last_flush.store(now, Relaxed);
+            self.pump.wake();
+        } else {
+            self.flush();
+        }
     }
 
     /// Sends what is due, or leaves that to the thread that has the links.
@@ -154,39 +159,50 @@ impl Node {
     /// Serves the sockets that are ready, without waiting. For an idle worker.
     pub(super) fn poll_sockets(&'static self, now: Instant) {
         self.pump.lease_ends.store(self.clock(now + LEASE), Relaxed);
-        self.serve_sockets(Some(Duration::ZERO), false);
+        self.serve_sockets(Some(Duration::ZERO));
     }
 
-    fn pump_once(&'static self) {
-        let leased = self.pump.lease_ends.load(SeqCst).saturating_sub(self.clock(Instant::now()));
-        if leased > 0 {
-            return thread::park_timeout(Duration::from_nanos(leased));
+    fn pump_for_ever(&'static self) -> ! {
+        let (mut last_tick, mut executed) = (self.born, 0);
+        loop {
+            let (now, ticking) = (Instant::now(), self.pump.ticking.load(SeqCst) != NOT_TICKING);
+            let leased = self.pump.lease_ends.load(SeqCst).saturating_sub(self.clock(now));
+            if ticking && now - last_tick >= TICK {
+                (last_tick, executed) = (now, self.tick(executed));
+            } else if leased > 0 {
+                thread::park_timeout(Duration::from_nanos(leased));
+            } else {
+                self.serve_sockets(ticking.then_some(TICK));
+            }
         }
-        let ticking = self.pump.ticking.load(SeqCst) != NOT_TICKING;
-        self.serve_sockets(ticking.then_some(TICK), true);
     }
 
-    /// Waits up to `timeout` for sockets. With `chores`, it also picks up whatever other threads have put off.
-    fn serve_sockets(&'static self, timeout: Option<Duration>, chores: bool) {
+    /// Picks up whatever other threads have put off. Takes and returns how many tasks had run at the last tick.
+    fn tick(&'static self, executed_before: u64) -> u64 {
+        self.pump.ticking.fetch_sub(1, SeqCst);
+        let mut batch = self.batch.try_lock();
+        let mut state = self.lock();
+        let executed = state.engine.counters().tasks_executed;
+        if executed == executed_before {
+            state.task_time = UNKNOWN_TASK_TIME;
+        }
+        match &mut batch {
+            Some(batch) if batch.is_empty() => {}
+            Some(batch) if !state.has_short_tasks(PLENTY_READY) => state.take_in(batch),
+            _ => self.pump.remind(),
+        }
+        drop((batch, state));
+        self.flush();
+        executed
+    }
+
+    /// Waits up to `timeout` for sockets, or to be woken.
+    fn serve_sockets(&'static self, timeout: Option<Duration>) {
         let mut room = [const { MaybeUninit::<Event>::uninit() }; 64];
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         let events = epoll::wait(self.pump.epoll, &mut room, timeout.as_ref()).map_or(&[][..], |(events, _)| events);
-        if events.is_empty() && !chores {
-            return;
-        }
         if events.is_empty() {
-            _ = self.pump.ticking.fetch_update(SeqCst, SeqCst, |was| Some(was.min(TICKING).saturating_sub(LAST_TICK)));
-        }
-        if chores && events.is_empty() {
-            let batch = self.batch.try_lock().filter(|batch| !batch.is_empty());
-            let mut state = self.lock();
-            let done = state.engine.counters().tasks_executed;
-            if self.pump.done_at_tick.swap(done, Relaxed) == done {
-                state.task_time = super::UNKNOWN_TASK_TIME;
-            }
-            if let Some(mut batch) = batch && !state.batch_full {
-                state.engine.apply(&mut batch);
-            }
+            return;
         }
         let mut traffic = self.pump.links.lock();
         for &Event { flags, data, .. } in events.iter().filter(|event| { event.data }.u64() != WAKER) {

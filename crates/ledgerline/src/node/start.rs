@@ -70,13 +70,13 @@ fn config(launch: &Launch) -> Config {
     Config {
         me: launch.node,
         nodes: launch.nodes,
-        window: crate::k!("K_WINDOW", WINDOW as u64) as usize,
-        receive_buffer: crate::k!("K_RB", 256) << 20,
+        window: WINDOW,
+        receive_buffer: settings.receive_buffer,
         memory: settings.memory,
-        copy_budget: crate::k!("K_COPY", 32) << 20,
+        copy_budget: COPY_BUDGET,
         replay_budget: settings.replay_budget,
         relay_bytes: RELAY_BYTES,
-        relay_fanout: crate::k!("K_FAN", 4) as usize,
+        relay_fanout: RELAY_FANOUT,
         rules: Rules::ALL,
     }
 }
@@ -85,8 +85,17 @@ impl Node {
     fn new(launch: Launch, agent: &'static Agent) -> io::Result<Self> {
         // Until the save is restored, the engine is an empty one that takes no cuts.
         let engine = Engine::new(config(&launch), None, u64::MAX);
-        let state =
-            State { engine, walker_waits: None, sleeping_workers: 0, polling_worker: false, awake_workers: 0, task_time: super::UNKNOWN_TASK_TIME, batch_full: false, start: None, go: false };
+        let state = State {
+            engine,
+            walker_waits: None,
+            sleeping_workers: 0,
+            polling_worker: false,
+            awake_workers: 0,
+            task_time: super::UNKNOWN_TASK_TIME,
+            batch_offered: false,
+            start: None,
+            go: false,
+        };
         Ok(Self {
             born: Instant::now(),
             agent,

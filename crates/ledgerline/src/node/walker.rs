@@ -1,7 +1,7 @@
 //! The program's own thread on a node: it walks the list and feeds the engine.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{anyhow, bail};
 use ledgerline_core::TileId;
@@ -17,9 +17,8 @@ use crate::kernel::Kernel;
 use crate::outputs::Outputs;
 use crate::{Error, Result};
 
-/// The engine takes in this many of the walk's findings at a time: enough to pay for its lock, and few enough not
-/// to hold the workers up.
-const BATCH: usize = 64;
+/// The engine takes in this many of the walk's findings at a time, which pays for waking the walker.
+const BATCH: usize = 512;
 
 pub(super) struct Walker {
     node: &'static Node,
@@ -45,40 +44,32 @@ impl Walker {
     }
 
     /// Hands the batch over if it is large enough.
+    ///
+    /// While the workers have plenty of short tasks, one of them takes it in just before it is needed. Its records
+    /// are then made in that core's cache, and are still there when they are used.
     fn gather(&self, batch: MutexGuard<Batch<Kernel>>) {
-        if batch.len() >= crate::k!("K_BATCH", 512) as usize {
-            let node = self.node;
-            if crate::k!("K_TAKE", 1) > 0 {
-                let mut state = node.lock();
-                if !state.has_come(Wait::Taken) || { state.batch_full = true; !state.has_come(Wait::Taken) } {
-                    drop((state, batch));
-                    node.wait_for(Wait::Taken);
-                    let batch = node.batch.lock();
-                    node.lock().batch_full = false;
-                    if !batch.is_empty() { self.hand_over(batch, None); }
-                    return;
-                }
-                state.batch_full = false;
-            }
-            self.hand_over(batch, None);
-        } else {
-            drop(batch);
-            self.node.pump.remind();
+        let (node, full) = (self.node, batch.len() >= BATCH);
+        drop(batch);
+        if !full {
+            return node.pump.remind();
         }
+        node.lock().batch_offered = true;
+        node.wait_for(Wait::Taken);
+        self.hand_over(node.batch.lock(), None);
     }
 
     /// Gives the engine the batch, and waits for `wait`, or else for room in the window.
     fn hand_over(&self, mut batch: MutexGuard<Batch<Kernel>>, wait: Option<Wait>) {
         let node = self.node;
         let mut state = node.lock();
-        state.engine.apply(&mut batch);
+        state.take_in(&mut batch);
         drop(batch);
         node.dispatch(&mut state);
         let wait = wait.or(state.engine.window_is_full().then_some(Wait::Window)).filter(|&wait| !state.has_come(wait));
         let to_send = state.engine.has_messages();
         drop(state);
         if to_send {
-            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Instant::now(), Duration::ZERO);
+            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Duration::ZERO);
         }
         if let Some(wait) = wait {
             node.wait_for(wait);

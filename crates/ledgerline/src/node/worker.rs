@@ -9,7 +9,7 @@ use ledgerline_core::job::{Job, Outputs, Writer};
 use ledgerline_core::{Buffer, Name};
 use parking_lot::MutexGuard;
 
-use super::{Node, State, crash};
+use super::{Node, PLENTY_READY, State, UNKNOWN_TASK_TIME, crash};
 use crate::kernel::{Failure, Kernel, Runner};
 
 /// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
@@ -43,9 +43,11 @@ impl Node {
                 self.sleep(&mut state);
                 continue;
             }
-            if state.batch_full && state.engine.ready_tasks() < 2 * crate::k!("K_READY", 64) as usize && !state.engine.window_is_full() && let Some(mut batch) = self.batch.try_lock() {
-                state.engine.apply(&mut batch);
-                state.batch_full = false;
+            if state.batch_offered
+                && !state.has_short_tasks(2 * PLENTY_READY)
+                && let Some(mut batch) = self.batch.try_lock()
+            {
+                state.take_in(&mut batch);
             }
             let work = state.engine.next_work();
             let audit = match &work {
@@ -65,13 +67,13 @@ impl Node {
                 (None, _) => {}
                 (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
                 (Some(_), Work::Run(_, Some(kernel), _)) => {
-                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), Instant::now(), backlog);
+                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), backlog);
                 }
                 (Some(_), _) => self.flush(),
             }
             let Done { ticket, outputs, borrowed, took } = self.perform(&mut runner, work, audit);
             state = self.lock();
-            state.task_time = (state.task_time * 7 + took.min(super::UNKNOWN_TASK_TIME)) / 8;
+            state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
             if borrowed > 0 {
                 state.engine.give_back(borrowed);
             }
