@@ -56,7 +56,7 @@ trusted the membership on the member's own disk to say whom to ask. A founder's 
 the only voter, so it asked nobody and led. We had listed that as a limit of very old backups, and missed that one bad
 bit early in the file has the same effect. Now the file is rewritten at each change of membership, so its first record
 always has the newest. And a sole voter first listens for callers, for 1 s, or for the grace if its disk is not trusted.
-After that 120 of 120 seeds passed.
+After that 120 of 120 seeds passed, and so did 80 more with three and five voters and a snapshot every 15 entries.
 
 On a 32-core machine at a load average of about 50, in the dev profile: founding a group and committing a first command
 took 11 to 25 ms (5 tries). From stopping the leader to the next commit took 2.08 to 2.39 s (8 tries). There was no

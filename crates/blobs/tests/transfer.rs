@@ -25,6 +25,8 @@ struct Agent {
     address: SocketAddr,
     /// Links are cut after this many milliseconds.
     patience: Arc<AtomicUsize>,
+    /// How many links it has accepted.
+    links: Arc<AtomicUsize>,
 }
 
 impl World {
@@ -38,9 +40,16 @@ impl World {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let store = Store::open(self.path(&address.port().to_string()), address, Dialer::new(&self.machine).unwrap());
-        let agent = Agent { store: store.unwrap(), address, patience: Arc::new(AtomicUsize::new(1 << 30)) };
+        let agent = Agent {
+            store: store.unwrap(),
+            address,
+            patience: Arc::new(AtomicUsize::new(1 << 30)),
+            links: Arc::default(),
+        };
         let (store, patience, machine) = (agent.store.clone(), agent.patience.clone(), self.machine.clone());
+        let links = agent.links.clone();
         let handle = move |_, link| {
+            links.fetch_add(1, Ordering::SeqCst);
             let (store, patience) = (store.clone(), Duration::from_millis(patience.load(Ordering::SeqCst) as u64));
             link::within(patience, async move { store.serve(link).await })
         };
@@ -163,6 +172,26 @@ async fn many_machines_fetch_at_once_while_some_relays_fail() {
     let sources = [source.address];
     try_join_all(agents.iter().chain(&agents).map(|agent| agent.store.fetch(blob, &sources))).await.unwrap();
     assert!(agents.iter().all(|agent| Blob::of_file(&agent.store.path(blob)).unwrap() == blob));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_busy_source_refers_further_machines_to_its_receivers() {
+    let world = World::new();
+    let (source, relay, late) = (world.agent().await, world.agent().await, world.agent().await);
+    // It is larger than any socket buffer, so a receiver that reads nothing keeps its place.
+    let (path, blob) = world.file(64 << 20);
+    source.store.import(&path).await.unwrap();
+    relay.store.import(&path).await.unwrap();
+    let mut stalled = Vec::new();
+    for _ in 0..2 {
+        let mut link = Dialer::new(&world.machine).unwrap().dial(source.address, link::Service::Blobs).await.unwrap();
+        let (get, go) = ((0u8, blob, Some(relay.address)), 0u8);
+        assert_eq!(link.call::<u8>(&get, 100, Duration::from_secs(300)).await.unwrap(), go);
+        stalled.push(link);
+    }
+    late.store.fetch(blob, &[source.address]).await.unwrap();
+    assert!(late.store.has(blob));
+    assert_eq!(relay.links.load(Ordering::SeqCst), 1);
 }
 
 #[tokio::test]

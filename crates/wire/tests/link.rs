@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 
 use ledgerline_wire::credentials::{Credentials, Role};
+use ledgerline_wire::frame;
 use ledgerline_wire::link::{self, Dialer, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -79,6 +80,17 @@ async fn a_modeler_can_neither_issue_nor_serve() {
     assert!(modeler.issue(Role::Machine).is_err());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     assert!(link::serve(listener, &modeler, |_, _| async { Ok(()) }).await.is_err());
+}
+
+#[tokio::test]
+async fn the_async_reader_refuses_what_the_blocking_one_does() {
+    let whole = frame::encode(&[7u8; 20]).unwrap();
+    let (newer, oversized) = ([&[frame::VERSION + 1], &whole[1..]].concat(), frame::encode(&[7u8; 21]).unwrap());
+    for bytes in [&whole[..], &whole[..3], &whole[..9], &newer, &oversized] {
+        let read = frame::read_async::<[u8; 20]>(&mut { bytes }, 20).await.map_err(|error| error.kind());
+        assert_eq!(read, frame::read(&mut { bytes }, 20).map_err(|error| error.kind()));
+        assert_eq!(read.is_ok(), bytes == whole);
+    }
 }
 
 #[test]
