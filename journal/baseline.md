@@ -1,0 +1,38 @@
+# The baseline
+
+The tag `baseline` is commit `19c1bec5a6b0f359e6279de396cbc2540c6ce775`: the first at which the main job ran on a
+cluster, met its known answers, and survived a lost owner. All later timings are against it.
+
+It is not a naive version. Replay, relays, several steps in a task and the vector kernel were designed in from the
+start, because adding them later would have meant rewriting the engine and the solver. So gains over it are smaller
+than gains over a first draft would have been.
+
+## Its times
+
+An otherwise idle virtual machine with 32 AMD EPYC vCPUs. `run_seconds`, three runs each, one worker a node.
+
+| case | seconds |
+| --- | --- |
+| Missoula, 16 nodes, saving on | 4.50, 2.90, 2.83 |
+| Missoula, 16 nodes, saving off | 2.84, 2.86, 2.78 |
+| `basin size=65536`, 8 nodes, saving off like all below | 0.092, 0.108, 0.080 |
+| `cholesky n=96 size=8192 p=2 q=4`, 8 nodes | 0.108, 0.110, 0.099 |
+| `zipf`, 8 nodes | 0.567, 0.610, 0.494 |
+| `pair`, 2 nodes | 0.321, 0.307, 0.297 |
+| `skip tasks=1000000`, 8 nodes | 0.337, 0.340, 0.278 |
+| `stencil width=8`, 8 nodes | 0.073, 0.070, 0.092 |
+| `basin`, 8 nodes | 3.76, 3.55, 2.17 |
+| `cholesky n=32 p=2 q=4`, 8 nodes | 0.81, 1.21, 1.10 |
+| `fanout`, 8 nodes | 0.195, 0.198, 0.249 |
+
+The first Missoula run also paid for a cold machine.
+
+## What was checked at it
+
+On a heavily loaded machine, so these times mean little:
+
+- Missoula took 5,809 steps, and 16.7 s sequentially. On 16 nodes, with one killed and its disk deleted at 10,944 of
+  13,620 tasks, it gave the same bytes in all four rasters, the picture and the ledger, and redid 3 tasks by the
+  counters that the lost node had last reported.
+- `pair tiles=2000 rounds=3 size=2097152 work=300000` with a 64 MiB receive buffer: the receiver's peak resident
+  memory was 58 MiB.

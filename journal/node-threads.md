@@ -1,0 +1,60 @@
+# Who does what in a node
+
+The problem: waking a sleeping thread costs 25 to 50 µs on the test machine, and the target for the smallest efficient
+task was under 90 µs. A design with one event-loop thread that owns the engine has three wake-ups between one task's
+end and its remote reader's start. So the engine is under a lock, and whoever changes it does what has become due. A
+worker writes its own results to the socket, and an idle worker with a core of its own polls the sockets for 1 ms while
+the pump's thread stands aside. That gave about 35 µs a step for `stencil` with no work, against StarPU's 150.
+
+The options below are all in the commit "Put the node's scheduling choices behind switches, to time them". Times are
+`run_seconds` in ms on an idle 32-vCPU machine, as the median of three runs. Differences under about 10% are noise.
+
+## Who takes in the walk's findings
+
+At first the walker did, 64 at a time. One node with one worker then took 3.4 µs a task on `zipf`, where plain C takes
+1.1. The profile was flat, and its top entries were each the first touch of some record: the walker's core had written
+it, up to 16,384 tasks earlier.
+
+| option | `basin` 64 KiB | `cholesky` 8 KiB | `zipf` | `pair` | `skip` | `zipf`, 1 node |
+| --- | --- | --- | --- | --- | --- | --- |
+| the walker, 64 at a time | 86 | 109 | 558 | 272 | 282 | 727 |
+| the same, window 2,048 | 87 | 106 | 439 | 253 | 282 | 691 |
+| **a worker, 512 at a time, when it runs low** | 85 | 98 | 559 | 222 | 215 | 487 |
+| the same, and the worker polls sockets between tasks | 107 | 102 | 770 | 349 | 240 | 481 |
+
+- Wrong guess: that the window's size was the cause. Shrinking it did little on one node. It helped `zipf` on eight, but
+  a small window makes a reader keep copies whose overwrite it has not yet seen, which breaks the memory target.
+- Wrong guess: that keeping *all* engine work on the worker's core would win. Reading sockets there costs more than the
+  cache misses that it saves.
+
+## Who sends
+
+A worker that has a backlog now wakes the pump's thread to send, at most every 50 µs, and otherwise sends itself.
+
+| option | `basin` 64 KiB | `cholesky` 8 KiB | `zipf` | `pair` | `stencil` |
+| --- | --- | --- | --- | --- | --- |
+| the worker always, system's TCP (BBR) | 82 | 96 | 514 | 269 | 83 |
+| the worker always, Reno on loopback | 75 | 96 | 526 | 267 | 71 |
+| **the pump's thread under backlog, Reno** | 69 | 96 | 499 | 250 | 75 |
+| gather for 150 µs, window 4,096, Reno | 69 | 91 | 511 | 276 | 70 |
+
+## How many workers are awake
+
+With the default of 32 workers on one node, `skip` (3 million tasks of 50 ns) took 18.5 s on a loaded machine, where 41
+nodes took 0.8 s: the workers spent their time on the lock. Now one worker is awake for each 4 µs of mean task time. If
+no task ends within a millisecond, the mean is forgotten and the rest wake, so a long task after short ones costs 2 ms.
+
+## Tile memory
+
+`malloc` with 64-byte alignment left a producer with 525 MiB resident under `--memory 64MiB`. The pool of size classes
+on huge pages fixed that. On `cholesky` with 2 MiB tiles, zeroing fresh pages was still over 40% of the pump thread's
+time, so the default receive buffer went from 256 to 64 MiB.
+
+| `cholesky n=32`, 2 MiB | runs, ms |
+| --- | --- |
+| receive buffer 256 MiB | 804, 844, 838 |
+| 32 MiB | 746, 1038, 741 |
+| 32 MiB, and 512 KiB socket buffers | 693, 1021, 976 |
+| 64 MiB, and an 8 MiB copy budget | 1027, 1166, 1020 |
+
+The smaller buffer is no faster beyond the noise, but it uses less memory. The smaller copy budget is slower.
