@@ -81,13 +81,13 @@ class Bench:
         words: Words = [self.command, "run", "--out", self.out, *options.split(), *what]
         with contextlib.closing(MemoryWatch()) as watch:
             self.call(words, watch.start if watch_memory else lambda _: None)
-        return Result(*self._results(), resident_bytes=sum(watch.peaks.values()))
+        return Result(*self.results(), resident_bytes=sum(watch.peaks.values()))
 
     def run_peer(self, options: str, tasks: Path, nodes: int) -> Result:
         assert self.peers
         peer, *flags = options.split()
         self.call([sys.executable, self.peers / "run.py", peer, tasks, "--nodes", nodes, "--out", self.out, *flags])
-        report, tiles = self._results()
+        report, tiles = self.results()
         return Result(report, tiles, report["peak_rss_bytes"])
 
     def status_after(self, options: str, what: Words) -> tuple[Result, dict[str, Any]]:
@@ -103,7 +103,7 @@ class Bench:
         rounds = [{name: run() for name, run in contenders.items()} for _ in range(self.repeats)]
         return {name: [results[name] for results in rounds] for name in contenders}
 
-    def _results(self) -> tuple[dict[str, Any], Tiles]:
+    def results(self) -> tuple[dict[str, Any], Tiles]:
         with (self.out / "tiles.jsonl").open(encoding="utf-8") as file:
             tiles = [(line["tile"], line["version"], line["stamp"], line["xxh3"]) for line in map(json.loads, file)]
         return json.loads((self.out / "report.json").read_text(encoding="utf-8")), tiles

@@ -62,6 +62,8 @@ pub enum Up {
     Event(RunId, host::Event),
     /// All of its files, now and then.
     Files(Vec<Blob>),
+    /// It has fetched this file for a run.
+    Fetched(Blob),
     Answer(u64, Result<Answer, String>),
 }
 

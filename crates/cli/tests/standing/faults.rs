@@ -15,9 +15,9 @@ use crate::support::{Ended, List, Scene, Status, signal, wait_for};
 const FREE: u64 = 200;
 
 /// Run 1, held soon after its first `FREE` tasks.
-struct Held<'a> {
+pub struct Held<'a> {
     scene: &'a Scene,
-    cluster: StandIn<'a>,
+    pub cluster: StandIn<'a>,
     list: List,
     /// The most that any status has said was saved.
     saved: u64,
@@ -25,14 +25,18 @@ struct Held<'a> {
 
 impl<'a> Held<'a> {
     /// Starts a cluster and a run, and waits until the tasks before the brake are saved.
-    fn start(scene: &'a Scene, cluster: &str, run: &str) -> Self {
+    pub fn start(scene: &'a Scene, cluster: &str, run: &str) -> Self {
         Self::on(scene, StandIn::up(scene, cluster), run)
     }
 
     fn on(scene: &'a Scene, cluster: StandIn<'a>, run: &str) -> Self {
         let list = List::ring(8, 16384, 1000);
         // The brake is a folder in the scene, so the program must run there.
-        script(scene, "model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, FREE)));
+        script(
+            scene,
+            "model",
+            &format!("echo 'said once'\ncd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, FREE)),
+        );
         assert_eq!(cluster.json("ana", &format!("submit --save-every 0.2 {run} ./model")), 1);
         let mut held = Self { scene, cluster, list, saved: 0 };
         held.until_saved_beyond(FREE);
@@ -41,7 +45,7 @@ impl<'a> Held<'a> {
 
     /// Waits for a status that `wanted` accepts. Every look also checks that nothing saved has been lost.
     #[track_caller]
-    fn until(&mut self, what: &str, wanted: impl Fn(&Status) -> bool) -> Status {
+    pub fn until(&mut self, what: &str, wanted: impl Fn(&Status) -> bool) -> Status {
         wait_for(what, || {
             let json = self.cluster.json("ana", "ps 1 --json");
             let now = Status::deserialize(&json).unwrap();
@@ -53,19 +57,19 @@ impl<'a> Held<'a> {
     }
 
     #[track_caller]
-    fn until_saved_beyond(&mut self, tasks: u64) -> Status {
+    pub fn until_saved_beyond(&mut self, tasks: u64) -> Status {
         self.until("a save", |now| now.state == "running" && now.tasks_saved > tasks && now.short_of_copies == 0)
     }
 
     /// Waits until the run saves again with no node on `machine`.
     #[track_caller]
-    fn until_going_without(&mut self, machine: usize) {
+    pub fn until_going_without(&mut self, machine: usize) {
         let name = Some(self.cluster.machines[machine].name.clone());
         self.until("the nodes to move", |now| now.state == "running" && now.nodes.iter().all(|it| it.machine != name));
         self.until_saved_beyond(self.saved);
     }
 
-    fn machine_of(&self, status: &Status, node: usize) -> usize {
+    pub fn machine_of(&self, status: &Status, node: usize) -> usize {
         let name = status.nodes[node].machine.as_ref().unwrap();
         self.cluster.machines.iter().position(|machine| machine.name == *name).unwrap()
     }
@@ -77,7 +81,7 @@ impl<'a> Held<'a> {
 
     /// Lets the run end, and checks that it is right and did not start from zero.
     #[track_caller]
-    fn finish(self) -> Ended {
+    pub fn finish(self) -> Ended {
         self.scene.release();
         let ended = self.cluster.ask("ana", "wait 1 --out out").right(&self.list);
         assert!(ended.count("tasks_executed") < self.list.tasks() + FREE);
@@ -183,23 +187,6 @@ fn a_leader_that_is_cut_off_changes_nothing_and_the_rest_go_on() {
     }
     assert_eq!(run.cluster.runs(), 2);
     run.cluster.ask("ana", "fetch 2 --out out").right(&small);
-    run.finish();
-}
-
-#[test]
-fn a_node_is_moved_and_the_leader_drains_and_leaves() {
-    let scene = Scene::new();
-    let mut run = Held::start(&scene, "--machines 4", "--nodes 4");
-    let before = run.until_saved_beyond(0).nodes[1].machine.clone();
-    run.cluster.ask("ben", "move 1 1").says(2, &["belongs to ana"]);
-    run.cluster.ask("ana", "move 1 1").says(0, &[]);
-    run.until("the move", |now| now.state == "running" && now.nodes[1].machine != before);
-    let leader = run.cluster.leader();
-    run.cluster.ask("ana", &format!("cluster drain m{leader}")).says(2, &["only the admin"]);
-    run.cluster.ask("admin", &format!("cluster drain m{leader}")).says(0, &[]);
-    run.until_going_without(leader);
-    run.cluster.ask("admin", &format!("cluster leave m{leader}")).says(0, &[]);
-    assert_eq!([run.cluster.count_machines("up"), run.cluster.count_machines("voter")], [3, 3]);
     run.finish();
 }
 

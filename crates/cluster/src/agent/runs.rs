@@ -185,13 +185,17 @@ impl Runs {
     }
 
     /// Fetches the run's files and lays them out, once a node waits for that.
-    fn prepare(&self, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) -> Preparing {
+    fn prepare(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
+        let runs = Arc::downgrade(self);
         let prepare = async move {
             let mut sources = sources.into_iter();
             for file in spec.package.files.iter().filter(|file| !file.shared) {
                 let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.plan.stall_timeout);
                 fetched.await.map_err(|unready| unready.about(&file.path))?;
+                if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
+                    let _ = uplink.send(Up::Fetched(file.blob));
+                }
             }
             blocking(move || {
                 disk::create_durably(&dir)?;

@@ -122,6 +122,7 @@ impl Leader {
                         .into_iter()
                         .zip([event])
                         .for_each(|(run, event)| run.tell(Input::Event(session.id, event))),
+                    Up::Fetched(blob) => live.files.set(session.id, blob, true),
                     Up::Files(files) => live.files.listed(session.id, files),
                     Up::Answer(number, answer) => {
                         drop(session.unanswered.lock().remove(&number).map(|to| to.send(answer)))

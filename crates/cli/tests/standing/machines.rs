@@ -1,0 +1,127 @@
+//! Machines that join, drain, leave and vanish, under runs and their results.
+
+use std::fs;
+use std::net::TcpListener;
+
+use serde_json::Value;
+
+use crate::faults::Held;
+use crate::stand_in::{StandIn, script};
+use crate::support::{List, Run, Scene, is_alive, signal, wait_for};
+
+#[test]
+fn a_node_is_moved_and_the_leader_drains_and_leaves() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 4", "--nodes 4");
+    let before = run.until_saved_beyond(0).nodes[0].machine.clone();
+    run.cluster.ask("ben", "move 1 0").says(2, &["belongs to ana"]);
+    run.cluster.ask("ana", "move 1 4").says(2, &["has no node 4"]);
+    run.cluster.ask("ana", "move 1 0").says(0, &["node 0 now runs on"]);
+    run.until("the move", |now| now.state == "running" && now.nodes[0].machine != before);
+
+    let leader = run.cluster.leader();
+    run.cluster.ask("ana", &format!("cluster drain m{leader}")).says(2, &["only the admin"]);
+    run.cluster.ask("admin", "cluster drain nowhere").says(2, &["no machine \"nowhere\""]);
+    run.cluster.ask("admin", &format!("cluster drain m{leader}")).says(0, &["is empty"]);
+    run.until_going_without(leader);
+    run.cluster.ask("admin", &format!("cluster undrain m{leader}")).says(0, &["takes work again"]);
+    run.cluster.ask("admin", &format!("cluster leave m{leader}")).says(0, &["has left"]);
+    assert_eq!([run.cluster.count_machines("up"), run.cluster.count_machines("voter")], [3, 3]);
+    wait_for("its agent to stop", || (!is_alive(run.cluster.machines[leader].pid)).then_some(()));
+    assert_eq!(run.cluster.ask("ana", "logs 1").output.matches("said once").count(), 1);
+    run.finish();
+}
+
+#[test]
+fn results_and_the_registry_outlast_every_machine_that_first_held_them() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 5));
+    let cluster = StandIn::up(&scene, "--machines 3 --voters 3 --replace-voter 1");
+    cluster.ask("ana", &format!("submit --nodes 3 --out out {}", scene.tasks(&list))).exact(&list);
+    let (mut newcomers, mut seeds) = (Vec::new(), Vec::new());
+    for (number, old) in cluster.machines.iter().enumerate() {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let (name, seed) = (format!("new-{}", old.name), old.address.port());
+        let agent = format!(
+            "agent --dir {name} --name {name} --credentials cluster/machine.pem --listen localhost:{port} \
+             --join localhost:{seed} --cores 2 --voters 3 --replace-voter 1"
+        );
+        newcomers.push(Run::start(&scene, scene.command(&agent)));
+        seeds.push(format!("localhost:{port}"));
+        let status = || cluster.json("ana", &format!("cluster status --json --cluster {}", seeds.join(",")));
+        let count = |status: &Value, wanted: &dyn Fn(&Value) -> bool| {
+            status["machines"].as_array().unwrap().iter().filter(|machine| wanted(machine)).count()
+        };
+        wait_for("the newcomer", || (count(&status(), &|machine| machine["up"] == true) == 4).then_some(()));
+        cluster.kill(&[number]);
+        fs::remove_dir_all(&old.dir).unwrap();
+        wait_for("its vote and its files to be made up for", || {
+            let status = status();
+            let is_gone =
+                |machine: &Value| machine["name"] == *old.name && machine["up"] == false && machine["voter"] == false;
+            let voters = count(&status, &|machine| machine["up"] == true && machine["voter"] == true);
+            (count(&status, &is_gone) == 1 && voters == 3 && status["short_of_copies"] == 0).then_some(())
+        });
+    }
+    let reach = format!("--cluster {}", seeds.join(","));
+    cluster.ask("admin", &format!("cluster leave m0 {reach}")).says(0, &["has left"]);
+    cluster.ask("ana", &format!("fetch 1 --out out {reach}")).exact(&list);
+}
+
+#[test]
+fn a_machine_that_wakes_after_it_was_replaced_has_its_nodes_killed_and_gets_longer() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 4 --voters 3", "--nodes 4");
+    let (before, leader) = (run.until_saved_beyond(0), run.cluster.leader());
+    let node = (0..4).find(|&node| run.machine_of(&before, node) != leader).unwrap();
+    let sleeper = run.machine_of(&before, node);
+    signal(run.cluster.machines[sleeper].pid, libc::SIGSTOP);
+    run.until_going_without(sleeper);
+    signal(run.cluster.machines[sleeper].pid, libc::SIGCONT);
+    wait_for("the stale node to end", || (!is_alive(before.nodes[node].pid())).then_some(()));
+    wait_for("a longer time-out", || {
+        let status = run.cluster.json("ana", "cluster status --json");
+        status["machines"][sleeper]["silence_seconds"].as_f64().filter(|&seconds| seconds >= 8.0)
+    });
+    run.finish();
+}
+
+#[test]
+fn runs_queue_for_memory_and_one_that_crashes_harms_no_other() {
+    let scene = Scene::new();
+    let run = Held::start(&scene, "--machines 3 --memory 2GiB", "--nodes 3");
+    script(&scene, "crash", "echo 'out of luck' >&2\nexit 7");
+    assert_eq!(run.cluster.json("ben", "submit --nodes 3 --memory 2GiB ./crash"), 2);
+    run.cluster.ask("ben", "submit --nodes 3 --out out ./crash").failed(1, &["code 7", "out of luck"]);
+    assert_eq!(run.cluster.json("ben", "ps 2 --json")["state"], "queued");
+    scene.release();
+    assert_eq!(run.cluster.json("ana", "wait 1 --json")["recoveries"], 0);
+    run.cluster.ask("ben", "wait 2").says(1, &["out of luck"]);
+    run.finish();
+}
+
+#[test]
+fn a_removed_run_leaves_nothing_on_any_disk() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
+    let cluster = StandIn::up(&scene, "--machines 4");
+    cluster.ask("ana", &format!("submit --nodes 4 --out out {}", scene.tasks(&list))).exact(&list);
+    let entries = |folder| cluster.machines.iter().flat_map(move |it| fs::read_dir(it.dir.join(folder))).flatten();
+    assert_eq!(entries("files/v1").count(), 2 * 4 + 4 * 2, "two inputs on every machine, and two copies of each part");
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the disks to empty", || {
+        ["runs", "logs", "files/v1"].into_iter().flat_map(entries).next().is_none().then_some(())
+    });
+}
+
+#[test]
+fn an_agent_that_is_set_up_wrongly_says_so() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let agent = |options: &str| scene.ledgerline(&format!("agent --listen 127.0.0.1:{port} {options}"));
+    let join = format!("--credentials cluster/machine.pem --join {}", cluster.machines[0].address);
+    agent("--dir new --credentials cluster/machine.pem").says(2, &["--join", "--found"]);
+    agent("--dir new --credentials cluster/ana.pem --found").says(2, &["needs a machine's"]);
+    agent(&format!("--dir new {join} --node-ports 9-1")).says(2, &["give a range"]);
+    agent(&format!("--dir cluster/m1 {join}")).says(1, &["another agent is using"]);
+    agent(&format!("--dir new {join} --name m1")).says(1, &["is called m1 too"]);
+}
