@@ -1,9 +1,12 @@
 //! Which waiting runs start, and on which machines. It has no I/O, and knows no run's length in advance.
 //!
-//! Owners take turns: the one who holds the fewest cores goes first, with their oldest run that fits. So a wide run
-//! could be overtaken for ever by narrow ones. To prevent that, the first run in turn that doesn't fit becomes the
-//! *head*. Once it has been overtaken enough, it reserves: later runs may take only what it won't need, so it starts
-//! at the latest when the runs that were under way at that moment have ended.
+//! Owners take turns, each with their oldest run that fits. Those who hold the fewest cores go first, and of them those
+//! who were not served lately. Then the widest run goes first, because narrow ones can fill the gaps that wide ones
+//! leave, and not the other way round.
+//!
+//! That alone could leave a run waiting for ever. So one run is the *head*: the oldest of the owner who has gone
+//! longest unserved. It starts as soon as it fits. Once it has been overtaken enough, it reserves: later runs may take
+//! only what it won't need, so it starts at the latest when the runs that were under way at that moment have ended.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
@@ -16,7 +19,7 @@ use crate::protocol::RunId;
 
 /// The head reserves once runs with this many times the cluster's cores have overtaken it. Reserving leaves cores
 /// idle, so this trades their use against a wide run's wait.
-const OVERTAKING: u64 = 8;
+const OVERTAKING: u64 = 16;
 /// Or once it has waited this long, on a cluster where few runs start.
 const PATIENCE: Duration = Duration::from_secs(1800);
 
@@ -126,22 +129,27 @@ impl Queue {
         for demand in waiting.iter().filter(|demand| Some(demand.run) != served) {
             lines.entry(&demand.owner).or_default().push_back(demand);
         }
-        while let Some((&owner, line)) = lines.iter_mut().min_by_key(|(owner, line)| (round.turn(owner), line[0].run)) {
+        // An owner was served lately if fewer runs have started since than half the number of owners who wait.
+        let newest = situation.last_served.values().copied().max().unwrap_or(0);
+        let lately = newest.saturating_sub((lines.len() as u64).div_ceil(2));
+        let turn = |round: &Round, next: &Demand| {
+            let (held, served) = round.standing(&next.owner);
+            (held, served.saturating_sub(lately), Reverse(next.cores()), served, next.run)
+        };
+        while let Some((&owner, line)) = lines.iter_mut().min_by_key(|(_, line)| turn(&round, line[0])) {
             let demand = line.pop_front().expect("an empty line is removed");
             if line.is_empty() {
                 lines.remove(owner);
             }
             self.consider(demand, &mut round);
         }
+        self.head = self.head.take().or_else(|| round.next_head());
         round.started
     }
 
     fn consider(&mut self, demand: &Demand, round: &mut Round) {
         let Situation { capacity, now, .. } = round.situation;
         let Some(allotment) = (demand.cores() <= round.free_cores).then(|| demand.place(&round.free)).flatten() else {
-            if self.head.is_none() && demand.place(capacity).is_some() {
-                self.head = Some(Head { demand: demand.clone(), since: *now, overtaken_by_cores: 0, latecomers: None });
-            }
             return;
         };
         if let Some(head) = &mut self.head {
@@ -191,8 +199,17 @@ impl<'a> Round<'a> {
         Self { situation, free_cores: cores(&free), free, left_for_head, held, started: Vec::new() }
     }
 
-    /// Lower goes first.
-    fn turn(&self, owner: &str) -> (u64, u64) {
+    fn next_head(&self) -> Option<Head> {
+        let Situation { capacity, waiting, now, .. } = self.situation;
+        let started: HashSet<RunId> = self.started.iter().map(|(run, _)| *run).collect();
+        let mut left: Vec<&Demand> = waiting.iter().filter(|demand| !started.contains(&demand.run)).collect();
+        left.sort_by_cached_key(|demand| self.standing(&demand.owner));
+        let demand = left.into_iter().find(|demand| demand.place(capacity).is_some())?.clone();
+        Some(Head { demand, since: *now, overtaken_by_cores: 0, latecomers: None })
+    }
+
+    /// The cores that an owner holds, and when they were last served.
+    fn standing(&self, owner: &str) -> (u64, u64) {
         (self.held.get(owner).copied().unwrap_or(0), self.situation.last_served.get(owner).copied().unwrap_or(0))
     }
 

@@ -72,8 +72,9 @@ fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    // It arrives, is overtaken by two cores a tick until it reserves, and waits for the runs under way.
-    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 10 + OVERTAKING * 16 / 2 + 5);
+    // It is the head from the tick after it arrives, is overtaken by two cores a tick until it reserves, and then
+    // waits for the runs under way.
+    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 11 + OVERTAKING * 16 / 2 + 5);
 }
 
 #[test]
