@@ -93,10 +93,11 @@ fn runs_queue_for_memory_and_one_that_crashes_harms_no_other() {
     assert_eq!(run.cluster.json("ben", "submit --nodes 3 --memory 2GiB ./crash"), 2);
     run.cluster.ask("ben", "submit --nodes 3 --out out ./crash").failed(1, &["code 7", "out of luck"]);
     assert_eq!(run.cluster.json("ben", "ps 2 --json")["state"], "queued");
+    let second = Run::start(&scene, run.cluster.command("ben", "wait 2"));
     scene.release();
-    assert_eq!(run.cluster.json("ana", "wait 1 --json")["recoveries"], 0);
-    run.cluster.ask("ben", "wait 2").says(1, &["out of luck"]);
-    run.finish();
+    second.wait().says(1, &["out of luck"]);
+    let first = run.cluster.json("ana", "wait 1 --json");
+    assert_eq!((first["state"].as_str(), first["recoveries"].as_u64()), (Some("complete"), Some(0)));
 }
 
 #[test]
