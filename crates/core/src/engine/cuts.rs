@@ -93,7 +93,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let cut = self.tasks_of_cut();
         self.cuts.uncommitted.drain(..self.cuts.uncommitted.len().saturating_sub(1));
         self.cuts.uncommitted.push((number, cut.heard.clone()));
-        self.keeping.on = self.config.replay_budget > 0;
+        if self.config.replay_budget > 0 {
+            self.keeping.begin_interval(number);
+        }
 
         let mut keys = self.versions.select(|version| self.is_in_cut(version));
         keys.sort_by_cached_key(|&key| self.versions[key].successor.map_or(u64::MAX, |task| self.tasks[task].position));

@@ -9,6 +9,8 @@ use crate::{Name, NodeId, Position};
 
 /// What a kept version's record costs, so that tiny tiles are bounded too.
 const RECORD_BYTES: u64 = 256;
+/// After this many failures in a row, keeping is tried in one interval of 16.
+const MOST_FAILURES: u32 = 5;
 
 /// What an owner knows of one reader.
 #[derive(Default)]
@@ -21,6 +23,7 @@ struct Reader {
     owed: BinaryHeap<Reverse<(Position, Key)>>,
 }
 
+#[derive(Default)]
 pub(super) struct Keeping {
     readers: Vec<Reader>,
     /// How many overwritten versions have a reader yet to pass.
@@ -31,6 +34,10 @@ pub(super) struct Keeping {
     pub on: bool,
     /// Replay needs a committed save with a higher number than this.
     broken_up_to: Option<u64>,
+    /// In how many intervals between cuts keeping was tried and given up, since it last lasted.
+    failures: u32,
+    /// How many intervals have been sat out since the last failure.
+    rested: u32,
 }
 
 impl Keeping {
@@ -39,13 +46,19 @@ impl Keeping {
         for &(node, heard) in heard {
             readers[usize::from(node)] = Reader { heard, committed: heard, owed: BinaryHeap::new() };
         }
-        Self {
-            readers,
-            owed_versions: 0,
-            kept: Vec::new(),
-            kept_bytes: 0,
-            on: config.replay_budget > 0,
-            broken_up_to: None,
+        Self { readers, on: config.replay_budget > 0, ..Self::default() }
+    }
+
+    /// Decides whether to keep versions from cut `number` until the next. Filling the budget only to drop it all
+    /// costs time and buys nothing, so a node that does that again and again sits out more and more intervals.
+    pub fn begin_interval(&mut self, number: u64) {
+        if self.rested == 0 {
+            self.failures = if self.on { 0 } else { (self.failures + 1).min(MOST_FAILURES) };
+        }
+        self.on = self.rested + 1 >= 1 << self.failures.saturating_sub(1);
+        self.rested = if self.on { 0 } else { self.rested + 1 };
+        if !self.on {
+            self.broken_up_to = Some(number);
         }
     }
 
@@ -185,5 +198,26 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.unload(key);
         self.transfers.forget(&self.versions[key], self.config.relay_bytes);
         self.versions.remove(key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeping_that_always_overflows_is_tried_less_and_less_until_it_lasts() {
+        let mut keeping = Keeping::default();
+        let mut tries = Vec::new();
+        for number in 1..=50 {
+            keeping.begin_interval(number);
+            if keeping.on {
+                tries.push(number);
+            } else {
+                assert_eq!(keeping.broken_up_to, Some(number));
+            }
+            keeping.on &= number > 40;
+        }
+        assert_eq!(tries, [1, 3, 7, 15, 31, 47, 48, 49, 50]);
     }
 }
