@@ -1,12 +1,12 @@
 //! Which waiting runs start, and on which machines. It has no I/O, and knows no run's length in advance.
 //!
-//! Owners take turns, each with their oldest run that fits. Those who hold the fewest cores go first, and of them those
+//! Owners take turns, each with their widest run that fits. Those who hold the fewest cores go first, and of them those
 //! who were not served lately. Then the widest run goes first, because narrow ones can fill the gaps that wide ones
 //! leave, and not the other way round.
 //!
 //! That alone could leave a run waiting for ever. So one run is the *head*: the oldest of the owner who has gone
-//! longest unserved. It starts as soon as it fits. Once it has been overtaken enough, it reserves: later runs may take
-//! only what it won't need, so it starts at the latest when the runs that were under way at that moment have ended.
+//! longest unserved. Once it has been overtaken enough, it reserves: later runs may take only what it won't need, so
+//! it starts at the latest when the runs that were under way at that moment have ended.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
@@ -118,9 +118,8 @@ impl Queue {
         });
         let mut round = Round::new(situation, self.head.as_ref());
         let mut served = None;
-        if let Some((head, allotment)) =
-            self.head.as_ref().and_then(|head| Some((head, head.demand.place(&round.free)?)))
-        {
+        let reserving = self.head.as_ref().filter(|head| head.latecomers.is_some());
+        if let Some((head, allotment)) = reserving.and_then(|head| Some((head, head.demand.place(&round.free)?))) {
             served = Some(head.demand.run);
             round.start(&head.demand, allotment);
             (self.head, round.left_for_head) = (None, capacity.clone());
@@ -129,6 +128,7 @@ impl Queue {
         for demand in waiting.iter().filter(|demand| Some(demand.run) != served) {
             lines.entry(&demand.owner).or_default().push_back(demand);
         }
+        lines.values_mut().for_each(|line| line.make_contiguous().sort_by_key(|demand| Reverse(demand.cores())));
         // An owner was served lately if fewer runs have started since than half the number of owners who wait.
         let newest = situation.last_served.values().copied().max().unwrap_or(0);
         let lately = newest.saturating_sub((lines.len() as u64).div_ceil(2));
@@ -152,6 +152,7 @@ impl Queue {
         let Some(allotment) = (demand.cores() <= round.free_cores).then(|| demand.place(&round.free)).flatten() else {
             return;
         };
+        self.head.take_if(|head| head.demand.run == demand.run);
         if let Some(head) = &mut self.head {
             if head.overtaken_by_cores >= OVERTAKING * cores(capacity) || now.saturating_sub(head.since) >= PATIENCE {
                 let latecomers = head.latecomers.get_or_insert_default();

@@ -68,6 +68,14 @@ fn a_small_run_does_not_wait_behind_one_owners_many_large_ones() {
 }
 
 #[test]
+fn wide_runs_from_many_owners_do_not_starve_a_narrow_one() {
+    let mut jobs: Vec<Job> = (0..200).map(|run| Job { owner: 1 + run % 9, nodes: 16, arrives: 0, takes: 1 }).collect();
+    jobs.push(Job { owner: 0, nodes: 1, arrives: 30, takes: 1 });
+    // It is the head once the present one has started, and then it reserves.
+    assert!(simulate(&machines(4, 4), &jobs)[200] <= 30 + 2 * (OVERTAKING + 1));
+}
+
+#[test]
 fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
