@@ -5,12 +5,15 @@ import json
 import os
 import random
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -20,6 +23,7 @@ RELEASE = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute() /
 MIB = 1 << 20
 
 Words = Sequence[str | int | Path]
+Status = dict[str, Any]
 Tiles = list[tuple[str, int, str, str]]
 
 
@@ -97,6 +101,28 @@ class Bench:
         status = json.loads(self.call([self.command, "status", "--state", state, "--json"]))
         shutil.rmtree(state)
         return result, status
+
+    def watch(self, options: str, what: Words, look: Callable[[Status], None]) -> Result:
+        """Runs `ledgerline run`, and shows `look` its status ten times a second."""
+        state = self.scratch / "state"
+        with ThreadPoolExecutor(1) as pool:
+            running = pool.submit(self.run, f"{options} --state {state}", what)
+            while not running.done():
+                time.sleep(0.1)
+                words: Words = [self.command, "status", "--state", state, "--json"]
+                asked = subprocess.run(list(map(str, words)), capture_output=True, check=False)
+                if asked.returncode == 0:
+                    look(json.loads(asked.stdout))
+        shutil.rmtree(state)
+        return running.result()
+
+    def destroy(self, node: Status) -> None:
+        """Kills a node, and deletes its disk."""
+        # The disk must be gone before the death is noticed, or the node would restart on it.
+        os.kill(node["pid"], signal.SIGSTOP)
+        gone = Path(node["dir"]).rename(self.scratch / "gone")
+        os.kill(node["pid"], signal.SIGKILL)
+        shutil.rmtree(gone, ignore_errors=True)
 
     def alternate(self, contenders: Mapping[str, Callable[[], Result]]) -> dict[str, list[Result]]:
         """Runs the contenders in turn, again and again, so that a change in the machine's load hits them all."""

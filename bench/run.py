@@ -15,13 +15,17 @@ from pathlib import Path
 import cluster_tables
 import flood_tables
 import runtime_tables
+import safety_tables
 import scale_tables
 from harness import RELEASE, ROOT, Bench
 
-TABLES = runtime_tables.TABLES | flood_tables.TABLES | scale_tables.TABLES | cluster_tables.TABLES
+TABLES = (
+    runtime_tables.TABLES | flood_tables.TABLES | safety_tables.TABLES | scale_tables.TABLES | cluster_tables.TABLES
+)
 GROUPS = {
     "runtime": list(runtime_tables.TABLES),
     "flood": list(flood_tables.TABLES),
+    "safety": list(safety_tables.TABLES),
     "scale": list(scale_tables.TABLES),
     "cluster": list(cluster_tables.TABLES),
 }

@@ -1,21 +1,12 @@
 """Runs of full length on one machine, with and without a lost node."""
 
-import json
-import os
-import shutil
-import signal
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
-from pathlib import Path
-from typing import Any
 
-from harness import MIB, RELEASE, Bench, Result, Words, figure, header, peak_resident_bytes, row
+from harness import MIB, RELEASE, Bench, Result, Status, Words, figure, header, peak_resident_bytes, row
 from runtime_tables import generate
-
-Status = dict[str, Any]
 
 
 @dataclass
@@ -32,22 +23,12 @@ class Loss:
     _incarnation: int | None = None
 
     def run(self, bench: Bench, options: str, what: Words) -> Result:
-        state = bench.scratch / "state"
-        with ThreadPoolExecutor(1) as pool:
-            running = pool.submit(bench.run, f"{options} --state {state}", what)
-            while not running.done():
-                time.sleep(0.1)
-                words: Words = [bench.command, "status", "--state", state, "--json"]
-                asked = subprocess.run(list(map(str, words)), capture_output=True, check=False)
-                if asked.returncode == 0:
-                    self._look(json.loads(asked.stdout), bench.scratch)
-        shutil.rmtree(state)
-        result = running.result()
+        result = bench.watch(options, what, lambda status: self._look(status, bench))
         if not result.report["recoveries"]:
             raise RuntimeError("the run ended before a node could be lost")
         return result
 
-    def _look(self, status: Status, scratch: Path) -> None:
+    def _look(self, status: Status, bench: Bench) -> None:
         if self._incarnation is not None:
             node = status["nodes"][self.victim]
             if node["incarnation"] > self._incarnation and node["counters"]["tasks_executed"]:
@@ -57,15 +38,9 @@ class Loss:
             self.memory.append((status["tasks_done"], peak))
             if status["tasks_done"] >= self.at_task:
                 self.lost_at_task = status["tasks_done"]
-                self._destroy(status["nodes"][self.victim], scratch)
-
-    def _destroy(self, node: Status, scratch: Path) -> None:
-        self._incarnation, self._lost_at = node["incarnation"], time.monotonic()
-        # The disk must be gone before the death is noticed, or the node would restart on it.
-        os.kill(node["pid"], signal.SIGSTOP)
-        gone = Path(node["dir"]).rename(scratch / "gone")
-        os.kill(node["pid"], signal.SIGKILL)
-        shutil.rmtree(gone, ignore_errors=True)
+                node = status["nodes"][self.victim]
+                self._incarnation, self._lost_at = node["incarnation"], time.monotonic()
+                bench.destroy(node)
 
     def away(self) -> str:
         return "not seen" if self.seconds_away is None else figure(self.seconds_away)
