@@ -117,58 +117,30 @@ pub fn shares<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &
 
 /// Scales each discharge by the share of the cell that it leaves, so that both neighbours see the same water pass.
 #[inline(always)]
-pub fn limit<S: Simd>(simd: S, q: &[f32], own: &[f32], beyond: &[f32], limited: &mut [f32]) {
-    let len = limited.len();
-    let (q, own, beyond) = (&q[..len], &own[..len], &beyond[..len]);
+pub fn limit<S: Simd>(simd: S, discharges: &mut [f32], own: &[f32], beyond: &[f32]) {
+    let len = discharges.len();
+    let (own, beyond) = (&own[..len], &beyond[..len]);
     for at in vectors::<S>(len) {
-        let q = load(simd, q, at);
-        store::<S>(q * q.simd_gt(0.0).select(load(simd, own, at), load(simd, beyond, at)), limited, at);
+        let q = load(simd, discharges, at);
+        store::<S>(q * q.simd_gt(0.0).select(load(simd, own, at), load(simd, beyond, at)), discharges, at);
     }
 }
 
-/// One row of cells whose depth is to be brought up to date.
+/// Part of a row that is to be brought up to date.
 pub struct Cells<'a> {
+    /// Its final discharges.
+    pub faces: Faces<'a>,
     /// Beds.
     pub bed: &'a [f32],
     /// Rain in metres a second.
     pub rain: &'a [f32],
-    /// Depths.
-    pub depth: &'a mut [f32],
-    /// Water that the depths have no bits for yet.
-    pub carry: &'a mut [f32],
-    /// Receives the depths from before the step.
-    pub before: &'a mut [f32],
+    /// Its four layers of the water tile: eastward and southward discharges, depths and carries.
+    pub water: [&'a mut [f32]; 4],
     /// Receives what soaks away, if anything can.
     pub soaked: &'a mut [f32],
 }
 
-/// The mass balance. What rounding takes from a depth stays in its carry, so drizzle on a deep lake adds up, and a
-/// cell that rounding would leave below zero owes that water instead of making it.
-#[inline(always)]
-pub fn depths<S: Simd, const SOAK: bool>(simd: S, constants: Constants, faces: Faces<'_>, cells: Cells<'_>) {
-    let len = cells.depth.len();
-    let ([west, east, north, south], bed, rain) = (faces.rows(len), &cells.bed[..len], &cells.rain[..len]);
-    let (carry, before, soaked) = (&mut cells.carry[..len], &mut cells.before[..len], &mut cells.soaked[..len]);
-    let zero = S::f32s::splat(simd, 0.0);
-    for at in vectors::<S>(len) {
-        let net = (load(simd, west, at) - load(simd, east, at)) + (load(simd, north, at) - load(simd, south, at));
-        let added = load(simd, rain, at).mul_add_precise(constants.dt, load(simd, carry, at));
-        let inside = load(simd, bed, at).simd_lt(OUTSIDE);
-        let mut change = inside.select(net.mul_add_precise(constants.spread, added), zero);
-        let old = load(simd, cells.depth, at);
-        if SOAK {
-            let taken = larger::<S>(old + change, zero).min(constants.soak);
-            change -= taken;
-            store::<S>(taken, soaked, at);
-        }
-        let new = larger::<S>(old + change, zero);
-        store::<S>(new, cells.depth, at);
-        store::<S>(change - (new - old), carry, at);
-        store::<S>(old, before, at);
-    }
-}
-
-/// One row's records.
+/// The records of some cells.
 pub struct Peaks<'a> {
     /// The greatest depth so far.
     pub depth: &'a mut [f32],
@@ -178,36 +150,85 @@ pub struct Peaks<'a> {
     pub arrival: &'a mut [f32],
 }
 
-/// Brings a row's records up to date at `time_s`, and raises `top`: the greatest depth and squared speed in each lane.
+/// Keeps records up to date.
+pub struct Recording<'a, S: Simd> {
+    /// When the step ends.
+    pub time_s: f32,
+    /// The cells' own.
+    pub peaks: Peaks<'a>,
+    /// The greatest depth and squared speed in each lane.
+    pub top: &'a mut [S::f32s; 2],
+}
+
+/// The mass balance. What rounding takes from a depth stays in its carry, so drizzle on a deep lake adds up, and a
+/// cell that rounding would leave below zero owes that water instead of making it.
 #[inline(always)]
-pub fn peaks<S: Simd>(
-    simd: S,
-    (constants, time_s): (Constants, f32),
-    faces: Faces<'_>,
-    [before, depth]: [&[f32]; 2],
-    peaks: Peaks<'_>,
-    top: &mut [S::f32s; 2],
-) {
-    let len = peaks.depth.len();
-    let ([west, east, north, south], before, depth) = (faces.rows(len), &before[..len], &depth[..len]);
-    let (peak_speed2, arrival) = (&mut peaks.speed2[..len], &mut peaks.arrival[..len]);
-    let [mut deepest, mut fastest] = *top;
+pub fn update<S: Simd>(simd: S, constants: Constants, cells: Cells<'_>, recording: Option<Recording<'_, S>>) {
+    let [qx, qy, depth, carry] = cells.water;
+    let len = depth.len();
+    let ([west, east, north, south], bed, rain) = (cells.faces.rows(len), &cells.bed[..len], &cells.rain[..len]);
+    let (qx, qy, carry, soaked) = (&mut qx[..len], &mut qy[..len], &mut carry[..len], &mut cells.soaked[..len]);
+    let zero = S::f32s::splat(simd, 0.0);
+    let mut recording = recording.map(|recording| recording.cut(len));
+    let mut top = recording.as_ref().map_or([zero; 2], |recording| *recording.top);
     for at in vectors::<S>(len) {
-        let (depth, peak) = (load(simd, depth, at), load(simd, peaks.depth, at));
+        let (west, east) = (load(simd, west, at), load(simd, east, at));
+        let (north, south) = (load(simd, north, at), load(simd, south, at));
+        let added = load(simd, rain, at).mul_add_precise(constants.dt, load(simd, carry, at));
+        let change = ((west - east) + (north - south)).mul_add_precise(constants.spread, added);
+        let mut change = load(simd, bed, at).simd_lt(OUTSIDE).select(change, zero);
+        let old = load(simd, depth, at);
+        if constants.soak > 0.0 {
+            let taken = larger::<S>(old + change, zero).min(constants.soak);
+            change -= taken;
+            store::<S>(taken, soaked, at);
+        }
+        let new = larger::<S>(old + change, zero);
+        store::<S>(east, qx, at);
+        store::<S>(south, qy, at);
+        store::<S>(new, depth, at);
+        store::<S>(change - (new - old), carry, at);
+        if let Some(recording) = &mut recording {
+            let speed2 = speed2(simd, [west + east, north + south], [old, new]);
+            recording.note(simd, constants, new, speed2, at);
+            top = [larger::<S>(top[0], new), larger::<S>(top[1], speed2)];
+        }
+    }
+    if let Some(recording) = recording {
+        *recording.top = top;
+    }
+}
+
+/// The squared speed, from the sums of the discharges through opposite faces and the depths before and after a step.
+#[inline(always)]
+fn speed2<S: Simd>(simd: S, [x, y]: [S::f32s; 2], [old, new]: [S::f32s; 2]) -> S::f32s {
+    // In a cell that has just emptied or filled, the smaller depth would give a speed that no water had.
+    let depth = larger::<S>(old, new);
+    let twice = depth + depth;
+    depth.simd_ge(SPEED_DEPTH_M).select(x.mul_add_precise(x, y * y) / (twice * twice), S::f32s::splat(simd, 0.0))
+}
+
+impl<S: Simd> Recording<'_, S> {
+    /// With exactly `len` cells, which lets the compiler drop the loop's bounds checks.
+    #[inline(always)]
+    fn cut(self, len: usize) -> Self {
+        let Peaks { depth, speed2, arrival } = self.peaks;
+        Self {
+            peaks: Peaks { depth: &mut depth[..len], speed2: &mut speed2[..len], arrival: &mut arrival[..len] },
+            ..self
+        }
+    }
+
+    #[inline(always)]
+    fn note(&mut self, simd: S, constants: Constants, depth: S::f32s, speed2: S::f32s, at: usize) {
+        let Peaks { depth: peak_depth, speed2: peak_speed2, arrival } = &mut self.peaks;
+        let peak = load(simd, peak_depth, at);
+        // Arrivals are rare, and their lines need not be fetched until one happens.
         let arrives = depth.simd_ge(constants.arrival_depth) & peak.simd_lt(constants.arrival_depth);
         if arrives.any_true() {
-            store::<S>(arrives.select(S::f32s::splat(simd, time_s), load(simd, arrival, at)), arrival, at);
+            store::<S>(arrives.select(S::f32s::splat(simd, self.time_s), load(simd, arrival, at)), arrival, at);
         }
-        store::<S>(larger::<S>(peak, depth), peaks.depth, at);
-
-        // In a cell that has just emptied or filled, the smaller depth would give a speed that no water had.
-        let through = larger::<S>(depth, load(simd, before, at));
-        let (x, y) = (load(simd, west, at) + load(simd, east, at), load(simd, north, at) + load(simd, south, at));
-        let twice = through + through;
-        let speed2 = x.mul_add_precise(x, y * y) / (twice * twice);
-        let speed2 = through.simd_ge(SPEED_DEPTH_M).select(speed2, S::f32s::splat(simd, 0.0));
+        store::<S>(larger::<S>(peak, depth), peak_depth, at);
         store::<S>(larger::<S>(load(simd, peak_speed2, at), speed2), peak_speed2, at);
-        (deepest, fastest) = (larger::<S>(deepest, depth), larger::<S>(fastest, speed2));
     }
-    *top = [deepest, fastest];
 }

@@ -12,9 +12,9 @@ use ledgerline::grid::Block;
 
 use super::boundary::Boundary;
 use super::momentum::{self, Around, Roughness};
-use super::rows::{self, Cells, Constants, Faces};
+use super::rows::{self, Cells, Constants, Faces, Recording};
 use super::spans::overlap;
-use super::{CARRY, CHUNK, DEPTH, QX, QY, Tiles, records};
+use super::{CARRY, CHUNK, DEPTH, LAYERS, QX, QY, Tiles, records};
 use crate::Model;
 use crate::clock::{Batch, GRAVITY};
 
@@ -59,6 +59,14 @@ struct Draft {
     span: Range<usize>,
 }
 
+impl Draft {
+    /// The faces of its cells from a column on, given their north faces.
+    #[inline(always)]
+    fn faces<'a>(&'a self, north: &'a [f32], col: usize) -> Faces<'a> {
+        Faces { qx_wide: self.qx.from(col, true), north, south: self.qy.from(col, false) }
+    }
+}
+
 /// One step on its way down the block.
 struct Step {
     start_s: f64,
@@ -80,8 +88,6 @@ pub struct Wavefront<'a, 't, S: Simd> {
     batch: Batch,
     constants: Constants,
     uniform_rain: Line,
-    /// The current row's depths before the step.
-    before: Line,
     /// What soaked away in the current row.
     soaked: Line,
     /// What has soaked away in each of the block's own columns.
@@ -126,7 +132,6 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             batch,
             constants,
             uniform_rain: Line::new(block, uniform_rain_m_s),
-            before: Line::new(block, 0.0),
             soaked: Line::new(block, 0.0),
             soaked_m: vec![0.0; records::stride(block)],
             top: [S::f32s::splat(simd, 0.0); 2],
@@ -171,9 +176,15 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         self.draft(row, draft, above);
         let row = row - 1;
         if row + 1 >= step.rows.start && !self.spans[row].is_empty() {
-            self.limit(row, above, draft);
+            if above.overdrawn || draft.overdrawn {
+                self.limit(above, draft);
+            }
             if row >= step.rows.start {
-                self.finish(row, step.start_s..step.end_s);
+                self.finish(row, above, step.start_s..step.end_s);
+            } else {
+                // The first row of cells needs its north faces.
+                let line = &mut self.tiles.water[row * self.block.pitch() + QY * self.block.stride..];
+                line[above.span.clone()].copy_from_slice(above.qy.part(above.span.clone()));
             }
         }
     }
@@ -240,59 +251,31 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         }
     }
 
-    /// Writes a row's final discharges.
+    /// Makes a draft's discharges final.
     #[inline(always)]
-    fn limit(&mut self, row: usize, draft: &Draft, below: &Draft) {
-        let (span, block) = (self.spans[row].clone(), &self.block);
-        let own = draft.shares.from(span.start, false);
-        for (layer, q, beyond) in [(QX, &draft.qx, &own[1..]), (QY, &draft.qy, below.shares.from(span.start, false))] {
-            let limited = &mut self.tiles.water[row * block.pitch() + layer * block.stride..][span.clone()];
-            if draft.overdrawn || below.overdrawn {
-                rows::limit(self.simd, q.from(span.start, false), own, beyond, limited);
-            } else {
-                limited.copy_from_slice(&q.from(span.start, false)[..span.len()]);
-            }
-        }
+    fn limit(&self, draft: &mut Draft, below: &Draft) {
+        let own = draft.shares.from(draft.span.start, false);
+        rows::limit(self.simd, draft.qx.part(draft.span.clone()), own, &own[1..]);
+        rows::limit(self.simd, draft.qy.part(draft.span.clone()), own, below.shares.from(draft.span.start, false));
     }
 
-    /// Computes a row's depths from its final discharges and its sources, and records them.
+    /// Brings a row up to date from its final discharges and its sources.
     #[inline(always)]
-    fn finish(&mut self, row: usize, time_s: Range<f64>) {
-        let (span, block) = (self.spans[row].clone(), self.block);
-        self.pour_and_drain(row, &time_s);
-
-        let (discharges, depth, carry) = split(&block, self.tiles.water, row);
-        let cells = Cells {
-            bed: &self.tiles.ground.bed[row * block.stride + span.start..],
-            rain: match self.tiles.rain {
-                Some(rain) => &rain[row * block.stride + span.start..],
-                None => self.uniform_rain.from(span.start, false),
-            },
-            depth: &mut depth[span.clone()],
-            carry: &mut carry[span.clone()],
-            before: self.before.part(span.clone()),
-            soaked: self.soaked.part(span.clone()),
-        };
+    fn finish(&mut self, row: usize, draft: &Draft, time_s: Range<f64>) {
+        let (span, block) = (&draft.span, self.block);
+        self.pour_inflows(row, &time_s);
+        self.impose_levels(row, draft, time_s.end);
+        let own = overlap(span, &(block.halo..block.halo + records::stride(&block)));
+        if own.is_empty() || !self.owns(row, block.halo) {
+            return self.update(row, draft, span.clone(), None);
+        }
+        self.update(row, draft, own.clone(), Some(time_s.end as f32));
+        for halo in [span.start..own.start, own.end..span.end] {
+            self.update(row, draft, halo, None);
+        }
         if self.constants.soak > 0.0 {
-            rows::depths::<S, true>(self.simd, self.constants, faces(&block, discharges, span.start), cells);
-        } else {
-            rows::depths::<S, false>(self.simd, self.constants, faces(&block, discharges, span.start), cells);
-        }
-        self.impose_levels(row, time_s.end);
-        if (block.halo..block.halo + block.rows).contains(&row) {
-            self.record(row, time_s.end);
-        }
-    }
-
-    /// Adds a row's inflows to its carries, and counts them and the water that leaves over its free edges.
-    #[inline(always)]
-    fn pour_and_drain(&mut self, row: usize, time_s: &Range<f64>) {
-        for inflow in self.boundary.inflows.row(row) {
-            let m3 = inflow.series.integral(time_s.start, time_s.end);
-            split(&self.block, self.tiles.water, row).2[inflow.col] += (m3 / self.model.cell_m2()) as f32;
-            if self.owns(row, inflow.col) {
-                self.tiles.tally.inflow_m3 += m3;
-            }
+            let sums = &mut self.soaked_m[own.start - block.halo..own.end - block.halo];
+            sums.iter_mut().zip(self.soaked.from(own.start, false)).for_each(|(sum, &depth)| *sum += f64::from(depth));
         }
         for outlet in self.boundary.outlets(row) {
             if self.owns(row, outlet.col) {
@@ -302,39 +285,54 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         }
     }
 
+    /// Updates some of a row's cells. If they are the block's own, it records them at `time_s`.
     #[inline(always)]
-    fn impose_levels(&mut self, row: usize, time_s: f64) {
-        for level in self.boundary.levels.row(row) {
-            let bed = self.tiles.ground.bed[row * self.block.stride + level.col];
-            let imposed = (level.series.at(time_s) - f64::from(bed)).max(0.0) as f32;
-            let (_, depth, carry) = split(&self.block, self.tiles.water, row);
-            let held = f64::from(replace(&mut depth[level.col], imposed)) + f64::from(take(&mut carry[level.col]));
-            if self.owns(row, level.col) {
-                let added_m3 = (f64::from(imposed) - held) * self.model.cell_m2();
-                self.tiles.tally.inflow_m3 += added_m3.max(0.0);
-                self.tiles.tally.outflow_m3 -= added_m3.min(0.0);
+    fn update(&mut self, row: usize, draft: &Draft, cols: Range<usize>, time_s: Option<f32>) {
+        let (block, first) = (&self.block, row * self.block.stride + cols.start);
+        let (north, [qx, qy, depth, carry]) = split(block, self.tiles.water, row);
+        let cells = Cells {
+            faces: draft.faces(&north[cols.start..], cols.start),
+            bed: &self.tiles.ground.bed[first..],
+            rain: self.tiles.rain.map_or(self.uniform_rain.from(cols.start, false), |rain| &rain[first..]),
+            water: [&mut qx[cols.start..], &mut qy[cols.start..], &mut depth[cols.clone()], &mut carry[cols.start..]],
+            soaked: self.soaked.part(cols.clone()),
+        };
+        let Some(time_s) = time_s else { return rows::update(self.simd, self.constants, cells, None) };
+        let peaks =
+            records::row(block, self.tiles.records, row - block.halo, cols.start - block.halo..cols.end - block.halo);
+        rows::update(self.simd, self.constants, cells, Some(Recording { time_s, peaks, top: &mut self.top }));
+    }
+
+    /// Adds a row's inflows to its carries.
+    #[inline(always)]
+    fn pour_inflows(&mut self, row: usize, time_s: &Range<f64>) {
+        for inflow in self.boundary.inflows.row(row) {
+            let m3 = inflow.series.integral(time_s.start, time_s.end);
+            split(&self.block, self.tiles.water, row).1[CARRY][inflow.col] += (m3 / self.model.cell_m2()) as f32;
+            if self.owns(row, inflow.col) {
+                self.tiles.tally.inflow_m3 += m3;
             }
         }
     }
 
-    /// Brings the records of one of the block's own rows up to date.
+    /// Gives a row's cells on a level boundary their depth at `time_s`, with a carry that cancels the step's change.
     #[inline(always)]
-    fn record(&mut self, row: usize, time_s: f64) {
-        let block = &self.block;
-        let span = overlap(&self.spans[row], &(block.halo..block.halo + records::stride(block)));
-        if span.is_empty() {
-            return;
+    fn impose_levels(&mut self, row: usize, draft: &Draft, time_s: f64) {
+        for level in self.boundary.levels.row(row) {
+            let (col, at) = (level.col, row * self.block.stride + level.col);
+            let (north, [_, _, depth, carry]) = split(&self.block, self.tiles.water, row);
+            let Faces { qx_wide, north, south } = draft.faces(&north[col..], col);
+            let rain = self.tiles.rain.map_or(self.uniform_rain.from(col, false)[0], |rain| rain[at]);
+            let change =
+                ((qx_wide[0] - qx_wide[1]) + (north[0] - south[0])) * self.constants.spread + rain * self.constants.dt;
+            let imposed = (level.series.at(time_s) - f64::from(self.tiles.ground.bed[at])).max(0.0) as f32;
+            let held = f64::from(replace(&mut depth[col], imposed)) + f64::from(replace(&mut carry[col], -change));
+            if self.owns(row, col) {
+                let added_m3 = (f64::from(imposed) - f64::from(change) - held) * self.model.cell_m2();
+                self.tiles.tally.inflow_m3 += added_m3.max(0.0);
+                self.tiles.tally.outflow_m3 -= added_m3.min(0.0);
+            }
         }
-        let own = span.start - block.halo..span.end - block.halo;
-        if self.constants.soak > 0.0 {
-            let soaked = self.soaked.from(span.start, false);
-            self.soaked_m[own.clone()].iter_mut().zip(soaked).for_each(|(sum, &depth)| *sum += f64::from(depth));
-        }
-        let (discharges, depth, _) = split(block, self.tiles.water, row);
-        let depths = [self.before.from(span.start, false), &depth[span.start..]];
-        let peaks = records::row(block, self.tiles.records, row - block.halo, own);
-        let faces = faces(block, discharges, span.start);
-        rows::peaks(self.simd, (self.constants, time_s as f32), faces, depths, peaks, &mut self.top);
     }
 
     fn owns(&self, row: usize, col: usize) -> bool {
@@ -343,22 +341,13 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     }
 }
 
-/// A water tile up to the end of a row's discharges, and then that row's depths and carries.
+/// The southward discharges of the row above a row of a water tile, and the row's own four layers.
 #[inline(always)]
-fn split<'a>(block: &Block, water: &'a mut [f32], row: usize) -> (&'a [f32], &'a mut [f32], &'a mut [f32]) {
-    const { assert!(QX < DEPTH && QY < DEPTH && CARRY == DEPTH + 1) };
-    let (discharges, rest) = water.split_at_mut(row * block.pitch() + DEPTH * block.stride);
-    let (depth, rest) = rest.split_at_mut(block.stride);
-    (discharges, depth, &mut rest[..block.stride])
-}
-
-/// The faces, from a column on, of the row with which `discharges` from [`split`] ends.
-#[inline(always)]
-fn faces<'a>(block: &Block, discharges: &'a [f32], col: usize) -> Faces<'a> {
-    let at = |layer: usize| discharges.len() - (DEPTH - layer) * block.stride + col;
-    Faces {
-        qx_wide: &discharges[at(QX) - 1..],
-        north: &discharges[at(QY) - block.pitch()..],
-        south: &discharges[at(QY)..],
-    }
+fn split<'a>(block: &Block, water: &'a mut [f32], row: usize) -> (&'a [f32], [&'a mut [f32]; LAYERS]) {
+    const { assert!(QX == 0 && QY == 1 && DEPTH == 2 && CARRY == 3) };
+    let (above, rest) = water[(row - 1) * block.pitch()..].split_at_mut(block.pitch());
+    let (qx, rest) = rest.split_at_mut(block.stride);
+    let (qy, rest) = rest.split_at_mut(block.stride);
+    let (depth, carry) = rest.split_at_mut(block.stride);
+    (&above[QY * block.stride..], [qx, qy, depth, carry])
 }
