@@ -28,6 +28,7 @@ from one queue of timed events. A seed takes about 900 steps and 1 ms.
 | coordinator | The choice of a save from the disks looked only in the folders where nodes then ran. It went back to an older save, or stopped, with the newest one intact | about 5 of 300,000 | It visits every folder first, and takes holders from where the manifests are found |
 | coordinator | `tasks_saved` counted a save that was found on the disks but never committed, and then fell | 2 of 300,000 | Such a save counts only if no commit is known |
 | coordinator | An old record gave a save number out twice, and the disks then offered a save made of both rounds' manifests | 1 of 3,000,000 | A failed save's number also shows up an old record, and a save with two different manifests for one node is never chosen |
+| coordinator | With the record lost, `tasks_saved` counted an abandoned save that was half deleted, and fell when it could not be restored | 1 of 2,000,000 | It counts the newest save that is on all of its disks |
 
 It found no wrong value, and no bug in the store. Its first run failed 624 of 3,000 seeds, nearly all through a mistake of
 its own: it gave the walk a new batch each time, and a batch remembers how far the walk has got.
@@ -48,7 +49,7 @@ Two more changes were to the checks, after the second million seeds:
 
 | rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| seeds of 3,000 that fail | 1,570 | 1,174 | 230 | 91 | 918 | 471 | 10 | 1,401 | 46 | 130 | 89 | 76 | 27 |
+| seeds of 3,000 that fail | 1,570 | 1,174 | 230 | 91 | 918 | 471 | 10 | 1,400 | 46 | 130 | 89 | 76 | 27 |
 
 Rule 7 at first failed none. I had expected lost versions, but the commit test (rule 11) catches the bad save and
 abandons it. So with rule 11 in force, rule 7 is what lets saves commit, and not what makes them safe. The check that now

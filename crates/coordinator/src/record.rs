@@ -20,6 +20,8 @@ pub struct Record {
     pub(crate) save: Option<SaveId>,
     /// The tasks in the newest save that is known to have committed. No smaller save is ever used.
     pub(crate) tasks_committed: u64,
+    /// What the disks showed to be safe, when the record was lost.
+    pub(crate) tasks_found: u64,
     pub(crate) saves: u64,
     pub(crate) recoveries: u64,
     pub(crate) roll_backs: u64,
@@ -85,10 +87,9 @@ impl Record {
         self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.holders)
     }
 
-    /// How many tasks are safe. A save that was only found on the disks may lack a copy, so it counts only if no
-    /// commit is known.
+    /// How many tasks are safe. The save to restart from may hold more, if it was only found on the disks.
     pub fn tasks_saved(&self) -> u64 {
-        if self.tasks_committed > 0 { self.tasks_committed } else { self.tasks_in_save() }
+        if self.tasks_committed > 0 { self.tasks_committed } else { self.tasks_found }
     }
 
     pub(crate) fn tasks_in_save(&self) -> u64 {

@@ -129,7 +129,7 @@ impl Coordinator {
             // The save was only found on the disks, and may never have had its second copy.
             self.log("no save can be restored, and none is known to have committed: starting from zero".into());
             self.stall = Stall::default();
-            self.record.save = None;
+            (self.record.save, self.record.tasks_found) = (None, 0);
             for seat in &mut self.record.seats {
                 (seat.holders, seat.walked, seat.tasks) = (Vec::new(), 0, 0);
             }
