@@ -1,7 +1,7 @@
 //! The runs that have nodes or folders on this machine.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -217,7 +217,7 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
     let (deadline, mut client) = (Instant::now() + patience, None);
     loop {
         let Err(error) = agent.store.fetch(blob, &sources).await else { return Ok(()) };
-        if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem) {
+        if host::is_disk_trouble(&error) {
             return Err(error.into());
         }
         if client.is_some() {

@@ -6,6 +6,7 @@ mod pin;
 mod process;
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +61,11 @@ impl Unready {
         *why = format!("{}: {why}", path.display());
         self
     }
+}
+
+/// Whether an error comes from this machine's disk, so that another machine would do better.
+pub(crate) fn is_disk_trouble(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem)
 }
 
 impl From<std::io::Error> for Unready {
@@ -198,10 +204,7 @@ impl Crew {
                 Ok(setup) => {
                     node::Node { machine, setup, instance, borrowed_workers, dir, sink }.live(queued, killed).await
                 }
-                Err(Unready::Machine(why)) => {
-                    let how = format!("could not be started: {why}");
-                    sink(Event::Exited { instance, signalled: false, how, crash: None });
-                }
+                Err(Unready::Machine(why)) => sink(Event::Report(instance, Report::Broken(why))),
                 Err(Unready::Run(error)) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
             }
         });

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::process::{Inherited, Machine, is_stopped, kill_group};
-use super::{Event, Frame, Setup, Sink};
+use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk::{self, about};
 
 /// A report can name every tile of a node.
@@ -63,6 +63,9 @@ impl Node {
         }
         let (signalled, how) = match self.start().await {
             Ok(started) => self.watch(started, orders, killed).await,
+            Err(error) if is_disk_trouble(&error) => {
+                return (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
+            }
             Err(error) => (false, format!("could not be started: {error}")),
         };
         let crash = fs::read_to_string(self.dir.join(CRASH_FILE)).ok().map(|line| line.trim_end().to_owned());
