@@ -1,8 +1,10 @@
 //! The programs that the command's tests run. Most are wrong on purpose, so don't copy them.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::Duration;
@@ -19,9 +21,19 @@ fn main() -> ExitCode {
     if words.first() == Some(&"late") && std::fs::create_dir("late").is_ok() {
         sleep(Duration::from_secs(1));
     }
+    if let ["watched", .., folder] = words[..] {
+        while Path::new(folder).join("gate").exists() {
+            sleep(Duration::from_millis(20));
+        }
+    }
     ledgerline::main(|flow| {
         match words[..] {
-            ["braked", list, free] => braked(flow, list.as_ref(), free.parse()?)?,
+            ["braked", list, free] => braked(flow, list.as_ref(), free.parse()?, Path::new(""))?,
+            ["watched", list, free, folder] => {
+                let compiled = format!("{folder}/{}.compiled", std::process::id());
+                ledgerline_tasks::compile(list.as_ref(), compiled.as_ref())?;
+                braked(flow, compiled.as_ref(), free.parse()?, PathBuf::from(folder).leak())?;
+            }
             ["random" | "late", seed] => random(flow, seed.parse()?)?,
             ["bad-task", how] => bad_task(flow, how.into()),
             ["hash-map"] => hash_map(flow),
@@ -38,8 +50,11 @@ fn main() -> ExitCode {
     })
 }
 
-/// Runs a compiled list, in which each task after the first `free` dawdles while there is a folder called `brake`.
-fn braked(flow: &mut Flow, list: &Path, free: u64) -> Result<()> {
+/// Runs a compiled list, in which each task after the first `free` dawdles while `folder` has a `brake`.
+/// If it has a file called `executed`, each kernel adds its process and task numbers to that.
+fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Result<()> {
+    let executed =
+        File::options().append(true).open(folder.join("executed")).ok().map(|file| &*Box::leak(Box::new(file)));
     let list = List::open(list)?;
     let (mut entries, mut number) = (list.entries(), 0);
     while let Some(entry) = entries.next_entry() {
@@ -53,7 +68,10 @@ fn braked(flow: &mut Flow, list: &Path, free: u64) -> Result<()> {
                 let inputs = accesses.iter().filter(|access| access.mode.reads()).count();
                 flow.task_raw(mix::NAME, task.fingerprint(), accesses, || {
                     Kernel::new(mix::NAME, move |views| {
-                        for _ in (0..25).take_while(|_| number > free && Path::new("brake").exists()) {
+                        if let Some(mut file) = executed {
+                            file.write_all(format!("{} {number}\n", std::process::id()).as_bytes()).unwrap();
+                        }
+                        for _ in (0..25).take_while(|_| number > free && folder.join("brake").exists()) {
                             sleep(Duration::from_millis(20));
                         }
                         task.run(inputs, views);

@@ -1,0 +1,1 @@
+"""Holds a Ledgerline cluster to its promises, through the `ledgerline` command alone. See docs/promises.md."""

@@ -1,0 +1,81 @@
+"""python3 -m checker: makes a record of clients under faults, and judges it."""
+
+import argparse
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import modelers, nemesis, record
+from .client import Client
+from .jobs import KINDS, ROOT, Build
+from .stand_in import StandIn
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m checker", description=__doc__)
+    parser.add_argument("--build", type=Path, default=ROOT / "target/debug", help="has ledgerline and examples/")
+    actions = parser.add_subparsers(dest="action", required=True)
+    here = actions.add_parser("round", help="start a stand-in cluster, fail it under load, and judge the record")
+    here.add_argument("folder", type=Path, help="a new folder for the machines' disks and logs, and the record")
+    there = actions.add_parser("clients", help="only put load on a cluster, which something else may fail")
+    there.add_argument("record", type=Path, help="the file to write")
+    there.add_argument("--cluster", required=True, help="some of its agents, separated by commas")
+    there.add_argument("--keys", type=Path, nargs="+", required=True, help="NAME.pem for each modeler")
+    there.add_argument("--follow", metavar="PROGRAM", help="instead submit this once, such as 'flood /data/a.toml'")
+    there.add_argument("--option", action="append", default=[], metavar="KEY=VALUE", help="for --follow: nodes=16")
+    there.add_argument("--may-lose-tiles", action="store_true", help="for --follow: both copies will be destroyed")
+    there.add_argument("--reference", help="for --follow: where the judge will find the results of run --sequential")
+    for action in (here, there):
+        action.add_argument("--seed", required=True, help="also part of the tokens, so use it once on a cluster")
+        action.add_argument("--seconds", type=float, default=60, help="how long new runs are submitted")
+        action.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS, help="what the modelers submit")
+    actions.add_parser("judge", help="hold records against each promise").add_argument("records", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+def put_load(args: argparse.Namespace, build: Build) -> None:
+    book = record.Record(args.record)
+    with tempfile.TemporaryDirectory() as scratch:
+        clients = [Client(key.stem, build, args.cluster, key.resolve(), Path(scratch), book) for key in args.keys]
+        if args.follow:
+            job = {"kind": "given", "line": args.follow, "options": dict(pair.split("=") for pair in args.option)}
+            job["may_exit_with"] = 3 if args.may_lose_tiles else None
+            job |= {"reference": args.reference} if args.reference else {}
+            give_up = time.monotonic() + args.seconds + modelers.HANG
+            if run := modelers.confirm(clients[0], f"{args.seed}-0", job, give_up):
+                modelers.follow(clients[0], run, give_up)
+        else:
+            modelers.work(clients, args.seed, args.kinds, args.seconds)
+        modelers.close(clients[0], args.seed)
+
+
+def pass_judgement(path: Path, build: Build) -> bool:
+    # Only the judge needs a package from outside the standard library, so clients can run on any machine.
+    from .judge import judge
+
+    broken, seen = judge(record.load(path), build)
+    for what, count in sorted(seen.items()):
+        print(f"{count:7}  {what}")
+    for promise, evidence in broken.items():
+        print(f"BROKEN: {promise}", *evidence, sep="\n  ")
+    print(f"{path}: {len(broken)} promises broken")
+    return not broken
+
+
+def main() -> bool:
+    args = parse()
+    build = Build(args.build.resolve())
+    if args.action == "clients":
+        put_load(args, build)
+        return True
+    if args.action == "round":
+        args.folder.mkdir(parents=True)
+        with StandIn(build, args.folder.resolve()) as cluster:
+            nemesis.round_of(cluster, args.seed, args.kinds, args.seconds)
+        args.records = [cluster.record.path]
+    verdicts = [pass_judgement(path, build) for path in args.records]
+    return all(verdicts)
+
+
+sys.exit(0 if main() else 1)

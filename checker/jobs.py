@@ -1,0 +1,88 @@
+"""What modelers submit. A job is a small JSON object, from which its inputs can be made again."""
+
+import random
+import shlex
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import lists
+from .lists import Json
+
+ROOT = Path(__file__).resolve().parent.parent
+KINDS = ["tasks", "flood", "rust", "python", "crash"]
+
+BASIN = """terrain = {{ seed = {seed}, rows = 200, cols = 320, cell_m = 20 }}
+duration_s = 3600
+manning = 0.04
+edges = "closed"
+rain_mm_h = [[0, 90], [1800, 0]]
+output_every_s = 1800
+"""
+
+
+@dataclass(frozen=True)
+class Build:
+    """A folder that holds `ledgerline` and `examples/test_programs`."""
+
+    folder: Path
+
+    @property
+    def command(self) -> str:
+        return str(self.folder / "ledgerline")
+
+    @property
+    def programs(self) -> str:
+        return str(self.folder / "examples" / "test_programs")
+
+
+def draw(dice: random.Random, kind: str) -> Json:
+    """A job of this kind, with options that vary how it is run."""
+    options = {"nodes": dice.randint(2, 7), "save-every": dice.choice([0.2, 0.5, 1, "auto"])}
+    if dice.random() < 0.3:
+        options["recovery"] = "roll-back"
+    if dice.random() < 0.2:
+        options["copies"] = 3
+    if kind == "tasks" and dice.random() < 0.5:
+        options |= {"memory": 1 << 20, "receive-buffer": 1 << 19}
+    return {"kind": kind, "seed": dice.getrandbits(32), "options": options}
+
+
+def task_list(job: Json) -> list[Json] | None:
+    match job["kind"]:
+        case "tasks":
+            return lists.tangle(job["seed"])
+        case "ring":
+            return lists.ring(job["options"]["nodes"], job["rounds"], sleep_us=job.get("sleep_us", 0))
+    return None
+
+
+def options(job: Json) -> list[str]:
+    return [f"--{key}={value}" for key, value in job["options"].items()]
+
+
+def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
+    """Writes the job's inputs into `folder`, and gives the words that run it from there."""
+    folder.mkdir(parents=True, exist_ok=True)
+    if lines := task_list(job):
+        (folder / "list.jsonl").write_text(lists.text(lines))
+        if "watched" in job:
+            return [build.programs, "watched", "list.jsonl", str(job["free"]), job["watched"]]
+        return ["tasks", "list.jsonl"]
+    match job["kind"]:
+        case "flood":
+            (folder / "basin.toml").write_text(BASIN.format(seed=job["seed"]))
+            return ["flood", "basin.toml"]
+        case "rust":
+            return [build.programs, "random", str(job["seed"])]
+        case "crash":
+            return [build.programs, "bad-task", "segfault"]
+        case "python":
+            return [
+                str(ROOT / "examples/python/cg.py"),
+                "--size=20000",
+                "--tile=2000",
+                f"--shift={(1 + job['seed'] % 9) / 100}",
+            ]
+        case "given":
+            return shlex.split(job["line"])
+    raise ValueError(f"there is no kind of job called {job['kind']}")

@@ -1,0 +1,114 @@
+"""Seeded faults for a stand-in cluster. Every run must complete under them, because disks are lost one at a time."""
+
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from . import modelers
+from .stand_in import MODELERS, StandIn, send, wait_for
+
+
+class Nemesis:
+    def __init__(self, cluster: StandIn, seed: str) -> None:
+        self.cluster, self.dice = cluster, random.Random(f"{seed} nemesis")
+
+    def rage(self, stop: threading.Event) -> None:
+        """Deals faults like cards from a deck, so that a short round has many kinds, until `stop` is set."""
+        deck: list[Callable[..., None]] = [self.kill_node, self.pause_node, self.kill_machine, self.pause_machine]
+        deck += [self.kill_leader, self.kill_all, self.wipe, self.old_disk]
+        deck += [self.split, self.isolate_leader, self.one_way, self.cut_link] if self.cluster.network else []
+        while True:
+            for fault in self.dice.sample(deck, len(deck)):
+                if stop.wait(self.dice.uniform(0.5, 2.5)):
+                    return
+                machines = self.dice.sample(self.cluster.all, 2)
+                self.cluster.note(fault.__name__, *machines)
+                fault(*machines)
+                self.cluster.heal()
+                self.cluster.wake(*self.cluster.all)
+                self.cluster.start(*self.cluster.all)
+
+    def linger(self) -> None:
+        """Some faults are over before the cluster acts on them, and some after."""
+        time.sleep(self.dice.choice([0.2, 1, 3, 7]))
+
+    def nodes(self) -> list[int]:
+        agents = {agent.pid for agent in self.cluster.agents.values()}
+        nodes = sorted(set(self.cluster.processes(*self.cluster.all)) - agents)
+        return random.Random(self.dice.random()).sample(nodes, min(len(nodes), 2))
+
+    def kill_node(self, *_: int) -> None:
+        send(self.nodes(), signal.SIGKILL)
+
+    def pause_node(self, *_: int) -> None:
+        send(self.nodes(), signal.SIGSTOP)
+        self.linger()
+
+    def kill_machine(self, machine: int, _: int) -> None:
+        self.cluster.kill(machine)
+        self.linger()
+
+    def pause_machine(self, machine: int, _: int) -> None:
+        self.cluster.pause(machine)
+        self.linger()
+
+    def kill_leader(self, *_: int) -> None:
+        self.kill_machine(self.cluster.leader(), 0)
+
+    def kill_all(self, *_: int) -> None:
+        self.cluster.kill(*self.cluster.all)
+
+    def until_all_has_two_copies(self) -> None:
+        def safe() -> bool:
+            runs = self.cluster.client("admin").ask("ps", "--json")["reply"]
+            shaky = ("starting", "recovering", "stalled")
+            return runs is not None and not any(
+                run["state"] in shaky or (run["state"] == "running" and run["short_of_copies"]) for run in runs
+            )
+
+        self.cluster.until_whole()
+        wait_for("two copies of every save", safe)
+
+    def wipe(self, machine: int, _: int) -> None:
+        self.until_all_has_two_copies()
+        self.cluster.wipe(machine)
+        self.linger()
+        self.until_all_has_two_copies()
+
+    def old_disk(self, machine: int, _: int) -> None:
+        self.until_all_has_two_copies()
+        image = self.cluster.copy_disk(machine)
+        self.linger()
+        self.until_all_has_two_copies()
+        self.cluster.put_back(machine, image)
+        self.until_all_has_two_copies()
+
+    def split(self, *minority: int) -> None:
+        self.cluster.cut(minority)
+        self.linger()
+
+    def isolate_leader(self, *_: int) -> None:
+        self.split(self.cluster.leader())
+
+    def one_way(self, machine: int, _: int) -> None:
+        self.cluster.cut([machine], one_way=True)
+        self.linger()
+
+    def cut_link(self, one: int, other: int) -> None:
+        self.cluster.cut([one], [other])
+        self.linger()
+
+
+def round_of(cluster: StandIn, seed: str, kinds: list[str], seconds: float) -> None:
+    """Four modelers work under faults for `seconds`, and then finish in peace. It is all in the cluster's record."""
+    cluster.until_whole()
+    clients, stop = [cluster.client(who) for who in MODELERS], threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        load = pool.submit(modelers.work, clients, seed, kinds, seconds)
+        threading.Timer(seconds, stop.set).start()
+        Nemesis(cluster, seed).rage(stop)
+        load.result()
+    modelers.close(clients[0], seed)

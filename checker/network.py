@@ -1,0 +1,84 @@
+"""A private network for stand-in machines: a namespace for each, around a hub that routes or silently drops."""
+
+import functools
+import subprocess
+from pathlib import Path
+
+HUB = "10.0.0.254"
+
+
+def enter(holder: "subprocess.Popen[bytes]") -> tuple[str, ...]:
+    folder = f"/proc/{holder.pid}/ns"
+    return (
+        "nsenter",
+        "--preserve-credentials",
+        f"--user={folder}/user",
+        f"--net={folder}/net",
+        f"--mount={folder}/mnt",
+    )
+
+
+class Network:
+    """It needs no privilege, and touches nothing outside its own namespaces, which end with this process."""
+
+    def __init__(self, machines: int) -> None:
+        self.holders: list[subprocess.Popen[bytes]] = []
+        self.cuts: set[tuple[int, int]] = set()
+        self.hub = self.hold("unshare", "--map-root-user", "--net", "--mount")
+        self.shell(f"ip link set lo up; ip address add {HUB} dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        self.machines = [self.hold(*self.prefix(), "unshare", "--net") for _ in range(machines)]
+        for number, holder in enumerate(self.machines):
+            link, address = f"to{number}", self.address(number)
+            self.shell(
+                f"ip link add name {link} type veth peer name eth0 netns {holder.pid}; ip link set {link} up;"
+                f"ip address add {HUB} peer {address} dev {link}"
+            )
+            self.shell(
+                f"ip link set lo up; ip link set eth0 up; ip address add {address} peer {HUB} dev eth0;"
+                f"ip route add default via {HUB}",
+                number,
+            )
+
+    def hold(self, *command: str) -> "subprocess.Popen[bytes]":
+        """Starts a process that keeps namespaces alive, and waits until it is inside them."""
+        holder = subprocess.Popen([*command, "sh", "-c", "echo; read _"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.holders.append(holder)
+        if not holder.stdout or not holder.stdout.readline():
+            raise OSError(f"{' '.join(command)} was refused")
+        return holder
+
+    def address(self, machine: int) -> str:
+        return f"10.0.0.{machine + 1}"
+
+    def prefix(self, machine: int | None = None) -> tuple[str, ...]:
+        """The words that run a command on a machine, or on the hub, which no partition cuts off."""
+        # Entering a mount namespace resets the working folder, unless it is named.
+        return (*enter(self.hub if machine is None else self.machines[machine]), "--wd=.")
+
+    def shell(self, script: str, machine: int | None = None) -> None:
+        subprocess.run([*self.prefix(machine), "sh", "-ec", f'PATH="$PATH:/usr/sbin:/sbin"; {script}'], check=True)
+
+    def inside(self, path: Path) -> Path:
+        """A path as the machines see it, with their mounts."""
+        return Path(f"/proc/{self.hub.pid}/root{path}")
+
+    def drop(self, cuts: set[tuple[int, int]]) -> None:
+        """From now on, loses just the packets that go from the first to the second machine of these pairs."""
+        changes = [("add", cut) for cut in cuts - self.cuts] + [("del", cut) for cut in self.cuts - cuts]
+        rules = [f"rule {verb} from {self.address(a)} to {self.address(b)} blackhole" for verb, (a, b) in changes]
+        self.shell("ip -batch - <<END\n" + "\n".join(rules) + "\nEND")
+        self.cuts = cuts
+
+    def close(self) -> None:
+        for holder in self.holders:
+            holder.communicate()
+
+
+@functools.cache
+def refusal() -> str | None:
+    """Why this machine can't make such a network, if it can't."""
+    try:
+        Network(1).close()
+    except (OSError, subprocess.CalledProcessError) as error:
+        return f"this needs user, network and mount namespaces, and util-linux and iproute2: {error}"
+    return None

@@ -1,0 +1,127 @@
+"""Processes and machines that die or freeze, at the worst moments."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from ..lists import Json
+from ..stand_in import StandIn, send, wait_for
+from .trial import machine_of, trial
+
+# With this, a frozen process holds things up for as long as a test needs.
+PATIENT = "--silence=600"
+RECOVERIES = pytest.mark.parametrize("recovery", ["replay", "roll-back"])
+
+
+def restarted(view: Json, node: Json) -> bool:
+    return bool(view["nodes"][node["node"]]["incarnation"] > node["incarnation"])
+
+
+def is_alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except OSError:
+        return False
+
+
+def test_a_killed_node_restarts_and_then_its_machine_is_lost_for_good(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        owner, _ = run.pair()
+        send([owner["pid"]], signal.SIGKILL)
+        run.until_saved(lambda view: restarted(view, owner))
+        cluster.wipe(machine_of(owner))
+        run.until_saved_without(machine_of(owner))
+
+
+def test_a_paused_node_is_replaced_and_does_not_live_on(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        owner, _ = run.pair()
+        send([owner["pid"]], signal.SIGSTOP)
+        run.until_saved(lambda view: restarted(view, owner))
+        assert not is_alive(owner["pid"])
+
+
+def test_a_paused_machine_is_replaced_and_wakes_to_no_effect(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        owner, _ = run.pair()
+        cluster.pause(machine_of(owner))
+        run.until_saved_without(machine_of(owner))
+        cluster.wake(machine_of(owner))
+        wait_for("the woken node to end", lambda: not is_alive(owner["pid"]))
+        run.until_saved()
+
+
+def test_the_leader_is_lost_with_its_disk_and_returns_empty(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        leader = cluster.leader()
+        cluster.wipe(leader)
+        run.until_saved_without(leader)
+        cluster.until_whole()
+
+
+def test_everything_is_killed_at_once_and_again_while_it_resumes(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        run.gate.mkdir()
+        for _ in range(2):
+            cluster.kill(*cluster.all)
+            cluster.start(*cluster.all)
+            run.until("the nodes' restart", lambda view: view["state"] == "recovering")
+        run.gate.rmdir()
+        run.until_saved()
+
+
+@pytest.mark.parametrize("victim", ["owner", "backup", "all"])
+def test_a_machine_is_lost_during_a_save(cluster: StandIn, victim: str) -> None:
+    cluster.options.append(PATIENT)
+    with trial(cluster) as run:
+        owner, backup = run.pair()
+        send([backup["pid"]], signal.SIGSTOP)
+        waiting = {node["node"] for node in run.looks[-1][0]["nodes"] if backup["node"] in node["backups"]}
+
+        def half_done(view: Json) -> bool:
+            saving = {node["node"] for node in view["nodes"] if node["saving"]}
+            return bool(saving) and saving <= waiting | {backup["node"]}
+
+        run.until("a save that waits only for the frozen backup", half_done)
+        if victim == "all":
+            cluster.kill(*cluster.all)
+        else:
+            cluster.wipe(machine_of(owner if victim == "owner" else backup))
+        cluster.wake(*cluster.all)
+        cluster.start(*cluster.all)
+        run.until_saved()
+
+
+@RECOVERIES
+def test_more_is_lost_during_a_recovery(cluster: StandIn, recovery: str) -> None:
+    with trial(cluster, {"recovery": recovery}) as run:
+        owner, backup = run.pair()
+        run.gate.mkdir()
+        cluster.wipe(machine_of(owner))
+        view = run.until("a restart", lambda view: restarted(view, owner) and view["nodes"][owner["node"]]["pid"])
+        assert view["state"] == "recovering"
+        # These are the replacement, the holder of the only copy, and whoever directs the recovery. Their disks stay.
+        cluster.kill(machine_of(view["nodes"][owner["node"]]), machine_of(backup), cluster.leader())
+        cluster.start(*cluster.all)
+        run.gate.rmdir()
+        run.until_saved()
+
+
+@pytest.mark.parametrize("victim", ["owner", "leader", "all"])
+def test_a_machine_is_lost_during_the_final_collection(cluster: StandIn, victim: str) -> None:
+    cluster.options.append(PATIENT)
+    cluster.cores = {3: 0, 4: 0}
+    with trial(cluster, load=False) as run:
+        owner, _ = run.pair()
+        # These two run no nodes, but some parts of the results are to get their second copies there.
+        cluster.pause(*cluster.cores)
+        run.release()
+        part = Path(owner["dir"]) / "part"
+        run.until("a part that its agent has taken", lambda _: part.exists() and part.stat().st_nlink > 1)
+        if victim == "all":
+            cluster.kill(*cluster.all)
+        else:
+            cluster.wipe(cluster.leader() if victim == "leader" else machine_of(owner))
+        cluster.wake(*cluster.all)
+        cluster.start(*cluster.all)

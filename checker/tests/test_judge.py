@@ -1,0 +1,82 @@
+"""A seeded round keeps every promise, and the judge notices each way of doctoring a real record."""
+
+import copy
+from collections.abc import Callable
+
+from .. import judge, modelers, nemesis, record
+from ..jobs import KINDS, Build
+from ..lists import Json
+from ..stand_in import StandIn
+
+
+def test_a_round_of_clients_under_random_faults_keeps_every_promise(cluster: StandIn) -> None:
+    nemesis.round_of(cluster, "ci", KINDS, seconds=30)
+    broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
+    assert broken == {}
+    assert all(seen[f"runs: {kind}, {'failed' if kind == 'crash' else 'complete'}"] for kind in KINDS), seen
+
+
+def pick(events: list[Json], op: str, run: int) -> Json:
+    return [event for event in events if event["op"] == op and event.get("run") == run][-1]
+
+
+def last_list(events: list[Json]) -> list[Json]:
+    runs: list[Json] = next(event["reply"] for event in events if event.get("last"))
+    return runs
+
+
+def add_to(target: Json, key: str, amount: object) -> None:
+    target[key] += amount
+
+
+LIST, FLOOD, CRASH, REMOVED = 1, 2, 3, 4
+DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] = [
+    (judge.a_submission_is_one_run, lambda e: last_list(e).append(last_list(e)[0] | {"run": 99})),
+    (judge.a_submission_is_one_run, lambda e: e.append(e[0] | {"reply": {"run": 99}})),
+    (judge.a_confirmed_run_is_never_lost, lambda e: last_list(e).pop(0)),
+    (judge.tasks_saved_never_falls, lambda e: add_to(pick(e, "ps", LIST)["reply"], "tasks_saved", 1)),
+    (judge.an_end_is_final, lambda e: last_list(e)[0].update(state="running")),
+    *(
+        (judge.results_are_bit_identical_with_right_stamps, doctor)
+        for doctor in (
+            lambda e: pick(e, "fetch", LIST)["folder"]["tiles"][2].update(stamp="0" * 16),
+            lambda e: pick(e, "fetch", LIST)["folder"]["tiles"][2].update(xxh3="0" * 32),
+            lambda e: add_to(pick(e, "fetch", LIST)["folder"]["tiles"][2], "version", 1),
+            lambda e: add_to(pick(e, "fetch", LIST)["folder"]["tiles"][2], "node", 1),
+            lambda e: pick(e, "fetch", LIST)["folder"]["tiles"].pop(),
+            lambda e: pick(e, "fetch", FLOOD)["folder"]["files"].update({"max_depth.tif": "0" * 64}),
+        )
+    ),
+    (judge.only_a_complete_run_leaves_a_result, lambda e: pick(e, "fetch", CRASH)["folder"].update(files={"a": ""})),
+    (judge.stalls_and_losses_name_the_tiles, lambda e: pick(e, "ps", LIST)["reply"].update(state="stalled")),
+    (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="cancelled")),
+    (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="failed", exit_code=3)),
+    (judge.only_the_owner_cancels_or_removes, lambda e: pick(e, "rm", LIST).update(code=0)),
+    (judge.a_removed_run_stays_removed, lambda e: last_list(e).append(pick(e, "ps", REMOVED)["reply"])),
+    (judge.bounds_hold, lambda e: add_to(pick(e, "fetch", LIST)["folder"]["report"], "peak_memory_bytes", 1 << 20)),
+    (judge.after_the_faults_it_ends_and_can_be_fetched, lambda e: e.remove(pick(e, "fetch", FLOOD))),
+]
+
+
+def honest_record(cluster: StandIn) -> list[Json]:
+    cluster.until_whole()
+    ana = cluster.client("ana", patience=300)
+    for run, kind in enumerate(["tasks", "flood", "crash", "rust"], 1):
+        ana.submit(
+            f"s-{run}", {"kind": kind, "seed": 1, "options": {"nodes": 3, "memory": (1 if run == LIST else 64) << 20}}
+        )
+        ana.fetch(run, "wait")
+        ana.about("ps", run)
+    cluster.client("ben").about("rm", LIST)
+    ana.about("rm", REMOVED)
+    modelers.close(ana, "s")
+    return record.load(cluster.record.path)
+
+
+def test_the_judge_passes_an_honest_record_and_catches_each_doctoring(cluster: StandIn, build: Build) -> None:
+    honest = honest_record(cluster)
+    assert judge.judge(honest, build).broken == {}
+    assert {promise for promise, _ in DOCTORINGS} == {*judge.PROMISES, judge.a_submission_is_one_run}
+    for promise, doctor in DOCTORINGS:
+        doctor(events := copy.deepcopy(honest))
+        assert promise.__name__ in judge.judge(events, build).broken
