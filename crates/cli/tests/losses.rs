@@ -22,11 +22,12 @@ fn a_node_lost_with_its_disk_goes_on_from_the_last_save() {
         let mut run = scene.start(&format!("--nodes {nodes} --machines 3 --recovery {recovery} {SAVING}"), &what);
         let before = run.until_saved(free);
         run.destroy(&[&before.nodes[1]]);
-        let after = run.until_recovered(1);
+        run.until_recovered(1);
         scene.release();
         let ended = run.wait().right(&list);
         let redone = ended.count("tasks_executed").saturating_sub(list.tasks());
-        assert!(redone <= after.tasks_done.max(before.tasks_done) + 2 * nodes as u64 - before.tasks_saved, "{redone}");
+        // Starting just the lost node from zero would redo twice this.
+        assert!(redone < free / nodes as u64 / 2, "{redone} tasks were redone");
         assert_eq!(ended.count("recoveries"), 1);
     }
 }
