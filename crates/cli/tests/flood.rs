@@ -1,0 +1,43 @@
+//! A flood that loses a node keeps its discharges, maxima, readings and ledger.
+
+mod support;
+
+use std::fs;
+
+use support::Scene;
+
+/// A short flood wave, whose peaks have passed the upper reach long before the end, and whose blocks wake late.
+const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
+                     infiltration_mm_h = 2\nsnapshots_s = [1000]\n\
+                     [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n\
+                     [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n";
+const FILES: [&str; 8] = [
+    "depth.tif",
+    "depth_001000s.tif",
+    "max_depth.tif",
+    "max_speed.tif",
+    "arrival_s.tif",
+    "max_depth.png",
+    "gauges.csv",
+    "volume.json",
+];
+
+#[test]
+fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
+    let scene = Scene::new();
+    fs::write(scene.path("river.toml"), RIVER).unwrap();
+    let files = || FILES.map(|file| fs::read(scene.path("out").join(file)).unwrap());
+    let reference = scene.run("--sequential", "flood river.toml").complete();
+    let expected = files();
+    for recovery in ["replay", "roll-back"] {
+        _ = fs::remove_dir_all(scene.path("state"));
+        let mut run = scene.start(&format!("--nodes 3 --save-every 0.1 --recovery {recovery}"), "flood river.toml");
+        let before = run.until_saved(reference.count("tasks") / 10);
+        run.destroy(&[&before.nodes[1]]);
+        let ended = run.wait().complete();
+        assert_eq!(ended.count("recoveries"), 1);
+        assert_eq!(ended.values(), reference.values());
+        assert_eq!(ended.count("cell_updates"), reference.count("cell_updates"));
+        assert!(files() == expected, "a file differs after {recovery}");
+    }
+}
