@@ -140,3 +140,21 @@ fn a_flood_on_nodes_has_the_sequential_bytes() {
     scene.ledgerline("verify --recompute out flood basin.toml").says(0, &["files"]);
     scene.ledgerline("verify out flood wetter.toml").says(1, &[]);
 }
+
+#[test]
+fn the_trace_has_every_task_once_and_every_transfer_with_its_writer() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 50));
+    let ended = scene.run("--nodes 3 --trace", scene.tasks(&list)).exact(&list);
+    let events: Vec<serde_json::Value> =
+        serde_json::from_slice(&fs::read(scene.path("out/trace.json")).unwrap()).unwrap();
+    let named = |name| events.iter().filter(move |event| event["name"] == name);
+    let mut tasks: Vec<_> = named("mix").collect();
+    tasks.sort_by_key(|task| task["args"]["task"].as_u64());
+    assert!(tasks.iter().map(|task| task["args"]["task"].as_u64().unwrap()).eq(1..=list.tasks()));
+    assert_eq!(named("arrival").count() as u64, ended.count("transfers"));
+    for arrival in named("arrival").filter(|arrival| arrival["flow_in"] == true) {
+        let writer = tasks[arrival["bind_id"].as_u64().unwrap() as usize - 1];
+        assert_eq!(writer["pid"].as_u64(), arrival["args"]["from"].as_u64().map(|node| node + 1));
+    }
+    assert!(!scene.path("out/trace.shares").exists());
+}

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use crate::error::At;
 use crate::gather::{Gathered, gather};
 use crate::names::check_piece_name;
+use crate::names::{TRACE_FILE, TRACE_SHARES};
+use crate::part::Span;
 use crate::{Error, REPORT_FILE, Report, Result, Status, TILES_FILE, in_parallel};
 
 /// Where files are built. It is inside the output folder, so that publishing one is a rename.
@@ -64,7 +66,13 @@ impl Folder {
     pub fn assemble(&self, parts: &[impl AsRef<Path> + Sync], report: &Report) -> Result<Report> {
         let began = Instant::now();
         let Gathered { tiles, fields, files } = gather(parts, &self.staging, report)?;
-        let files: Vec<&str> = files.keys().map(String::as_str).collect();
+        let (shares, files): (Vec<_>, Vec<_>) =
+            files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
+        let mut files: Vec<&str> = files.into_iter().map(|(file, _)| file.as_str()).collect();
+        if !shares.is_empty() {
+            self.join_trace(&shares)?;
+            files.push(TRACE_FILE);
+        }
         self.stage(TILES_FILE, |file| {
             tiles.iter().try_for_each(|(_, line)| {
                 serde_json::to_writer(&mut *file, line)?;
@@ -90,6 +98,18 @@ impl Folder {
         let _ = fs::remove_dir_all(&self.staging);
         fs::create_dir_all(&self.staging).at(&self.staging)?;
         self.publish_text(REPORT_FILE, &Report { status: Status::Failed, ..report.clone() }.to_json())
+    }
+
+    fn join_trace(&self, shares: &[(&String, &Vec<Span>)]) -> Result<()> {
+        self.stage(TRACE_FILE, |trace| {
+            trace.write_all(br#"[{"ph":"M","pid":0,"name":"process_name","args":{"name":"run"}}"#)?;
+            for (file, spans) in shares {
+                // A lost node may have left a longer share than its replacement wrote over it.
+                let length = spans.last().map_or(0, |span| span.end());
+                io::copy(&mut File::open(self.staging.join(file))?.take(length), trace)?;
+            }
+            trace.write_all(b"]\n")
+        })
     }
 
     fn clear(&self) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The names of the files in an output folder.
 
-use ledgerline_core::TileId;
+use ledgerline_core::{NodeId, TileId};
 
 use crate::{Error, Result};
 
@@ -10,6 +10,10 @@ pub const TILES_FILE: &str = "tiles.jsonl";
 pub const REPORT_FILE: &str = "report.json";
 /// The values that `flow.read` handed to the program, with which `verify` takes the same branches.
 pub const READS_FILE: &str = "reads.bin";
+/// The timeline that `--trace` writes.
+pub const TRACE_FILE: &str = "trace.json";
+/// Holds the nodes' shares of the timeline until they are joined.
+pub(crate) const TRACE_SHARES: &str = "trace.shares";
 /// Begins the names of the folder's own bookkeeping.
 const PRIVATE_PREFIX: &str = ".ledgerline";
 
@@ -18,10 +22,15 @@ pub fn dump_file(tile: TileId) -> String {
     format!("data/{tile}.bin")
 }
 
+/// The piece in which a node delivers its share of the timeline: JSON values, each after a comma.
+pub fn trace_share(node: NodeId) -> String {
+    format!("{TRACE_SHARES}/{node}")
+}
+
 /// Refuses a name for a program's file that would leave the output folder or clash with the runtime's files.
 pub fn check_file_name(name: &str) -> Result<()> {
     check_piece_name(name)?;
-    if matches!(top(name), READS_FILE | "data") {
+    if matches!(top(name), READS_FILE | TRACE_FILE | TRACE_SHARES | "data") {
         return Err(refusal(name, TAKEN));
     }
     Ok(())

@@ -14,6 +14,7 @@ mod links;
 mod missing;
 mod pump;
 mod start;
+mod trace;
 mod walker;
 mod worker;
 
@@ -73,6 +74,7 @@ struct Node {
     /// The names of this node's tiles, ascending by number.
     names: RwLock<Vec<(TileId, String)>>,
     delivery: OnceLock<(Outputs, PartWriter)>,
+    trace: Option<trace::Trace>,
 }
 
 struct State {

@@ -219,6 +219,9 @@ impl Node {
             let mut state = self.lock();
             links.done.drain(..).for_each(|pin| state.engine.release(pin));
             for news in links.news.drain(..) {
+                if let (Some(trace), News::Message(peer, Message::Have(name, buffer))) = (&self.trace, &news) {
+                    trace.arrival(*name, *peer, buffer.bytes().len());
+                }
                 match news {
                     News::Message(peer, message) => state.engine.receive(peer, message),
                     News::Reset(peer) => state.engine.reset(peer),

@@ -19,7 +19,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use super::control::{Agent, ORDER_LIMIT, exit};
 use super::missing::RollCall;
 use super::walker::Walker;
-use super::{Engine, Node, SMALL_STACK, State, Wait, crash, disk, pump, worker};
+use super::{Engine, Node, SMALL_STACK, State, Wait, crash, disk, pump, trace, worker};
 use crate::Flow;
 use crate::backend::Backend;
 
@@ -112,6 +112,7 @@ impl Node {
             progress: AtomicU32::new(u32::MAX),
             names: RwLock::default(),
             delivery: OnceLock::new(),
+            trace: launch.settings.trace.then(|| trace::Trace::new(launch.nodes)),
             launch,
         })
     }
@@ -136,8 +137,7 @@ impl Node {
         self.lock().engine = engine;
         self.open_links();
         for index in 0..settings.workers.max(1) + borrowed_workers {
-            let borrowed = index >= settings.workers.max(1);
-            self.spawn("worker", worker::STACK, move || self.work(borrowed));
+            self.spawn("worker", worker::STACK, move || self.work(index));
         }
         self.agent.report(Report::Restored);
         (Walk::new(node, nodes, cut), Box::new(Walker::new(self, start.wait_for_go)))

@@ -7,7 +7,7 @@ use anyhow::{anyhow, bail};
 use ledgerline_core::TileId;
 use ledgerline_core::control::{Mark, PART_FILE, Report};
 use ledgerline_core::walk::{Batch, Step, Walk};
-use ledgerline_results::PartWriter;
+use ledgerline_results::{PartWriter, trace_share};
 use parking_lot::MutexGuard;
 
 use super::{Node, SAME_CALLS, Wait};
@@ -86,6 +86,9 @@ impl Walker {
             state.engine.reads().to_vec()
         });
         outputs.deliver_rest(part, &reads)?;
+        if let Some(trace) = &node.trace {
+            part.piece(&trace_share(launch.node), 0, trace.to_json(launch.node).as_bytes())?;
+        }
         node.wait_for(Wait::Drained);
         Ok(part.finish()?)
     }

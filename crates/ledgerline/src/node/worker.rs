@@ -31,8 +31,9 @@ struct Done {
 }
 
 impl Node {
-    /// Runs tasks for as long as the process lives or, if `borrowed`, until the node has caught up.
-    pub(super) fn work(&'static self, borrowed: bool) {
+    /// Runs tasks for as long as the process lives or, if this worker is borrowed, until the node has caught up.
+    pub(super) fn work(&'static self, worker: u32) {
+        let borrowed = worker >= self.launch.settings.workers.max(1);
         let mut runner = Runner::new(self.launch.settings.audit);
         let mut state = self.lock();
         state.awake_workers += 1;
@@ -71,7 +72,7 @@ impl Node {
                 }
                 (Some(_), _) => self.flush(),
             }
-            let Done { ticket, outputs, borrowed, took } = self.perform(&mut runner, work, audit);
+            let Done { ticket, outputs, borrowed, took } = self.perform(worker, &mut runner, work, audit);
             state = self.lock();
             state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
             if borrowed > 0 {
@@ -116,20 +117,23 @@ impl Node {
         self.wake_worker.wait(state);
     }
 
-    fn perform(&self, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
+    fn perform(&self, worker: u32, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
         let (ticket, (outputs, took)) = match work {
-            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(runner, &kernel, job, borrowed > 0)),
+            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(worker, runner, &kernel, job, borrowed > 0)),
             Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, &buffer))),
         };
         Done { ticket, outputs, borrowed, took }
     }
 
-    fn run(&self, runner: &mut Runner, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
+    fn run(&self, worker: u32, runner: &mut Runner, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
         let task = if let Writer::Task(number) = job.writer { number } else { 0 };
         match crash::blaming(task, kernel.name, || runner.run(kernel, job, audited)) {
             Ok((outputs, took)) => {
                 self.busy_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+                if let Some(trace) = &self.trace {
+                    trace.task(kernel.name, task, worker, took);
+                }
                 (outputs, took)
             }
             Err(Failure::Panic(error)) => self.agent.exit_with(Report::Panicked { task, error }),
