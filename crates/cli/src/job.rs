@@ -11,7 +11,7 @@ use ledgerline_cluster::host::{self, is_python};
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
 
-use crate::exit::bad_input;
+use crate::exit::{self, bad_input};
 
 /// The help of the argument that [`prepare`] takes.
 pub const HELP: &str = "`tasks FILE`, `flood SCENARIO`, or your own program and its arguments";
@@ -33,6 +33,16 @@ impl Job {
         let mut command = host::command(&self.program);
         command.args(&self.args);
         command
+    }
+
+    /// Runs a [`Job::command`] to its end. If it fails, the error begins with `upshot`.
+    pub fn run_alone(&self, command: &mut Command, upshot: &str) -> Result<()> {
+        let status = command.status().with_context(|| format!("can't start {}", self.program.display()))?;
+        if !status.success() {
+            let code = if status.code() == Some(exit::BAD_INPUT.into()) { exit::BAD_INPUT } else { exit::FAILED };
+            return Err(exit::with_code(code, format!("{upshot}: the sequential run failed ({status})")));
+        }
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ pub mod exit;
 pub mod job;
 mod move_node;
 pub mod options;
+mod plan;
 mod program;
 pub mod progress;
 mod run;
@@ -32,6 +33,8 @@ struct Cli {
 enum Command {
     /// Start a cluster on this machine, run a program on it, and stop it.
     Run(run::Args),
+    /// Show each node's load, memory and traffic, and the critical path, before running.
+    Plan(plan::Args),
     /// Show where a run stands.
     Status(status::Args),
     /// Check a finished run against its program.
@@ -55,6 +58,7 @@ enum Command {
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     let result = match Cli::parse_from(arguments).command {
         Command::Run(args) => run::run(args),
+        Command::Plan(args) => plan::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Client(command) => client::run(command),

@@ -10,7 +10,6 @@ use std::process::Stdio;
 use anyhow::{Context, Result, bail};
 use ledgerline_results::{Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
 
-use crate::exit;
 use crate::job::{self, Job};
 
 /// How many differences are spelt out.
@@ -67,13 +66,7 @@ fn run_reference(job: &Job, out: &Path, dry: Option<&PathBuf>) -> Result<()> {
     if let Some(dir) = dry {
         command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
     }
-    let program = job.program.display();
-    let status = command.stdout(Stdio::null()).status().with_context(|| format!("can't start {program}"))?;
-    if !status.success() {
-        let code = if status.code() == Some(exit::BAD_INPUT.into()) { exit::BAD_INPUT } else { exit::FAILED };
-        return Err(exit::with_code(code, format!("nothing is verified: the sequential run failed ({status})")));
-    }
-    Ok(())
+    job.run_alone(command.stdout(Stdio::null()), "nothing is verified")
 }
 
 struct Results {

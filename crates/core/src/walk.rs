@@ -176,6 +176,7 @@ pub struct Stop {
 pub struct Walk {
     me: NodeId,
     nodes: NodeId,
+    skips_nothing: bool,
     tiles: Vec<TileState>,
     groups: Vec<u64>,
     position: Position,
@@ -209,6 +210,7 @@ impl Walk {
         Self {
             me,
             nodes,
+            skips_nothing: false,
             tiles: Vec::new(),
             groups: Vec::new(),
             position: 0,
@@ -226,6 +228,11 @@ impl Walk {
     /// A walk that owns nothing and so skips everything. It checks the calls, and tracks versions and hashes.
     pub fn observer(nodes: NodeId) -> Self {
         Self::new(NodeId::MAX, nodes, None)
+    }
+
+    /// An observer whose caller wants to see every task.
+    pub fn skipping_nothing(nodes: NodeId) -> Self {
+        Self { skips_nothing: true, ..Self::observer(nodes) }
     }
 
     /// Declares the next tile. `recipe` is called only on its owner.
@@ -257,7 +264,7 @@ impl Walk {
     /// Passes a task if it doesn't concern this node, and says whether it did. If not, call [`Walk::task`].
     #[inline(always)]
     pub fn skip(&mut self, step: Step) -> Result<bool, WalkError> {
-        let mut concerned = false;
+        let mut concerned = self.skips_nothing;
         for access in step.accesses {
             let state = self.state(access.tile)?;
             concerned |= (state.owner == self.me) | (state.copied & access.mode.is_output());

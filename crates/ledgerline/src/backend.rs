@@ -42,6 +42,9 @@ pub(crate) trait Backend: Send {
     /// The program says how far it has got, from 0 to 1.
     fn progress(&mut self, _share: f64) {}
 
+    /// The program says how long its next task takes.
+    fn expect(&mut self, _seconds: f64) {}
+
     /// Ends the list, and delivers the results.
     fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()>;
 

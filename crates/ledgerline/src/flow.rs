@@ -20,6 +20,7 @@ pub struct Flow {
     pub(crate) walk: Walk,
     pub(crate) backend: Box<dyn Backend>,
     pub(crate) outputs: Outputs,
+    pub(crate) planning: bool,
     nodes: usize,
     accesses: Vec<Access>,
     error: Option<Error>,
@@ -28,7 +29,7 @@ pub struct Flow {
 impl Flow {
     /// Joins the run that started this process, or else begins a sequential one. [`main`](crate::main) calls this.
     pub fn open() -> Self {
-        crate::node::join().unwrap_or_else(|| Self::alone(Sequential::from_env()))
+        crate::node::join().or_else(Self::for_plan).unwrap_or_else(|| Self::alone(Sequential::from_env()))
     }
 
     /// Begins a sequential run whatever the environment says, with results in `out` if it is given. For tests.
@@ -42,7 +43,15 @@ impl Flow {
     }
 
     pub(crate) fn with(walk: Walk, node: NodeId, nodes: NodeId, backend: Box<dyn Backend>) -> Self {
-        Self { walk, backend, outputs: Outputs::of(node), nodes: nodes.into(), accesses: Vec::new(), error: None }
+        Self {
+            walk,
+            backend,
+            outputs: Outputs::of(node),
+            planning: false,
+            nodes: nodes.into(),
+            accesses: Vec::new(),
+            error: None,
+        }
     }
 
     /// Ends the list with the program's outcome, and delivers the results. On a node it doesn't return: the node

@@ -30,6 +30,7 @@ mod node;
 pub mod npy;
 mod outputs;
 mod placement;
+pub mod plan;
 pub mod raw;
 mod reduce;
 mod sequential;

@@ -69,6 +69,11 @@ impl Sequential {
         }
     }
 
+    /// Tracks versions and stamps alone. It can't answer a read.
+    pub fn without_kernels() -> Self {
+        Self { values: Values::Dry { stamps: Vec::new(), earlier: PathBuf::new() }, ..Self::new(None) }
+    }
+
     pub fn from_env() -> Self {
         let audit = env::var(AUDIT_ENV).ok().and_then(|share| share.parse().ok()).unwrap_or(DEFAULT_AUDIT);
         let values = match env::var_os(DRY_ENV) {

@@ -27,6 +27,11 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// About how long its load takes. A round of `scramble` is a chain of some 14 cycles.
+    pub fn extra_seconds(&self) -> f64 {
+        self.work as f64 * 4.5e-9 + self.sleep_us as f64 * 1e-6
+    }
+
     /// What the task adds to the list's hash, apart from its accesses.
     #[inline(always)]
     pub fn fingerprint(self) -> u64 {

@@ -15,6 +15,7 @@ pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
         match entry {
             Entry::Tile(tile) => declare(flow, tile)?,
             Entry::Task(task, accesses) => {
+                flow.expect_seconds(|| task.extra_seconds());
                 flow.task_raw(mix::NAME, task.fingerprint(), accesses, || {
                     let inputs = accesses.iter().filter(|access| access.mode.reads()).count();
                     Kernel::new(mix::NAME, move |views| {

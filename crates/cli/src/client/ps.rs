@@ -47,18 +47,14 @@ fn describe(run: RunView) -> String {
 }
 
 fn table(runs: &[RunView]) -> String {
-    let width = runs.iter().map(|run| run.owner.len()).fold("owner".len(), usize::max);
-    let row = |[id, owner, state, nodes, done, time, name]: [&str; 7]| {
-        format!("{id:>5}  {owner:<width$}  {state:<10}  {nodes:>5}  {done:>4}  {time:>11}  {name}")
-    };
     let rows = runs.iter().map(|run| {
         let done = progress::fraction(&run.view).map_or("-".into(), |done| format!("{:.0}%", (done * 100.0).floor()));
         // A queued run shows how long it has waited, and any other how long it has run.
         let time = run.ended.unwrap_or_else(SystemTime::now).duration_since(run.started.unwrap_or(run.submitted));
         let time = FormattedDuration(time.unwrap_or_default()).to_string();
         let name = printable(&run.waiting.as_ref().map_or(run.name.clone(), |why| format!("{} ({why})", run.name)));
-        row([&run.id.to_string(), &run.owner, &run.state(), &run.nodes.to_string(), &done, &time, &name])
+        vec![run.id.to_string(), run.owner.clone(), run.state(), run.nodes.to_string(), done, time, name]
     });
-    let header = row(["run", "owner", "state", "nodes", "done", "time", "name"]);
-    [header].into_iter().chain(rows).collect::<Vec<_>>().join("\n")
+    let header = ["run", "owner", "state", "nodes", "done", "time", "name"].map(String::from).to_vec();
+    progress::table(&[header].into_iter().chain(rows).collect::<Vec<_>>())
 }
