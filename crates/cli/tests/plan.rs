@@ -53,7 +53,7 @@ fn the_critical_path_is_the_longest_chain_by_time_and_runs_no_kernel() {
     let tasks = [
         format!(r#"{{"task": "mix", "write": ["a"], {hour}}}"#),
         format!(r#"{{"task": "mix", "read": ["a"], "update": ["b"], {hour}}}"#),
-        vec![r#"{"task": "mix", "update": ["c"]}"#; 5].join("\n"),
+        [r#"{"task": "mix", "update": ["c"]}"#; 5].join("\n"),
     ];
     std::fs::write(scene.path("chain.jsonl"), [tiles, tasks].concat().join("\n")).unwrap();
     let path = &plans(&scene, "--nodes 3 tasks chain.jsonl")[0]["critical_path"];
