@@ -45,11 +45,18 @@ Two more changes were to the checks, after the second million seeds:
 - The counts of complete and stopped runs fell 0.2% short of the seeds. A fault could depose the leader in the very step
   that ended the run, and then the final checks were silently skipped. No fault comes after the end now.
 
+## The long runs
+
+Four long runs in a row, of 1, 1, 3 and 2 million seeds, each had exactly one failure; all four are above. After the last fix
+(the commit "Count a save found on the disks only if it has all its copies"), seeds 10,000,000 to 10,999,999 passed:
+983,011 runs completed and 16,989 stopped with every copy destroyed, in 895 million steps and 20 minutes of CPU. All four late
+failures needed a lost or old registry record, and at that rate there are probably more of the kind.
+
 ## Each rule switched off
 
 | rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| seeds of 3,000 that fail | 1,570 | 1,174 | 230 | 91 | 918 | 471 | 10 | 1,400 | 46 | 130 | 89 | 76 | 27 |
+| seeds of 3,000 that fail | 1,570 | 1,174 | 231 | 92 | 918 | 471 | 10 | 1,398 | 45 | 130 | 89 | 77 | 27 |
 
 Rule 7 at first failed none. I had expected lost versions, but the commit test (rule 11) catches the bad save and
 abandons it. So with rule 11 in force, rule 7 is what lets saves commit, and not what makes them safe. The check that now
