@@ -1,6 +1,7 @@
 //! `ledgerline run`: one run on this machine.
 
 use std::ffi::OsString;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
@@ -8,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
+use futures_util::FutureExt;
 use ledgerline_cluster::host::{Exec, Machine, kill_group};
 use ledgerline_cluster::local::{self, Notice, Request, State};
 use ledgerline_cluster::plan::Size;
@@ -19,10 +21,6 @@ use crate::job::{self, Job};
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
 use crate::signals::Stop;
-
-/// The state folder of a run that names none. It is inside the output folder, which is known to be a real disk with
-/// room for results, and where the next run removes whatever a killed one left.
-const OWN_STATE: &str = ".ledgerline-state";
 
 #[derive(clap::Args)]
 #[command(after_help = this_machine())]
@@ -75,7 +73,8 @@ pub fn run(args: Args) -> Result<()> {
         let nodes = if args.sequential { 1 } else { args.options.plan().nodes.into() };
         let mut launch =
             Launch { args, began, stop, folder, state: None, report: Report { nodes, ..Report::default() } };
-        let result = launch.attempt().await;
+        let result = AssertUnwindSafe(launch.attempt()).catch_unwind().await;
+        let result = result.unwrap_or_else(|_| Err(anyhow!("the launcher crashed, which is a bug in Ledgerline")));
         launch.finish(result)
     })
 }
@@ -83,7 +82,8 @@ pub fn run(args: Args) -> Result<()> {
 impl Launch {
     async fn attempt(&mut self) -> Result<()> {
         let named = self.args.state.clone().filter(|_| !self.args.sequential);
-        let dir = named.clone().unwrap_or_else(|| self.args.out.join(OWN_STATE));
+        // The output folder is known to be on a real disk, and the next run there removes what a killed one left.
+        let dir = named.clone().unwrap_or_else(|| self.args.out.clone());
         let state = self.state.insert(State::open(&dir, named.is_some()).await.map_err(exit::bad_input)?);
         let (words, scratch) = (self.args.words.clone(), state.scratch());
         let mut job = tokio::select! {

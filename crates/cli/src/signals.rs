@@ -21,13 +21,19 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
     result
 }
 
-/// While this exists, SIGINT and SIGTERM no longer end the process.
-pub struct Stop([(Signal, &'static str); 2]);
+/// While this exists, SIGINT, SIGTERM, SIGQUIT and SIGHUP no longer end the process.
+pub struct Stop(Vec<(Signal, &'static str)>);
 
 impl Stop {
     /// Starts to listen. Must be called within [`block_on`].
     pub fn new() -> std::io::Result<Self> {
-        Ok(Self([(signal(SignalKind::interrupt())?, "SIGINT"), (signal(SignalKind::terminate())?, "SIGTERM")]))
+        let always = [(libc::SIGINT, "SIGINT"), (libc::SIGTERM, "SIGTERM"), (libc::SIGQUIT, "SIGQUIT")];
+        // Under `nohup` a hang-up must go on being ignored.
+        let signals = always.into_iter().chain((!is_ignored(libc::SIGHUP)).then_some((libc::SIGHUP, "SIGHUP")));
+        signals
+            .map(|(number, name)| Ok((signal(SignalKind::from_raw(number))?, name)))
+            .collect::<Result<_, _>>()
+            .map(Self)
     }
 
     /// Waits for a signal, and gives its name.
@@ -38,5 +44,13 @@ impl Stop {
             heard.next().map_or(Poll::Pending, Poll::Ready)
         })
         .await
+    }
+}
+
+fn is_ignored(signal: i32) -> bool {
+    // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only fills in the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
     }
 }

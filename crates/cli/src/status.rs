@@ -15,7 +15,7 @@ const NAMES_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The --state folder of a `ledgerline run`
+    /// The --state folder of a `ledgerline run`, or its --out if it has none
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
     /// Print one JSON object, with every node

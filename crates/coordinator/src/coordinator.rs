@@ -99,6 +99,7 @@ impl Coordinator {
             Event::MachineUp(machine) => self.machine_up(machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
             Event::MachineDraining(machine) => self.machine_draining(machine),
+            Event::Room(machine, nodes) => self.hosts.entry(machine).or_default().room = Some(nodes),
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => self.exited(instance, signalled, &how, crash),
             Event::Report(instance, report) => self.report(instance, report),

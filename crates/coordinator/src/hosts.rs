@@ -16,6 +16,7 @@ const SHUNNED_FOR: Duration = Duration::from_secs(600);
 pub(crate) struct Host {
     pub name: String,
     pub share: u32,
+    pub room: Option<u32>,
     pub spare_workers: u32,
     pub connected: bool,
     /// Whether it has ever connected to this leader.
@@ -55,6 +56,7 @@ impl Coordinator {
         let returned = !std::mem::replace(&mut host.connected, true);
         (host.name, host.share, host.spare_workers) = (machine.name, machine.share, machine.spare_workers);
         let first_meeting = !std::mem::replace(&mut host.met, true);
+        host.draining = false;
         let mut absent = host.nodes.clone();
         self.recovery.unheard.remove(&machine.id);
         self.recovery.hosts_changed = true;

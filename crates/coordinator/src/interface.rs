@@ -74,12 +74,16 @@ pub struct Machine {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A machine's agent is connected. Send it again after every reconnection, since orders may have been lost.
+    /// It ends any draining.
     /// Between two of these, actions must reach the agent in order, and its events must arrive in order.
     MachineUp(Machine),
     /// A machine has been silent for too long, or has left. Its nodes restart elsewhere.
     MachineLost(MachineId),
     /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
     MachineDraining(MachineId),
+    /// How many of this run's nodes a machine has cores and memory for, beside other runs. Nodes that must move go
+    /// where there is room, if they can. Without this a machine has room for its share.
+    Room(MachineId, u32),
     /// The answer to [`Action::Spawn`]. It comes before the process's reports.
     Spawned(MachineId, Process),
     /// A process ended, could not be spawned, or was killed by its agent for a long silence.

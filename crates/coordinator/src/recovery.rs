@@ -195,10 +195,11 @@ impl Coordinator {
         let partners: BTreeSet<MachineId> = partners.filter_map(|other| self.seat(other).machine).collect();
         let usable = self.hosts.iter().filter(|(_, host)| host.connected);
         let best = usable.min_by_key(|&(id, host)| {
-            let overload = host.nodes.len() as i64 - i64::from(host.share);
+            let overload = host.nodes.len() as i64 - i64::from(host.room.unwrap_or(host.share));
             (
                 !host.welcomes(self.now),
                 Some(*id) == home,
+                overload >= 0,
                 batch.get(id).map_or(0, Vec::len),
                 overload,
                 partners.contains(id),

@@ -24,8 +24,8 @@ use crate::queue::{Allotment, Demand};
 use crate::registry::{Edit, Ending, Log, Registry, Run, Spec, machine_id};
 use crate::session::{Answer, Ask, Down, Presence};
 
-/// How often new lines of a run's log are committed, in ticks.
-const LOG_TICKS: u32 = 4;
+/// New lines of a run's log are committed once a second.
+const TICKS_A_SECOND: u32 = 4;
 /// The pause before trying again to give a part of the results its copies.
 const RECOLLECT: Duration = Duration::from_millis(500);
 
@@ -152,7 +152,7 @@ impl Runner {
                 () = drive::until(deadline.map(|deadline| self.leader.began + deadline)) => {}
                 _ = ticker.tick() => {
                     ticks = ticks.wrapping_add(1);
-                    self.publish(ticks.is_multiple_of(LOG_TICKS));
+                    self.publish(ticks.is_multiple_of(TICKS_A_SECOND));
                 }
             }
             if let Some(outcome) = self.act() {
@@ -175,6 +175,7 @@ impl Runner {
             Input::Lost(machine) => {
                 self.awaited.remove(&machine);
                 self.sessions.remove(&machine);
+                self.measure_room();
                 self.handle(Event::MachineLost(machine));
             }
             Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
@@ -210,6 +211,11 @@ impl Runner {
         self.opened.remove(&id);
         self.sessions.insert(id, session);
         self.handle(Event::MachineUp(coordinator::Machine { id, name, share, spare_workers, folders, processes }));
+    }
+
+    fn measure_room(&mut self) {
+        let room = self.leader.live.lock().room_for(self.id);
+        room.into_iter().for_each(|(machine, nodes)| self.handle(Event::Room(machine, nodes)));
     }
 
     fn printed(&mut self, speaker: Instance, line: &[u8]) {
@@ -269,7 +275,7 @@ impl Runner {
     }
 
     /// Shows clients and the queue where the run stands.
-    fn publish(&mut self, log_too: bool) {
+    fn publish(&mut self, each_second: bool) {
         let view = self.view();
         let mut placed = Some(Allotment::new());
         for node in &view.nodes {
@@ -282,7 +288,10 @@ impl Runner {
             active.view = view;
             placed.into_iter().for_each(|placed| active.placed = placed);
         }
-        if log_too && self.logging.is_none() && !self.log.lines.is_empty() {
+        if each_second {
+            self.measure_room();
+        }
+        if each_second && self.logging.is_none() && !self.log.lines.is_empty() {
             let lines = std::mem::take(&mut self.log);
             self.logging = Some(self.commit(Edit::Log(self.id, lines)));
         }

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use ledgerline_coordinator::MachineId;
+
+use super::files::COPIES;
 use super::{Leader, Live, runner};
 use crate::protocol::RunId;
 use crate::queue::{Demand, Room, Situation};
@@ -19,7 +22,18 @@ pub fn demand(id: RunId, run: &Run) -> Demand {
 
 impl Live {
     fn capacity(&self, registry: &Registry) -> Room {
-        self.working(registry).map(|session| (session.id, session.profile.size)).collect()
+        let room: Room = self.working(registry).map(|session| (session.id, session.profile.size)).collect();
+        // A run that starts on a lone machine would be lost with it.
+        if room.len() < COPIES { Room::new() } else { room }
+    }
+
+    /// How many of a run's nodes each machine that is up could take, beside the other runs.
+    pub fn room_for(&self, run: RunId) -> Vec<(MachineId, u32)> {
+        let Some(own) = self.runs.get(&run) else { return Vec::new() };
+        let mut room: Room = self.sessions().map(|session| (session.id, session.profile.size)).collect();
+        let others = self.runs.values().filter(|other| other.demand.run != run);
+        others.for_each(|other| other.demand.occupy(&other.placed, &mut room));
+        room.into_iter().map(|(id, size)| (id, own.demand.slots(size))).collect()
     }
 
     /// Why a queued run has not started.
@@ -38,6 +52,10 @@ impl Leader {
         loop {
             let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
             let starts = self.with(|live, registry| {
+                // The first machines to dial a new leader would get all the runs.
+                if self.began.elapsed() < RECONSIDER && !live.is_settled() {
+                    return Vec::new();
+                }
                 let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
                 let situation = Situation {
                     waiting: queued.map(|(&id, run)| demand(id, run)).collect(),

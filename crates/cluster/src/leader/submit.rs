@@ -39,7 +39,8 @@ impl Leader {
                 "the cluster needs a second machine, so that a run can survive the loss of one".into(),
             ));
         }
-        let hints = submission.sources.clone();
+        let is_member = |address: &_| self.live.lock().sessions().any(|session| session.profile.address == *address);
+        let hints: Vec<_> = submission.sources.iter().copied().filter(is_member).collect();
         let run = self.group.peek(|registry| admit(registry, owner, submission))?;
         let copy = |blob: Blob| {
             let hints = &hints;

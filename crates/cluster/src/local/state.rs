@@ -18,6 +18,9 @@ use tokio::net::UnixListener;
 use crate::disk::{self, about};
 use crate::host::{Exec, Pin};
 
+/// All of the state is in a folder of its own, so that the user may name one that holds other things.
+const LASTING: &str = "ledgerline-state";
+const PASSING: &str = ".ledgerline-state";
 const IDENTITY: &str = "identity";
 const RECORD: &str = "record";
 const LOGS: &str = "logs";
@@ -77,13 +80,14 @@ impl Identity {
 }
 
 impl State {
-    /// Takes `dir`, which a later run may resume from if it is `lasting`.
-    pub async fn open(dir: &Path, lasting: bool) -> anyhow::Result<Self> {
+    /// Takes the state inside `parent`, which a later run may resume from if it is `lasting`.
+    pub async fn open(parent: &Path, lasting: bool) -> anyhow::Result<Self> {
+        let dir = &parent.join(if lasting { LASTING } else { PASSING });
         if lasting {
             disk::create_durably(dir)?;
         }
         let Some(lock) = disk::lock(dir, PATIENCE).await? else {
-            bail!("another run is using {}: wait for it, or choose another --state", dir.display());
+            bail!("another run is using {}: wait for it, or choose another --state", parent.display());
         };
         let state = Self { dir: dir.canonicalize().map_err(about(dir))?, lock, lasting };
         let _ = fs::remove_file(state.dir.join(LAST_STATUS));
@@ -196,8 +200,9 @@ fn socket_path(dir: &File) -> String {
     format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd())
 }
 
-/// The status of the run whose state is in `dir`, or the last one if it has ended.
-pub fn status(dir: &Path) -> anyhow::Result<View> {
+/// The status of the run whose state is inside `parent`, or the last one if it has ended.
+pub fn status(parent: &Path) -> anyhow::Result<View> {
+    let dir = &parent.join(if parent.join(LASTING).exists() { LASTING } else { PASSING });
     let ask = || -> io::Result<View> {
         let mut socket = UnixStream::connect(socket_path(&File::open(dir)?))?;
         socket.set_read_timeout(Some(Duration::from_secs(60)))?;
@@ -209,9 +214,9 @@ pub fn status(dir: &Path) -> anyhow::Result<View> {
         Ok(view) => return Ok(view),
         Err(error) => error,
     };
-    let name = dir.display();
+    let name = parent.display();
     match (fs::read(dir.join(LAST_STATUS)), error.kind()) {
-        (Ok(json), _) => serde_json::from_slice(&json).with_context(|| format!("{name}/{LAST_STATUS} is damaged")),
+        (Ok(json), _) => serde_json::from_slice(&json).with_context(|| format!("the last status in {name} is damaged")),
         (_, ErrorKind::NotFound) => bail!("no run is under way in {name}: give the --state of a `ledgerline run`"),
         (_, ErrorKind::ConnectionRefused) => bail!("the run in {name} was killed: repeat its command to resume it"),
         _ => Err(error).with_context(|| format!("the run in {name} does not answer")),

@@ -45,7 +45,7 @@ impl Demand {
     }
 
     /// How many of its nodes `size` can take.
-    fn slots(&self, size: Size) -> u32 {
+    pub fn slots(&self, size: Size) -> u32 {
         let by_memory = size.memory / self.node_size.memory.max(1);
         u64::from(size.cores / self.node_size.cores.max(1)).min(by_memory) as u32
     }

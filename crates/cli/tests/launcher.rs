@@ -1,0 +1,84 @@
+//! The launcher's own duties: signals, its folders, paused nodes, pinned inputs and the program's output.
+
+mod support;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use support::{List, Scene, is_alive, signal};
+
+const OPTIONS: &str = "--nodes 3 --save-every 0.1";
+const FREE: u64 = 300;
+
+fn ring() -> List {
+    List::ring(3, 4096, 2000)
+}
+
+#[test]
+fn a_signal_stops_the_nodes_and_leaves_a_report_and_a_run_to_resume() {
+    let (scene, list) = (Scene::new(), ring());
+    let what = scene.braked(&list, FREE);
+    for (number, name) in [(libc::SIGINT, "SIGINT"), (libc::SIGTERM, "SIGTERM")] {
+        let mut run = scene.start(OPTIONS, &what);
+        let status = run.until_saved(FREE);
+        signal(run.pid(), number);
+        run.wait().failed(1, &[name, "resumes"]);
+        assert!(status.nodes.iter().all(|node| !is_alive(node.pid())));
+        scene.ledgerline("status --state state").says(0, &["failed"]);
+    }
+    scene.release();
+    assert!(scene.start(OPTIONS, &what).wait().right(&list).count("tasks_executed") <= list.tasks() - FREE);
+}
+
+#[test]
+fn a_second_launcher_is_refused_and_harms_nothing() {
+    let (scene, list) = (Scene::new(), ring());
+    let what = scene.braked(&list, FREE);
+    let mut run = scene.start(OPTIONS, &what);
+    run.until_saved(FREE);
+    scene.ledgerline(&format!("run --out other --state state {OPTIONS} {what}")).says(2, &["another run is using"]);
+    scene.ledgerline(&format!("run --out out --state other {OPTIONS} {what}")).says(1, &["another run is writing"]);
+    scene.release();
+    run.wait().exact(&list);
+}
+
+#[test]
+fn the_state_may_share_a_folder_with_the_results_and_the_users_files() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 5));
+    let theirs = ["logs", "scratch", "disks-old"].map(|folder| scene.path("out").join(folder).join("mine"));
+    for file in &theirs {
+        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, "mine")).unwrap();
+    }
+    scene.run("--nodes 3 --state out", scene.tasks(&list)).exact(&list);
+    assert!(theirs.iter().all(|file| file.exists()));
+}
+
+#[test]
+fn a_paused_node_is_replaced_and_the_programs_output_is_shown_once() {
+    let (scene, list) = (Scene::new(), ring());
+    fs::write(scene.path("model"), format!("#!/bin/sh\necho 'said once'\nexec {}\n", scene.braked(&list, FREE)))
+        .unwrap();
+    fs::set_permissions(scene.path("model"), fs::Permissions::from_mode(0o755)).unwrap();
+    let mut run = scene.start(&format!("{OPTIONS} --silence 1"), "./model");
+    let paused = run.until_saved(FREE).nodes[0].pid();
+    signal(paused, libc::SIGSTOP);
+    run.until_recovered(1);
+    assert!(!is_alive(paused));
+    scene.release();
+    // The loss is logged with the node's last output, which is the only other mention.
+    let output = run.wait().right(&list).output.replace("Its last output:\nsaid once", "");
+    assert_eq!(output.matches("said once").count(), 1);
+}
+
+#[test]
+fn an_input_that_changes_fails_the_run_even_if_it_is_changed_back() {
+    let (scene, list) = (Scene::new(), ring());
+    fs::write(scene.path("rain.csv"), "1").unwrap();
+    let mut run = scene.start(&format!("{OPTIONS} --input rain.csv"), &scene.braked(&list, FREE));
+    run.until_saved(FREE);
+    for text in ["2", "1"] {
+        fs::write(scene.path("rain.csv"), text).unwrap();
+    }
+    scene.release();
+    run.wait().failed(1, &["rain.csv changed"]);
+}
