@@ -75,7 +75,7 @@ fn advance_with<S: Simd>(
     for (row, water) in tiles.water.chunks(block.pitch()).enumerate() {
         let rained_on = |rain: &[f32]| rain[row * block.stride..][..block.stride].iter().any(|&rate| rate > 0.0);
         let rains = uniform_rain > 0.0 || tiles.rain.is_some_and(rained_on);
-        wet.push(if rains { tiles.ground.terrain(row) } else { spans::wet(block, water) });
+        wet.push(if rains { tiles.ground.terrain(row) } else { spans::wet(simd, block, water) });
     }
     boundary.source_cells().for_each(|(row, col)| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
     let spans = spans::spread(block, &wet, steps.len() + 1);
@@ -112,8 +112,9 @@ fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut T
 }
 
 /// Notes where the water is in a tile that has taken no step yet.
-pub fn locate(block: &Block, water: &[f32], tally: &mut Tally) {
-    let wet: Vec<_> = water.chunks(block.pitch()).map(|row| spans::wet(block, row)).collect();
+pub fn locate(model: &Model, block: &Block, water: &[f32], tally: &mut Tally) {
+    let wet: Vec<_> =
+        water.chunks(block.pitch()).map(|row| dispatch!(model.level, simd => spans::wet(simd, block, row))).collect();
     count_work(block, &wet, 0, tally);
 }
 

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, u32x16};
 use ledgerline::grid::Block;
 
 use super::{CHUNK, DEPTH, QX, QY};
@@ -26,15 +28,34 @@ pub fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
 
 /// The columns from a row's first cell with water or a discharge to its last. `row` is all the row's layers.
 #[inline(always)]
-pub fn wet(block: &Block, row: &[f32]) -> Range<usize> {
-    let lines = [DEPTH, QX, QY].map(|layer| row[layer * block.stride..][..block.stride].as_chunks::<CHUNK>().0);
-    let bits = |chunk: usize, col: usize| lines.iter().fold(0, |bits, line| bits | line[chunk][col].to_bits());
-    let is_wet = |&chunk: &usize| (0..CHUNK).fold(0, |all, col| all | bits(chunk, col)) != 0;
-    let chunks = 0..block.stride / CHUNK;
-    let (Some(first), Some(last)) = (chunks.clone().find(is_wet), chunks.clone().rfind(is_wet)) else { return 0..0 };
-    let start = (0..CHUNK).find(|&col| bits(first, col) != 0).unwrap_or(0);
-    let end = (0..CHUNK).rfind(|&col| bits(last, col) != 0).unwrap_or(0) + 1;
-    first * CHUNK + start..last * CHUNK + end
+pub fn wet<S: Simd>(simd: S, block: &Block, row: &[f32]) -> Range<usize> {
+    let mut span = 0..0;
+    for at in (0..block.stride).step_by(CHUNK) {
+        let cells = wet_cells(simd, block, row, at);
+        if cells != 0 {
+            span.start = at + cells.trailing_zeros() as usize;
+            break;
+        } else if at + CHUNK == block.stride {
+            return span;
+        }
+    }
+    for at in (0..block.stride).step_by(CHUNK).rev() {
+        if let Some(last) = wet_cells(simd, block, row, at).checked_ilog2() {
+            span.end = at + last as usize + 1;
+            break;
+        }
+    }
+    span
+}
+
+/// A bit for each cell of a chunk that has water or a discharge.
+#[inline(always)]
+fn wet_cells<S: Simd>(simd: S, block: &Block, row: &[f32], at: usize) -> u64 {
+    let mut bits = u32x16::splat(simd, 0);
+    for layer in [QX, QY, DEPTH] {
+        bits |= f32x16::from_slice(simd, &row[layer * block.stride + at..][..CHUNK]).to_bits();
+    }
+    bits.simd_ne(0).to_bitmask()
 }
 
 /// For each row, the whole chunks that are within `reach` cells of a wet one.

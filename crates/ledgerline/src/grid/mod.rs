@@ -236,7 +236,7 @@ fn fill_halo<T: Pod>(layout: &Layout, block: &Block, rims: [Option<&[T]>; 8], ce
         if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
             for line in neighbour.rim(7 - direction, block) {
                 let (next, rest) = rim.split_at(line.len());
-                cells[line].copy_from_slice(next);
+                copy_line(next, &mut cells[line]);
                 rim = rest;
             }
         }
@@ -248,9 +248,19 @@ fn fill_rims<T: Pod>(block: &Block, cells: &[T], rims: [Option<&mut [T]>; 8]) {
         let Some(mut rim) = rim else { continue };
         for line in block.rim(direction, block) {
             let (next, rest) = rim.split_at_mut(line.len());
-            next.copy_from_slice(&cells[line]);
+            copy_line(&cells[line], next);
             rim = rest;
         }
+    }
+}
+
+/// A side rim is many short lines, each a cache miss. Copying them without a call lets the misses overlap.
+#[inline(always)]
+fn copy_line<T: Pod>(from: &[T], to: &mut [T]) {
+    match (from.len(), to.len()) {
+        (1, 1) => to[0] = from[0],
+        (16, 16) => to[..16].copy_from_slice(&from[..16]),
+        _ => to.copy_from_slice(from),
     }
 }
 
