@@ -55,3 +55,18 @@ stays 4, which is 5 hops for 1,000 readers where 2 is 9.
 If one version that a lost reader needs is gone, the replay fails anyway. So when the budget overflows the owner drops
 everything and keeps nothing until its next cut. A traffic-heavy list then pays for at most one budget of copies a
 save, not for every transfer.
+
+## A read's value travels through logs
+
+The flood solver reads one small tile a batch, on every node. As an ordinary input, that costs its owner a want, a send
+and a progress message for each of 600 nodes, every 12 ms or so. That was an estimate, not a profile, and it was enough
+to act on.
+
+The relay tree for large tiles doesn't help. Naming a relay costs the owner as much as sending a small value, the
+progress messages remain, and a relay drops its copy as soon as the solver overwrites the tile, so a slower child falls
+back to the owner. But every node keeps every value that it has read, in its log, for ever. So a node more than one hop
+from the owner asks its parent's log, and the owner owes it nothing. The log gained each value's stamp, because a task
+on the child may use the same copy. The owner of 600 nodes now handles 96 messages a read, not 1,800.
+
+The simulator's check that a save is enough had demanded the version itself whenever any node's cut lacked a read. It
+now demands it for the owner and its children, which are the only nodes that can ask for it.

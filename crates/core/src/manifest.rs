@@ -17,7 +17,7 @@ pub struct Cut {
     pub tasks: u64,
     /// The highest prefix heard from each reader, of any incarnation, ascending by node.
     pub heard: Vec<(NodeId, Position)>,
-    /// The values that `flow.read` has returned, end to end.
+    /// The log of the values that `flow.read` has returned.
     pub reads: Vec<u8>,
 }
 

@@ -25,6 +25,7 @@
 use std::ops::Range;
 
 use crate::control::WalkEnd;
+use crate::engine::place_in_log;
 use crate::manifest::Cut;
 use crate::names::MAX_TILE_BYTES;
 use crate::stamp::GOLDEN;
@@ -310,14 +311,15 @@ impl Walk {
         }
         self.position += 1;
         self.list_hash = absorb(self.list_hash, !u64::from(tile));
-        self.read_bytes += bytes;
+        let place = place_in_log(self.read_bytes, bytes);
+        self.read_bytes = place.end;
         if self.me < self.nodes {
             self.tiles[tile as usize].copied = input.owner != self.me;
             let logged = self.is_saved(self.position);
             batch.ops.push(Op::Read { position: self.position, input, logged });
         }
         self.publish(batch);
-        Ok(self.read_bytes - bytes..self.read_bytes)
+        Ok(place)
     }
 
     /// Folds in something else that all nodes must agree on, such as an export.

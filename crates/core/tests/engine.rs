@@ -34,6 +34,7 @@ impl Cluster {
                 replay_budget: 0,
                 relay_bytes: RELAY_BYTES as u32,
                 relay_fanout: 4,
+                read_fanout: 32,
                 rules: Rules::ALL,
             };
             let (mut walk, mut batch) = (Walk::new(me, nodes, None), Batch::default());

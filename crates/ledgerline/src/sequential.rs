@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use ledgerline_core::engine::log_read;
 use ledgerline_core::job::{Job, Operand, Writer};
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
@@ -176,8 +177,8 @@ impl Backend for Sequential {
         let place = walk.read(tile, &mut self.unused)?;
         self.unused.clear();
         match &mut self.values {
-            Values::Computed { tiles, .. } => self.reads.extend(value(tiles, walk, tile).bytes()),
-            Values::Dry { earlier, .. } if place.start == 0 => {
+            Values::Computed { tiles, .. } => log_read(&mut self.reads, value(tiles, walk, tile)),
+            Values::Dry { earlier, .. } if self.reads.is_empty() => {
                 let log = earlier.join(READS_FILE);
                 self.reads = std::fs::read(&log).with_context(|| format!("can't read {}", log.display()))?;
             }

@@ -42,7 +42,7 @@ fn includes(cut: &Cut, position: Position) -> bool {
 }
 
 /// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
-fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), String> {
+fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize) -> Result<(), String> {
     let held: BTreeMap<Name, &Entry> =
         manifests.iter().flat_map(|manifest| &manifest.entries).map(|entry| (entry.name, entry)).collect();
     for (name, entry) in &held {
@@ -60,7 +60,12 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>]) -> Result<(), Stri
     };
     let mut tasks = 0;
     for (position, step) in (1..).zip(&program.steps) {
-        if program.runners(step).all(|node| includes(cut(node), position)) {
+        // Only the owner and its children need a read's version. The others get it from their parents' logs.
+        let needs_inputs = |&node: &NodeId| {
+            let rank = || (node + program.nodes - program.owner(step.accesses[0].tile)) % program.nodes;
+            step.task.is_some() || usize::from(rank()) <= read_fanout
+        };
+        if program.runners(step).filter(needs_inputs).all(|node| includes(cut(node), position)) {
             tasks += u64::from(step.task.is_some());
         } else {
             step.accesses
@@ -125,7 +130,7 @@ impl World {
         let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
             return self.violation(format!("save {} committed before every node had sealed it", save.number));
         };
-        let verdict = check_save(&self.program, &manifests);
+        let verdict = check_save(&self.program, &manifests, self.plan.engine.read_fanout);
         let verdict = verdict.and_then(|()| if committed { self.check_copies(record, save) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
     }

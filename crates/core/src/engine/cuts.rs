@@ -137,7 +137,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             pending: self.tasks.unstarted().map(|task| task.position).collect(),
             tasks: restored.tasks + self.schedule.started,
             heard: self.keeping.heard(),
-            reads: self.reads.clone(),
+            reads: self.reads.log.clone(),
         };
         // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.
         if !rules.on(Rule::CutStartedTasks) {

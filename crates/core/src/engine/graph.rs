@@ -80,19 +80,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.memory.largest_tile = self.memory.largest_tile.max(bytes.into());
     }
 
-    fn read(&mut self, position: Position, input: Use, logged: bool) {
-        let me = self.config.me;
-        if input.owner == me
-            && self.config.rules.on(Rule::ReadsAreOwed)
-            && let Some(key) = self.versions.find(input.name)
-        {
-            let others = (0..self.config.nodes).filter(|&node| node != me);
-            self.versions[key].readers = others.map(|node| (node, position)).collect();
-        }
-        self.take_in(position, (!logged).then_some(Kind::Read), &[input]);
-    }
-
-    fn owe(&mut self, name: Name, reader: NodeId, position: Position) {
+    pub(super) fn owe(&mut self, name: Name, reader: NodeId, position: Position) {
         // After a restart, a version that the save doesn't hold has no record: all its readers had passed it.
         if let Some(key) = self.versions.find(name) {
             let readers = &mut self.versions[key].readers;
@@ -104,7 +92,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     /// Takes in one of this node's positions. It has no `kind` if the restored save includes it.
-    fn take_in(&mut self, position: Position, kind: Option<Kind<K>>, uses: &[Use]) {
+    pub(super) fn take_in(&mut self, position: Position, kind: Option<Kind<K>>, uses: &[Use]) {
         match kind {
             Some(kind) => self.add_task(position, kind, uses),
             None => uses.iter().for_each(|used| self.pass(position, used)),
@@ -115,7 +103,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     fn pass(&mut self, position: Position, used: &Use) {
         if used.owner != self.config.me {
             let key = self.copy_of(used);
-            self.versions[key].last_read = position;
+            self.versions[key].owed_until = position;
         } else if used.mode.is_output()
             && let Some(key) = self.versions.find(used.name)
         {
@@ -124,7 +112,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
     }
 
-    fn copy_of(&mut self, used: &Use) -> Key {
+    pub(super) fn copy_of(&mut self, used: &Use) -> Key {
         let found = self.versions.find(used.name);
         found.unwrap_or_else(|| self.versions.insert(used.name, used.bytes, used.owner, State::Unasked))
     }
@@ -176,6 +164,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 self.transfers.unasked.push_back((key, position));
             }
             old.needs += 1;
+            old.owed_until = position;
         }
         // Rule 2: a write-only task waits too, for the stamp.
         if old.state != State::Held {

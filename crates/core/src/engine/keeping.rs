@@ -107,7 +107,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let key = self.versions.find(name).expect("a copy's record stays until it is overwritten");
         let version = &mut self.versions[key];
         version.overwritten = true;
-        self.transfers.owe_progress(version.owner, version.last_read);
+        self.transfers.owe_progress(version.owner, version.owed_until);
         self.settle(key);
     }
 

@@ -9,6 +9,7 @@ mod cuts;
 mod graph;
 mod keeping;
 mod memory;
+mod reads;
 mod records;
 mod schedule;
 mod transfers;
@@ -17,6 +18,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use cuts::{Content, Item};
+pub use reads::log_read;
+pub(crate) use reads::place_in_log;
 use records::{Key, Tasks, Versions};
 pub use schedule::{Ticket, Work};
 pub use transfers::{Message, Route};
@@ -47,6 +50,8 @@ pub struct Config {
     pub relay_bytes: u32,
     /// How many readers one node sends a relayed version to.
     pub relay_fanout: usize,
+    /// How many nodes one node sends the value of a `flow.read` to.
+    pub read_fanout: usize,
     /// The rules in force.
     pub rules: Rules,
 }
@@ -114,8 +119,7 @@ pub struct Engine<K, S> {
     transfers: transfers::Transfers,
     keeping: keeping::Keeping,
     cuts: cuts::Cuts,
-    /// The values that `flow.read` has returned, end to end.
-    reads: Vec<u8>,
+    reads: reads::Reads,
     /// How many [`Pin`]s the driver holds.
     lent: usize,
     actions: VecDeque<Action<K, S>>,
@@ -136,7 +140,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             memory: memory::Memory::default(),
             transfers: transfers::Transfers::new(config.nodes),
             keeping: keeping::Keeping::new(&config, &restored.heard),
-            reads: restored.reads.clone(),
+            reads: reads::Reads::new(restored.reads.clone()),
             cuts: cuts::Cuts::new(restored, announced),
             lent: 0,
             actions: VecDeque::new(),
@@ -155,11 +159,6 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let key = self.take_back(pin);
         self.unpin(key);
         self.reserve();
-    }
-
-    /// The values that `flow.read` has returned so far, end to end.
-    pub fn reads(&self) -> &[u8] {
-        &self.reads
     }
 
     /// How far the walk has got, as far as the engine has been told.

@@ -69,6 +69,10 @@ pub(super) struct Version<K, S> {
     pub successor_needs: u32,
     /// This node's last position to read it.
     pub last_read: Position,
+    /// For a copy, the last position for which its owner owes it to this node.
+    pub owed_until: Position,
+    /// For a copy that a `flow.read` gets from another reader: that node, and the offset in its log.
+    pub in_log_of: Option<(NodeId, u64)>,
     /// For a copy, the position for which its room was reserved.
     pub asked_for: Position,
     /// Tasks that wait for it to be held, or loaded.
@@ -140,6 +144,8 @@ impl<K, S> Versions<K, S> {
             successor: None,
             successor_needs: 0,
             last_read: 0,
+            owed_until: 0,
+            in_log_of: None,
             asked_for: 0,
             waiters: SmallVec::new(),
             readers: SmallVec::new(),

@@ -339,7 +339,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             }
             Kind::Read => {
                 self.mark_used(key);
-                self.reads.extend(buffer.bytes());
+                self.finish_read(&buffer);
                 // The walk has stopped at this read, so the version isn't overwritten and needs no settling.
                 return None;
             }

@@ -19,6 +19,8 @@ pub enum Route {
     Relay,
     /// Whoever was asked before: the sender needs the room back. An open want is answered with [`Message::Ask`].
     Withdraw,
+    /// The sender's parent for a `flow.read`, who has it, or will, at this offset of its log.
+    Log(u64),
 }
 
 /// From one node to another. Each is safe to repeat, and a link delivers them in order until it breaks.
@@ -113,7 +115,7 @@ impl Transfers {
         link
     }
 
-    fn say(&mut self, peer: NodeId, message: Message) {
+    pub fn say(&mut self, peer: NodeId, message: Message) {
         self.outbox.push((peer, message, None));
     }
 }
@@ -197,6 +199,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
         self.transfers.early.retain(|want| want.0.1 != peer);
         self.transfers.undeclared.retain(|want| want.0.1 != peer);
+        self.reads.wanted.retain(|&(_, child, _)| child != peer);
         let unsent: Vec<_> = self.transfers.outbox.extract_if(.., |(to, ..)| *to == peer).collect();
         for key in self.versions.select(|version| version.wanted_by.contains(&peer)) {
             self.versions[key].wanted_by.retain(|node| *node != peer);
@@ -238,6 +241,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             let version = &mut self.versions[key];
             (version.state, version.unused) = (State::Asked(version.owner), true);
             (version.asked_for, version.withdrawn) = (position, false);
+            if let Some((parent, offset)) = version.in_log_of {
+                self.ask_again(key, parent, Route::Log(offset));
+                continue;
+            }
             let link = self.transfers.list(version.owner);
             link.active = true;
             link.wants.push(version.name);
@@ -277,6 +284,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         };
         self.transfers.early.retain(|want| stays(want.0.0, want.0.1));
         self.transfers.undeclared.retain(|want| stays(want.0.0, want.0.1));
+        self.reads.wanted.retain(|&(wanted, child, _)| stays(wanted, child));
         if let Some(key) = self.versions.find(name) {
             self.versions[key].wanted_by.retain(|node| stays(name, *node));
         }
@@ -347,6 +355,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn wanted(&mut self, name: Name, peer: NodeId, route: Route) {
+        if let Route::Log(offset) = route {
+            return self.wanted_from_log(name, peer, offset);
+        }
         if route != Route::Relay && !self.has_walked(name) {
             let queue = if name.version == 0 { &mut self.transfers.undeclared } else { &mut self.transfers.early };
             return queue.push(Reverse((name, peer, route)));
@@ -393,7 +404,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if self.versions[key].withdrawn {
             return self.unreserve(key);
         }
-        let name = self.versions[key].name;
+        let Version { name, in_log_of, .. } = self.versions[key];
+        // The owner may have dropped what it doesn't owe to this node.
+        let (peer, route) = in_log_of.map_or((peer, route), |(parent, offset)| (parent, Route::Log(offset)));
         self.versions[key].state = State::Asked(peer);
         self.transfers.links[usize::from(peer)].active = true;
         match self.transfers.outbox.last_mut() {

@@ -29,7 +29,11 @@ const WANT: u16 = 1;
 const PROGRESS: u16 = 2;
 const GONE: u16 = 3;
 const ASK: u16 = 4;
-const ROUTES: [Route; 4] = [Route::Owner, Route::OwnerOnly, Route::Relay, Route::Withdraw];
+
+/// The routes, by their number on the wire.
+fn routes(offset: u64) -> [Route; 5] {
+    [Route::Owner, Route::OwnerOnly, Route::Relay, Route::Withdraw, Route::Log(offset)]
+}
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
@@ -43,7 +47,7 @@ struct Header {
     tile: u32,
     /// A version, or a prefix.
     number: u64,
-    /// A stamp, or a save's number.
+    /// A stamp, a save's number, or an offset in the log of reads.
     extra: u64,
     digest: [u8; 16],
 }
@@ -90,7 +94,9 @@ impl Outbox {
             }
             Message::Want(route, names) => {
                 let words: Vec<[u64; 2]> = names.iter().map(|name| [name.version, name.tile.into()]).collect();
-                let header = Header { kind: WANT, detail: route as u16, ..Header::default() };
+                let extra = if let Route::Log(offset) = route { offset } else { 0 };
+                let detail = routes(extra).iter().position(|&known| known == route).expect("all are listed") as u16;
+                let header = Header { kind: WANT, detail, extra, ..Header::default() };
                 (header, Some(Arc::new(Buffer::copy_of(bytemuck::cast_slice(&words), 0))))
             }
             Message::Progress { prefix, save } => {
@@ -207,7 +213,7 @@ impl Inbox {
             (WANT, Some(payload)) => {
                 let words: &[[u64; 2]] = bytemuck::try_cast_slice(payload.bytes()).map_err(|_| damaged())?;
                 let names = words.iter().map(|&[version, tile]| Name { version, tile: tile as u32 });
-                Message::Want(*ROUTES.get(usize::from(detail)).ok_or_else(damaged)?, names.collect())
+                Message::Want(*routes(extra).get(usize::from(detail)).ok_or_else(damaged)?, names.collect())
             }
             (PROGRESS, None) => Message::Progress { prefix: number, save: extra },
             (GONE, None) => Message::Gone(name),
@@ -250,7 +256,7 @@ mod tests {
         let progress = Message::Progress { prefix: 1 << 33, save: 4 };
         vec![
             have(1),
-            Message::Want(Route::Relay, vec![name; 3]),
+            Message::Want(Route::Log(1 << 35), vec![name; 3]),
             have(large),
             progress,
             Message::Gone(name),

@@ -31,6 +31,8 @@ const COPY_BUDGET: u64 = 32 << 20;
 /// A smaller version takes less time to send than the extra hop adds.
 const RELAY_BYTES: u32 = 256 << 10;
 const RELAY_FANOUT: usize = 4;
+/// Values read are small and the walk waits for them, so the tree is flat: two hops reach 1,000 nodes.
+const READ_FANOUT: usize = 32;
 
 /// Joins the run whose agent started this process, if one did.
 pub(crate) fn join() -> Option<Flow> {
@@ -77,6 +79,7 @@ fn config(launch: &Launch) -> Config {
         replay_budget: settings.replay_budget,
         relay_bytes: RELAY_BYTES,
         relay_fanout: RELAY_FANOUT,
+        read_fanout: READ_FANOUT,
         rules: Rules::ALL,
     }
 }

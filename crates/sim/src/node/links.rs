@@ -51,10 +51,14 @@ impl Node {
             if world.program.owner(name.tile) != self.me.node {
                 world.tally.note("versions relayed");
             }
-            let on_the_wire = Arc::new(copy(buffer));
-            let written =
-                Done::Sent(pin.expect("a version is pinned while it is sent"), std::mem::replace(buffer, on_the_wire));
-            world.later(self.pid, world.plan.network / 2, Input::Done(written));
+            if let Some(pin) = pin {
+                let on_the_wire = Arc::new(copy(buffer));
+                let written = Done::Sent(pin, std::mem::replace(buffer, on_the_wire));
+                world.later(self.pid, world.plan.network / 2, Input::Done(written));
+            } else {
+                assert!(Arc::strong_count(buffer) == 1, "a version is pinned while it is sent");
+                world.tally.note("reads passed on from a log");
+            }
         }
         if let Message::Want(Route::Withdraw, _) = message {
             world.tally.note("wants withdrawn");
