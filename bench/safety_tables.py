@@ -50,7 +50,6 @@ class Watch:
     roll_backs: int = 0
     # From the last loss until all nodes ran again and every save had two copies.
     safe_again: float | None = None
-    first_save_disk: int = 0
     peak_disk: int = 0
     _lost_at: float = 0
 
@@ -63,8 +62,6 @@ class Watch:
         with contextlib.suppress(FileNotFoundError):
             files = self.bench.scratch.glob("state/**/saves/*")
             self.peak_disk = max(self.peak_disk, sum(file.stat().st_blocks * 512 for file in files))
-        if status["saves"]:
-            self.first_save_disk = self.first_save_disk or self.peak_disk
         if status["state"] != "running" or status["recoveries"] < self.losses:
             return
         if self.losses and not status["short_of_copies"]:
@@ -110,7 +107,7 @@ def lose_one(bench: Bench, options: str, what: Words, sound: Result, index: int)
 
 
 def loss(bench: Bench) -> None:
-    columns = "recovery", "s added", "% of tasks redone", "rolled back", "two copies again, s", "peak disk, in saves"
+    columns = "recovery", "s added", "% of tasks redone", "rolled back", "two copies again, s", "peak disk, MiB"
     header("A node and its disk lost at 70 to 90%, with a save every 2 s", "workload", *columns)
     for name, what in workloads(bench, 1):
         sound: list[Result] = []
@@ -127,8 +124,8 @@ def loss(bench: Bench) -> None:
             redone = summary([100 * (run.report["tasks_executed"] / run.report["tasks"] - 1) for run, _ in runs])
             rolled_back = f"{sum(watch.roll_backs > 0 for _, watch in runs)} of {len(runs)}"
             safe_again = summary([watch.safe_again or float("inf") for _, watch in runs])
-            disk = max(watch.peak_disk / watch.first_save_disk for _, watch in runs)
-            row(name, recovery, added, redone, rolled_back, safe_again, f"{disk:.1f}")
+            disk = max(watch.peak_disk for _, watch in runs) // MIB
+            row(name, recovery, added, redone, rolled_back, safe_again, disk)
 
 
 def churn(bench: Bench) -> None:
