@@ -1,10 +1,11 @@
 """A seeded round keeps every promise, and the judge notices each way of doctoring a real record."""
 
 import copy
+import re
 from collections.abc import Callable
 
 from .. import judge, modelers, nemesis, record
-from ..jobs import KINDS, Build
+from ..jobs import KINDS, ROOT, Build
 from ..lists import Json
 from ..stand_in import StandIn
 
@@ -80,3 +81,12 @@ def test_the_judge_passes_an_honest_record_and_catches_each_doctoring(cluster: S
     for promise, doctor in DOCTORINGS:
         doctor(events := copy.deepcopy(honest))
         assert promise.__name__ in judge.judge(events, build).broken
+
+
+def test_the_table_of_promises_names_real_tests_and_every_rule() -> None:
+    rows = [row for row in (ROOT / "docs/promises.md").read_text().splitlines() if row.startswith("|")]
+    cited = {name for row in rows for name in re.findall(r"`(\w+)`", row.split("|")[2])}
+    sources = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("checker/**/*.py"), *ROOT.glob("python/tests/*.py")]
+    defined = {name for path in sources for name in re.findall(r"(?:fn|def) (\w+)", path.read_text())}
+    assert cited - defined == set()
+    assert {promise.__name__ for promise, _ in DOCTORINGS} - cited == set()
