@@ -15,9 +15,11 @@ BASIN = """terrain = {{ seed = {seed}, rows = 200, cols = 320, cell_m = 20 }}
 duration_s = 3600
 manning = 0.04
 edges = "closed"
-rain_mm_h = [[0, 90], [1800, 0]]
 output_every_s = 1800
+{water}
 """
+# A river's flood declares its tiles as the water spreads, so its list depends on what it has read.
+WATERS = ["rain_mm_h = [[0, 90], [1800, 0]]", "inflow = [{ x = 10.0, y = 2000.0, m3_s = [[0, 800]] }]"]
 
 
 @dataclass(frozen=True)
@@ -70,7 +72,7 @@ def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
         return ["tasks", "list.jsonl"]
     match job["kind"]:
         case "flood":
-            (folder / "basin.toml").write_text(BASIN.format(seed=job["seed"]))
+            (folder / "basin.toml").write_text(BASIN.format(seed=job["seed"], water=WATERS[job["seed"] % 2]))
             return ["flood", "basin.toml"]
         case "rust":
             return [build.programs, "random", str(job["seed"])]

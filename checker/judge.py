@@ -14,6 +14,8 @@ from .lists import Json
 from .oracle import right_results
 
 REFUSED, TILES_MISSING = 2, 3
+# A node that has been given no tile still has a save that can be out of reach.
+NO_TILES = "nodes that own no tile"
 
 
 class Run:
@@ -102,7 +104,7 @@ def stalls_and_losses_name_the_tiles(run: Run) -> Iterator[str]:
     named = [view for view in named if view["state"] == "stalled" or view["exit_code"] == TILES_MISSING]
     named += [event["folder"]["report"] for event in run.ops("fetch") if event["code"] == TILES_MISSING]
     for view in named:
-        if not view["missing_tiles"]:
+        if not view["missing_tiles"] and NO_TILES not in (view["error"] or ""):
             yield f"no tile is named: {view['error']}"
         elif run.job["kind"] == "crash":
             # It has no reference to take the names from.

@@ -36,6 +36,7 @@ fn main() -> ExitCode {
             }
             ["random" | "late", seed] => random(flow, seed.parse()?)?,
             ["bad-task", how] => bad_task(flow, how.into()),
+            ["declared-late"] => declared_late(flow)?,
             ["hash-map"] => hash_map(flow),
             ["sum"] => sum(flow)?,
             ["noisy"] => noisy(flow),
@@ -154,6 +155,16 @@ fn sum(flow: &mut Flow) -> Result<()> {
     let total = reduction.sum(flow);
     let total = flow.read(total)?[0];
     flow.report("sum", total);
+    Ok(())
+}
+
+/// Declares tile `tn` on node n only after a read, as a flood does when a river spreads, and then crawls on.
+fn declared_late(flow: &mut Flow) -> Result<()> {
+    let count = flow.tile_with("count", 1, 0, |count: &mut [u64]| count[0] = 4);
+    let count = flow.read(count)?[0];
+    for tile in counters(flow, count).into_iter().cycle().take(1_000_000) {
+        flow.task("crawl", tile.update(), |_| sleep(Duration::from_millis(20)));
+    }
     Ok(())
 }
 

@@ -157,3 +157,13 @@ fn a_state_folder_is_refused_to_another_program_input_or_node_count() {
     scene.release();
     assert!(scene.start("--nodes 3", &what).wait().right(&list).count("tasks_executed") <= list.tasks() - free);
 }
+
+#[test]
+fn lost_tiles_are_named_though_they_were_declared_after_a_read() {
+    let scene = Scene::new();
+    let mut run = scene.start("--nodes 4 --workers 1 --save-every 0.2 --stall-timeout 1", "./program declared-late");
+    let status = run.until("every node's first tasks", |now| now.nodes.len() == 4 && now.tasks_done > 0);
+    let nodes = run.until_saved(status.tasks_done + 200).nodes;
+    run.destroy(&[&nodes[1], &nodes[nodes[1].backups[0]]]);
+    assert_eq!(run.wait().failed(3, &["t1"]).report["missing_tiles"], serde_json::json!(["t1"]));
+}

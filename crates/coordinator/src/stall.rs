@@ -64,10 +64,11 @@ impl Coordinator {
             self.stall = Stall::default();
             return;
         }
-        if self.stall.since.is_none() {
+        let begins = self.stall.since.is_none();
+        let since = *self.stall.since.get_or_insert(self.now);
+        if begins {
             self.log(format!("stalled: {}", self.why_stalled().unwrap_or_default()));
         }
-        let since = *self.stall.since.get_or_insert(self.now);
         let timed_out = self.due(since + self.config.stall_timeout);
         // Until all nodes have answered, the list of tiles is partial, and some may be on their way back.
         let tally = &self.nodes.tally;
@@ -147,7 +148,8 @@ impl Coordinator {
 
     /// What the run waits for and what to do about it, if it is stalled.
     pub(crate) fn why_stalled(&self) -> Option<String> {
-        if self.has_no_machine() {
+        // Before its first poll a run has heard of no machine, which is no stall.
+        if self.stall.since.is_some() && self.has_no_machine() {
             return Some("no machine is left to run the nodes, so all tiles are out of reach. Bring one back".into());
         }
         if self.survey.waiting_since.is_some() {
@@ -161,8 +163,12 @@ impl Coordinator {
             [] => format!("node {node} (no backup)"),
             holders => format!("node {node} (backed up by node {})", some_of(holders)),
         }));
+        let missing = match tiles.is_empty() {
+            true => "a place in the list is missing, of nodes that own no tile".into(),
+            false => format!("tiles {tiles} are missing"),
+        };
         Some(format!(
-            "tiles {tiles} are missing: no disk within reach holds the saved copy of {disks}. Bring back one of those \
+            "{missing}: no disk within reach holds the saved copy of {disks}. Bring back one of those \
              nodes' machines or folders and resume, or run again from the start with a new state"
         ))
     }

@@ -50,7 +50,7 @@ impl Piece {
     }
 }
 
-/// A question about the caller's own saves. The bytes of a tile are not serialised, but follow the message as they are.
+/// A question, mostly about the caller's saves. The bytes of a tile are not serialised, but follow the message as they are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Begin to take this save. The answer is [`Response::Lacking`].
@@ -63,6 +63,8 @@ pub enum Request {
     Manifest(SaveId),
     /// The answer is [`Response::Data`].
     Read(Vec<Piece>),
+    /// The answering node's own part of this save. The answer is [`Response::Manifest`].
+    OwnManifest(SaveId),
 }
 
 /// The answer to a [`Request`].

@@ -17,7 +17,8 @@ use ledgerline_core::{Buffer, NodeId, Rules, SaveId};
 use ledgerline_wire::node::{Hello, Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 
-use crate::{Action, Caller, Copying, Duties, Item, Job, RealFs, RestoreError, Restoring, Store, StoreError};
+use crate::borrowing::Borrowing;
+use crate::{Action, Caller, Copying, Duties, Exchange, Item, Job, RealFs, RestoreError, Restoring, Store, StoreError};
 use lane::{Lane, spawn};
 use link::Links;
 
@@ -167,9 +168,18 @@ impl Keeper {
         if self.0.state.lock().duties.is_writing(number) { Ok(()) } else { Err(StoreError::Obsolete) }
     }
 
+    /// The values that `flow.read` had returned by `save`, as far as some other nodes know them.
+    pub fn borrow_reads(&self, save: SaveId) -> Vec<u8> {
+        let others = self.0.state.lock().peers.keys().copied().filter(|&node| node != self.0.store.me.node).collect();
+        self.ask(Borrowing::new(save, others))
+    }
+
     fn fetch(&self, save: SaveId, holders: &[NodeId]) -> Result<Arc<Manifest>, RestoreError> {
-        let restoring = Restoring::new(&self.0.store, save, holders);
-        self.0.links.converse(&self.0.store, restoring, None, |node| self.0.state.lock().peers.get(&node).copied())
+        self.ask(Restoring::new(&self.0.store, save, holders))
+    }
+
+    fn ask<E: Exchange>(&self, exchange: E) -> E::Outcome {
+        self.0.links.converse(&self.0.store, exchange, None, |node| self.0.state.lock().peers.get(&node).copied())
     }
 
     fn copy(&self, job: Job) {

@@ -11,6 +11,7 @@
 //! The [`Keeper`] adds threads and connections to those, and [`Spill`] holds versions that don't fit in memory.
 //! `docs/storage.md` describes the files.
 
+mod borrowing;
 mod copying;
 mod draft;
 mod duties;

@@ -35,6 +35,7 @@ impl Store {
         let shelf = self.shelf(caller.node);
         Ok(match request {
             Request::Manifest(save) => Response::Manifest(self.manifest(caller.node, save)),
+            Request::OwnManifest(save) => Response::Manifest(self.manifest(self.me.node, save)),
             Request::Read(mut pieces) => {
                 let data = read_chunk(&shelf, &mut pieces)?;
                 Response::Data(pieces, data)

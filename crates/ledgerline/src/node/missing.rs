@@ -19,11 +19,13 @@ pub(super) struct RollCall {
     node: &'static Node,
     start: Start,
     unused: Batch<()>,
+    /// Other nodes' log of reads, without which the walk could not get to tiles that are declared after a read.
+    reads: Option<Vec<u8>>,
 }
 
 impl RollCall {
     pub fn new(node: &'static Node, start: Start) -> Self {
-        Self { node, start, unused: Batch::default() }
+        Self { node, start, unused: Batch::default(), reads: None }
     }
 
     /// Reports what is missing whenever that changes, until the save is whole after all.
@@ -48,7 +50,7 @@ impl RollCall {
         }
     }
 
-    /// The names of `tiles`, or of all this node's. One declared after a `flow.read` is known only by its number.
+    /// The names of `tiles`, or of all this node's. One that the walk could not get to is known only by its number.
     fn names(&self, tiles: Option<Vec<TileId>>) -> Vec<String> {
         let name = |tile| self.node.name_of(tile).unwrap_or_else(|| format!("tile {tile}"));
         match tiles {
@@ -85,8 +87,14 @@ impl Backend for RollCall {
         Ok(walk.task(step, &mut self.unused, || ())?)
     }
 
-    fn read(&mut self, _walk: &mut Walk, _tile: TileId) -> Result<Vec<u8>> {
-        self.keep_trying()
+    fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        self.stop_if_past_save(walk);
+        let place = walk.read(tile, &mut self.unused)?;
+        let borrow = || self.start.save.map(|save| self.node.keeper.borrow_reads(save)).unwrap_or_default();
+        match self.reads.get_or_insert_with(borrow).get(place) {
+            Some(value) => Ok(value.to_vec()),
+            None => self.keep_trying(),
+        }
     }
 
     fn stop(&mut self, walk: &mut Walk, _what: &dyn Fn() -> String) -> Result<()> {
