@@ -34,7 +34,7 @@ impl Progress {
             }
             return;
         };
-        let done = fraction(view);
+        let done = view.fraction();
         let template =
             if done.is_some() { "{elapsed:>4} [{bar:24}] {wide_msg}" } else { "{elapsed:>4} {spinner} {wide_msg}" };
         bar.set_style(ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> "));
@@ -69,12 +69,6 @@ impl Drop for Progress {
     }
 }
 
-/// How far a run has got, from 0 to 1, if that is known.
-pub fn fraction(view: &View) -> Option<f64> {
-    let by_tasks = view.walk.filter(|walk| walk.tasks > 0).map(|walk| view.tasks_done as f64 / walk.tasks as f64);
-    by_tasks.or(view.progress)
-}
-
 /// A state's name.
 pub fn state_name(state: State) -> String {
     format!("{state:?}").to_lowercase()
@@ -83,7 +77,7 @@ pub fn state_name(state: State) -> String {
 /// A run's state in one line.
 pub fn headline(view: &View) -> String {
     let mut line = format!("{}: ", state_name(view.state));
-    if let Some(done) = fraction(view) {
+    if let Some(done) = view.fraction() {
         line += &format!("{:.0}%, ", (done * 100.0).floor());
     }
     line += &format!("{} done, {} saved", count(view.tasks_done, "task"), HumanCount(view.tasks_saved));

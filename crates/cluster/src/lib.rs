@@ -5,7 +5,8 @@
 //!
 //! On a standing cluster, every machine runs an [`agent`], which is a host for many runs. A few agents replicate the
 //! `registry`, and the one that leads it drives the runs' coordinators, the `queue` and the copies of files, through a
-//! `session` with every agent. A [`client`] talks to that leader in the [`protocol`].
+//! `session` with every agent. A [`client`] talks to that leader in the [`protocol`], and
+//! the [`web`] page shows what a client sees.
 
 pub mod agent;
 pub mod client;
@@ -20,3 +21,4 @@ pub mod protocol;
 mod queue;
 mod registry;
 mod session;
+pub mod web;

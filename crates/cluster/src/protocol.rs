@@ -5,8 +5,9 @@ use std::time::SystemTime;
 
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Outcome, View};
-use ledgerline_core::NodeId;
+use ledgerline_core::{NodeId, TileId};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::package::Package;
 use crate::plan::{Plan, Size};
@@ -18,6 +19,8 @@ pub type RunId = u64;
 pub const REQUEST_BYTES: usize = 4 << 20;
 /// The largest reply.
 pub const REPLY_BYTES: usize = 1 << 30;
+/// The most tiles in a [`Request::Names`].
+pub const NAMES_AT_ONCE: usize = 32;
 
 /// A client's request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +54,8 @@ pub enum Request {
     Move(RunId, NodeId, ledgerline_core::Incarnation),
     /// Sets the standing of the machine of this name. For an admin. Answered by [`Reply::Done`].
     Stand(String, Standing),
+    /// The names of some tiles of a run under way, each given with its owner. Answered by [`Reply::Names`].
+    Names(RunId, Vec<(NodeId, TileId)>),
 }
 
 /// An agent's reply.
@@ -93,6 +98,8 @@ pub enum Reply {
     NodeLog(Vec<(String, String)>),
     /// A complete run, and for each node its part of the results with the machines that hold it now.
     Results(Box<RunView>, Vec<(Blob, Vec<SocketAddr>)>),
+    /// The names of the tiles whose owners have answered. A long one is cut short.
+    Names(Vec<(TileId, String)>),
 }
 
 /// Where a file is.
@@ -156,12 +163,40 @@ impl RunView {
         }
     }
 
+    /// The object that `status --json` prints, with the fields that a queued run adds.
+    pub fn to_json(&self) -> Value {
+        let mut object = json!(self.view);
+        let fields = [
+            ("run", json!(self.id)),
+            ("name", json!(self.name)),
+            ("owner", json!(self.owner)),
+            ("state", json!(self.state())),
+            ("node_count", json!(self.nodes)),
+            ("waiting", json!(self.waiting)),
+            ("submitted", json!(unix_seconds(self.submitted))),
+            ("started", json!(self.started.map(unix_seconds))),
+            ("ended", json!(self.ended.map(unix_seconds))),
+            ("fraction", json!(self.view.fraction())),
+            ("seconds_left", json!(self.view.seconds_left())),
+            ("exit_code", json!(self.outcome.as_ref().map(|outcome| outcome.exit_code()))),
+        ];
+        for (key, value) in fields {
+            object[key] = value;
+        }
+        object
+    }
+
     /// Its `report.json`, once it has ended. The total time runs from its submission to its end.
     pub fn report(&self) -> Option<ledgerline_results::Report> {
         let mut report = crate::drive::report(&self.view, self.nodes.into(), self.outcome.as_ref()?);
         report.total_seconds = self.ended?.duration_since(self.submitted).unwrap_or_default().as_secs_f64();
         Some(report)
     }
+}
+
+/// A time as it is written in JSON.
+pub fn unix_seconds(time: SystemTime) -> f64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }
 
 /// A line of a run's log.

@@ -9,6 +9,7 @@ use ledgerline_core::stamp::scramble;
 
 use crate::deadlock::Deadlock;
 use crate::hosts::Host;
+use crate::names::Names;
 use crate::nodes::{History, Nodes};
 use crate::outbox::Outbox;
 use crate::partition::Partition;
@@ -36,6 +37,7 @@ pub struct Coordinator {
     pub(crate) partition: Partition,
     pub(crate) deadlock: Deadlock,
     pub(crate) walks: Walks,
+    pub(crate) names: Names,
     /// How many nodes have yet to answer the newest probe.
     pub(crate) unprobed: u64,
     /// The time up to which `Record::ran_for` counts.
@@ -71,6 +73,7 @@ impl Coordinator {
             partition: Partition::default(),
             deadlock: Deadlock::default(),
             walks: Walks::default(),
+            names: Names::default(),
             unprobed: 0,
             timed_until: now,
             computed_at: None,

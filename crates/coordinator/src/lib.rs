@@ -22,6 +22,7 @@ mod coordinator;
 mod deadlock;
 mod hosts;
 mod interface;
+mod names;
 mod nodes;
 mod outbox;
 mod partition;

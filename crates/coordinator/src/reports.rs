@@ -91,7 +91,10 @@ impl Coordinator {
                 self.recovery.must_roll_back = true;
                 self.count_strikes(node, 1, &why);
             }
-            Report::Names(names) => self.partition.named(node, names),
+            Report::Names(names) => {
+                self.names.learn(&names);
+                self.partition.named(node, names);
+            }
             Report::Computed => {
                 self.nodes.edit(node, |life| life.computed = true);
                 if self.nodes.all_computed() {

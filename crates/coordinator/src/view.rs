@@ -69,6 +69,20 @@ pub struct View {
     pub nodes: Vec<NodeView>,
 }
 
+impl View {
+    /// How far the run has got, from 0 to 1, if that is known.
+    pub fn fraction(&self) -> Option<f64> {
+        let by_tasks = self.walk.filter(|walk| walk.tasks > 0).map(|walk| self.tasks_done as f64 / walk.tasks as f64);
+        by_tasks.or(self.progress)
+    }
+
+    /// How long the rest would take at the run's average pace, while it is running and has a pace.
+    pub fn seconds_left(&self) -> Option<f64> {
+        let done = self.fraction().filter(|&done| done > 0.0 && self.state == State::Running)?;
+        Some(self.run_seconds * (1.0 - done).max(0.0) / done)
+    }
+}
+
 /// One node as people see it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeView {

@@ -22,6 +22,8 @@ use crate::tls::{self, PROVIDER, Trust};
 
 /// A certificate names its role in a URI that starts with this. The number is the format's version.
 const ROLE_PREFIX: &str = "ledgerline:1/";
+/// The host name in every machine's certificate, for clients such as Prometheus that must check one.
+const SERVER_NAME: &str = "ledgerline";
 /// The PEM labels of a file's blocks, in order. Only the admin's has the last.
 const LABELS: [&str; 4] = ["CERTIFICATE", "CERTIFICATE", "PRIVATE KEY", "LEDGERLINE AUTHORITY KEY"];
 const NAME_BYTES_MAX: usize = 64;
@@ -206,6 +208,7 @@ fn sign(role: Role, authority: CertificateDer<'static>, authority_key: KeyPair) 
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     if role == Role::Machine {
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        params.subject_alt_names.push(SanType::DnsName(SERVER_NAME.try_into().map_err(invalid)?));
     }
     let key = KeyPair::generate().map_err(io::Error::other)?;
     let signed = params.signed_by(&key, &Issuer::new(authority_params(), &authority_key)).map_err(io::Error::other)?;

@@ -11,7 +11,7 @@ use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Report};
 
-use super::{printable_lines, run_json, run_view, say};
+use super::{printable_lines, run_view, say};
 use crate::connect::{Connect, call, unexpected};
 use crate::exit;
 use crate::progress::summary;
@@ -69,7 +69,7 @@ pub(super) async fn conclude(
         (None, _) => {}
     }
     if json {
-        say(run_json(run));
+        say(run.to_json());
     }
     let why = match outcome {
         Outcome::Complete => {

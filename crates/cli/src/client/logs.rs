@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Line, Reply, Request, RunId};
+use ledgerline_cluster::protocol::{Line, Reply, Request, RunId, unix_seconds};
 use ledgerline_core::NodeId;
 use serde_json::json;
 
-use super::{printable, printable_lines, say, unix_seconds};
+use super::{printable, printable_lines, say};
 use crate::connect::{Connect, call, unexpected};
 
 const POLL: Duration = Duration::from_millis(300);

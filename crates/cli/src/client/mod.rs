@@ -7,14 +7,13 @@ mod pack;
 mod ps;
 mod submit;
 mod wait;
+mod web;
 
 use std::io::Write;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{Reply, Request, RunView};
-use serde_json::{Value, json};
 
 use crate::connect::{call, unexpected};
 use crate::signals::block_on;
@@ -27,6 +26,8 @@ pub(crate) enum Command {
     Ps(ps::Args),
     /// Show what a run has printed, and what has happened to it.
     Logs(logs::Args),
+    /// Print an address at which a browser on this machine shows the cluster and its runs.
+    Web(web::Args),
     /// Wait until a run ends, and exit with its exit code.
     Wait(wait::Args),
     /// Copy a run's results to this machine.
@@ -43,6 +44,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Command::Submit(args) => submit::run(*args).await,
             Command::Ps(args) => ps::run(args).await,
             Command::Logs(args) => logs::run(args).await,
+            Command::Web(args) => web::run(args).await,
             Command::Wait(args) => wait::run(args).await,
             Command::Fetch(args) => fetch::run(args).await,
             Command::Cancel(args) => end::cancel(args).await,
@@ -80,31 +82,6 @@ fn printable(text: &str) -> String {
 /// Like [`printable`], but keeps line ends.
 fn printable_lines(text: &str) -> String {
     text.lines().map(printable).collect::<Vec<_>>().join("\n")
-}
-
-fn unix_seconds(time: SystemTime) -> f64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
-}
-
-/// The object that `status --json` prints, with the fields that a queued run adds.
-fn run_json(run: &RunView) -> Value {
-    let mut object = json!(run.view);
-    let fields = [
-        ("run", json!(run.id)),
-        ("name", json!(run.name)),
-        ("owner", json!(run.owner)),
-        ("state", json!(run.state())),
-        ("node_count", json!(run.nodes)),
-        ("waiting", json!(run.waiting)),
-        ("submitted", json!(unix_seconds(run.submitted))),
-        ("started", json!(run.started.map(unix_seconds))),
-        ("ended", json!(run.ended.map(unix_seconds))),
-        ("exit_code", json!(run.outcome.as_ref().map(|outcome| outcome.exit_code()))),
-    ];
-    for (key, value) in fields {
-        object[key] = value;
-    }
-    object
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use indicatif::FormattedDuration;
 use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use serde_json::Value;
 
-use super::{printable, printable_lines, run_json, run_view, say};
+use super::{printable, printable_lines, run_view, say};
 use crate::connect::{Connect, call, unexpected};
 use crate::{progress, status};
 
@@ -29,7 +29,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     if let Some(id) = args.run {
         let run = run_view(&mut client, Request::Run(id)).await?;
-        say(if args.json { run_json(&run).to_string() } else { describe(run) });
+        say(if args.json { run.to_json().to_string() } else { describe(run) });
         return Ok(());
     }
     let mut runs = match call(&mut client, &Request::Runs).await? {
@@ -37,7 +37,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
         other => return Err(unexpected(&other)),
     };
     runs.retain(|run| args.owner.as_ref().is_none_or(|owner| *owner == run.owner));
-    say(if args.json { Value::from_iter(runs.iter().map(run_json)).to_string() } else { table(&runs) });
+    say(if args.json { Value::from_iter(runs.iter().map(RunView::to_json)).to_string() } else { table(&runs) });
     Ok(())
 }
 
@@ -48,7 +48,7 @@ fn describe(run: RunView) -> String {
 
 fn table(runs: &[RunView]) -> String {
     let rows = runs.iter().map(|run| {
-        let done = progress::fraction(&run.view).map_or("-".into(), |done| format!("{:.0}%", (done * 100.0).floor()));
+        let done = run.view.fraction().map_or("-".into(), |done| format!("{:.0}%", (done * 100.0).floor()));
         // A queued run shows how long it has waited, and any other how long it has run.
         let time = run.ended.unwrap_or_else(SystemTime::now).duration_since(run.started.unwrap_or(run.submitted));
         let time = FormattedDuration(time.unwrap_or_default()).to_string();

@@ -30,6 +30,7 @@ use crate::leader::Leader;
 use crate::plan::{Size, random};
 use crate::protocol::{REQUEST_BYTES, Reply, Request};
 use crate::registry::{Profile, Registry, machine_id};
+use crate::web;
 
 /// How long a client's connection may stay unused.
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
@@ -167,6 +168,7 @@ impl Agent {
         match (service, group, leader) {
             (Service::Blobs, ..) => self.store.serve(link).await,
             (Service::Client, ..) => self.serve_client(link).await,
+            (Service::Http, ..) => web::Site::new(self.client(web::PATIENCE)).serve(link).await,
             (Service::Raft, Some(group), _) => group.serve(link).await,
             (Service::Agent, _, Some(leader)) => leader.serve_agent(link).await,
             _ => Ok(()),

@@ -6,6 +6,7 @@
 
 mod files;
 mod machines;
+mod names;
 mod requests;
 mod runner;
 mod schedule;

@@ -52,6 +52,7 @@ impl Leader {
             }
             Request::Log(id, from) => self.log(id, from),
             Request::NodeLog(id, node) => self.node_log(id, node).await,
+            Request::Names(id, tiles) => self.tile_names(id, &tiles).await,
             Request::Results(id) => self.results(id),
             Request::Cancel(id) => self.cancel(role, id).await,
             Request::Remove(id) => self.remove(role, id).await,

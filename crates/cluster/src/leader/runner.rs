@@ -10,7 +10,8 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
-use tokio::sync::mpsc;
+use ledgerline_core::{Incarnation, NodeId, TileId};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -43,7 +44,8 @@ pub enum Input {
     Lost(MachineId),
     Draining(MachineId),
     Event(MachineId, host::Event),
-    Move(ledgerline_core::NodeId, ledgerline_core::Incarnation),
+    Move(NodeId, Incarnation),
+    Names(Vec<(NodeId, TileId)>, oneshot::Sender<Vec<(TileId, String)>>),
     Cancel,
 }
 
@@ -188,6 +190,7 @@ impl Runner {
                     self.handle(Event::Move(node));
                 }
             }
+            Input::Names(tiles, answer) => _ = answer.send(self.coordinator.tile_names(&tiles)),
             Input::Cancel => {
                 self.awaited.clear();
                 self.handle(Event::Cancel);

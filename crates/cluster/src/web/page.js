@@ -1,0 +1,148 @@
+// Asks the cluster where things stand, again and again, and shows the runs and machines.
+// The address ends in #RUN or #RUN/NODE once one has been clicked.
+
+import { showNodes, tilesShown } from "./nodes.js";
+import { badge, byId, bytes, count, duration, element, fill, note, number, percent, table } from "./show.js";
+
+const REFRESH_MS = 1500;
+const EVENTS_SHOWN = 12;
+const MISSING_SHOWN = 10;
+
+// What has been learnt of the run on show.
+let known = {};
+
+async function get(path) {
+  const response = await fetch(`api/${path}`).catch(() => {
+    throw new Error("there is no connection. Is `ledgerline web` still running?");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// A save is a share of the tasks done, and so of the progress.
+function bar(run) {
+  const part = (className, share) => {
+    const made = element("span", { className });
+    made.style.width = `${100 * share}%`;
+    return made;
+  };
+  const done = run.fraction ?? 0;
+  const saved = run.state === "complete" ? done : (done * run.tasks_saved) / Math.max(1, run.tasks_done);
+  return element("span", { className: "bar" }, part("saved", saved), part("unsaved", done - saved));
+}
+
+const timeLeft = (run) => (run.seconds_left === null ? "" : `about ${duration(run.seconds_left)}`);
+
+function showRuns({ runs, older_runs, now }, chosen) {
+  const row = (run) => [
+    `${run.run}`,
+    element("a", { href: `#${run.run}` }, run.name || "(no name)"),
+    run.owner,
+    badge(run.state),
+    number(run.node_count),
+    run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
+    duration((run.ended ?? now) - (run.started ?? run.submitted)),
+    timeLeft(run),
+  ];
+  const headings = ["run", "name", "owner", "state", "nodes", "progress", "time", "left"];
+  const index = runs.findIndex((run) => run.run === chosen);
+  const list = runs.length
+    ? table(headings, runs.map(row), index)
+    : note("There are no runs. `ledgerline submit` adds one.");
+  fill("runs", list, older_runs && note(`\`ledgerline ps\` also lists ${count(older_runs, "older run")}.`));
+}
+
+function showCluster({ cluster: { machines, short_of_copies }, runs }) {
+  const up = machines.filter((machine) => machine.up);
+  const cores = (kind) => number(up.reduce((sum, machine) => sum + machine[kind].cores, 0));
+  const queued = runs.filter((run) => run.state === "queued").length;
+  const facts = [
+    `${number(up.length)} of ${count(machines.length, "machine")} up`,
+    `${cores("used")} of ${cores("size")} cores taken`,
+    `${count(queued, "run")} queued`,
+    short_of_copies && `${count(short_of_copies, "file")} short of a second copy`,
+  ];
+  fill("summary", facts.filter(Boolean).join(" · "));
+  const row = (machine) => [
+    machine.name,
+    machine.address,
+    badge(machine.up ? machine.standing : "down"),
+    machine.leader ? "leader" : machine.voter && "voter",
+    `${machine.used.cores} of ${machine.size.cores}`,
+    `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,
+  ];
+  const downFirst = [...machines.filter((machine) => !machine.up), ...up];
+  fill("machines", table(["machine", "address", "state", "registry", "cores", "memory"], downFirst.map(row)));
+}
+
+function showStanding(run) {
+  const fact = (label, value, ...details) => {
+    const detail = element("dd", { className: "note" }, details.filter(Boolean).join(", "));
+    return element("div", { className: label }, element("dt", {}, label), element("dd", {}, value), detail);
+  };
+  const lastSave = run.save_seconds !== null && `the last took ${run.save_seconds.toFixed(2)} s`;
+  const copying = run.short_of_copies && `${count(run.short_of_copies, "node")} short of a copy`;
+  const facts = [
+    fact("progress", percent(run.fraction) || "unknown", run.seconds_left !== null && `${timeLeft(run)} left`),
+    fact("done", count(run.tasks_done, "task"), run.walk && `of ${number(run.walk.tasks)}`),
+    fact("saved", count(run.tasks_saved, "task"), count(run.saves, "save"), lastSave, copying),
+    fact("recoveries", number(run.recoveries), run.roll_backs && `${number(run.roll_backs)} restarted every node`),
+    fact("sent", bytes(run.counters.transfer_bytes), `and ${bytes(run.counters.backup_bytes)} for saves`),
+  ];
+  const missing = run.missing_tiles.slice(0, MISSING_SHOWN).map((name) => element("code", {}, name));
+  const alert = (...children) => element("p", { className: "alert" }, ...children);
+  fill(
+    "standing",
+    element("h2", {}, `Run ${run.run}: `, element("bdi", {}, run.name), " ", badge(run.state)),
+    run.waiting && note(run.waiting),
+    run.error && alert(run.error),
+    missing.length && alert(`${count(run.missing_tiles.length, "tile")} missing: `, ...missing),
+    ...(run.started ? [bar(run), element("dl", {}, ...facts)] : []),
+  );
+}
+
+async function showRun(id, node) {
+  if (known.id !== id) {
+    known = { id, names: new Map(), events: [], next: 0 };
+    byId("run").hidden = true;
+  }
+  if (!id) return;
+  const [run, log] = await Promise.all([get(`runs/${id}`), get(`runs/${id}/events/${known.next}`)]);
+  Object.assign(known, { next: log.next, events: [...log.events.reverse(), ...known.events].slice(0, EVENTS_SHOWN) });
+  const unnamed = tilesShown(run, node).filter(([, tile]) => !known.names.has(tile));
+  if (unnamed.length) {
+    for (const [tile, name] of await get(`runs/${id}/names/${JSON.stringify(unnamed)}`)) known.names.set(tile, name);
+  }
+  showStanding(run);
+  showNodes(run, node, known.names);
+  const events = known.events.map(({ at, text }) => [new Date(1000 * at).toLocaleString(), text]);
+  fill("events", events.length ? table(["when", "what"], events) : note("Nothing of note."));
+  byId("run").hidden = false;
+}
+
+async function refresh() {
+  const overview = await get("cluster");
+  const [run, node] = location.hash.match(/\d+/g)?.map(Number) ?? [];
+  const chosen = run ?? overview.runs[0]?.run;
+  showCluster(overview);
+  showRuns(overview, chosen);
+  await showRun(chosen, node);
+}
+
+// One refresh follows another, so a slow cluster gets no pile of requests. A hidden tab makes none.
+let [wake, due] = [() => {}, false];
+const refreshNow = () => ((due = true), wake());
+addEventListener("hashchange", refreshNow);
+document.addEventListener("visibilitychange", refreshNow);
+for (;;) {
+  due = false;
+  const trouble = document.hidden
+    ? ""
+    : await refresh().then(
+        () => "",
+        (error) => `Not up to date: ${error.message}`,
+      );
+  fill("trouble", trouble);
+  byId("trouble").hidden = !trouble;
+  if (!due) await new Promise((resolve) => setTimeout((wake = resolve), REFRESH_MS));
+}

@@ -1,0 +1,184 @@
+"""The page in a real browser, the metrics through Prometheus's own parser, and the trace."""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from conftest import COMMAND, PATIENCE
+from playwright.sync_api import expect, sync_playwright
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
+
+MARKUP = '<img src=x onerror="document.title=1"> \\ & </td>'
+BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+expect.set_options(timeout=PATIENCE * 1000)
+
+
+@contextlib.contextmanager
+def started(*words):
+    """A command that stays in the foreground, once it has printed its first line."""
+    with subprocess.Popen([COMMAND, *map(str, words)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.terminate()
+
+
+class Cluster:
+    def __init__(self, scene):
+        self.scene = scene
+        self.machines = json.loads((scene.folder / "cluster/machines.json").read_text())["machines"]
+
+    def submit(self, name, nodes, hold_seconds=3600):
+        """Every node runs a task. Then node 2 sleeps in one, node 1 waits for that, and the others wait for node 1."""
+        tiles = [f"{MARKUP} {node}" for node in range(nodes)]
+        lines = [{"tile": tile, "bytes": 8} for tile in tiles] + [{"task": "mix", "update": [tile]} for tile in tiles]
+        lines.append({"task": "mix", "update": [tiles[2]], "sleep_us": hold_seconds * 10**6})
+        lines.append({"task": "mix", "read": [tiles[2]], "update": [tiles[1]]})
+        lines += [{"task": "mix", "read": [tiles[1]], "update": [tile]} for tile in [tiles[0], *tiles[3:]]]
+        (self.scene.folder / "list.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+        options = ["--name", name, "--nodes", nodes, "--memory", "16MiB", "--save-every", 0.1, "--trace"]
+        self.scene.command("submit", *options, "tasks", "list.jsonl")
+
+    def until(self, test):
+        """Run 1, once it passes the test."""
+        deadline = time.monotonic() + PATIENCE
+        while not test(run := json.loads(self.scene.command("ps", 1, "--json"))):
+            assert time.monotonic() < deadline, run
+            time.sleep(0.1)
+        return run
+
+    def get(self, machine, path, credentials="ana.pem", method="GET"):
+        """Asks an agent as Prometheus does, which checks the agent's certificate too."""
+        context = ssl.create_default_context(cafile="ana.pem")
+        if credentials:
+            context.load_cert_chain(credentials)
+        with contextlib.closing(http.client.HTTPConnection(machine["address"], timeout=PATIENCE)) as connection:
+            connection.connect()
+            connection.sock = context.wrap_socket(connection.sock, server_hostname="ledgerline")
+            connection.request(method, path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+
+
+@pytest.fixture
+def cluster(scene, monkeypatch):
+    with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 16, "--memory", "1GiB") as export:
+        scene.command("credentials", "add", "ana", "--credentials", "cluster/admin.pem", "--out", "ana.pem")
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.split("=")[1])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "ana.pem")
+        yield Cluster(scene)
+
+
+@pytest.fixture
+def page():
+    chromium = os.environ.get("CHROMIUM") or shutil.which("chromium") or shutil.which("chromium-browser")
+    assert chromium, "install Chromium, or set CHROMIUM to its path"
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium, args=BROWSER_FLAGS).new_page()
+        page.set_default_timeout(PATIENCE * 1000)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert not errors
+
+
+def test_the_page_follows_a_run_through_a_loss(cluster, page):
+    requests = []
+    page.on("request", lambda request: requests.append(request.url))
+    with started("web") as address:
+        page.goto(address)
+        expect(page.locator("#summary")).to_contain_text("3 of 3 machines up")
+        expect(page.locator("#runs")).to_contain_text("There are no runs")
+        cluster.submit(MARKUP, nodes=40)
+        cluster.submit("next", nodes=40)
+
+        expect(page.locator("#runs tbody tr").nth(0)).to_contain_text(re.compile(r"running.*50%.*about \d"))
+        expect(page.locator("#runs tbody tr").nth(1)).to_contain_text("queued")
+        expect(page.locator("#standing bdi")).to_have_text(MARKUP)
+        expect(page.locator("dl .done")).to_contain_text("40 tasksof 80")
+        expect(page.locator("#straggler")).to_contain_text(re.compile(r"Node 2 on m\d holds up 39 nodes"))
+        expect(page.locator("#map .waiting")).to_have_count(39)
+        expect(page.locator("#map .straggler")).to_have_attribute("href", "#1/2")
+        waits = [["1", f"{MARKUP} 2", "2 ★"], ["0, 3, 4, 5, 6, 7, 8, 9 and 30 more", f"{MARKUP} 1", "1"]]
+        expect(page.locator("#waits td")).to_have_text(waits[0] + waits[1])
+        page.locator("#map a").nth(7).click()
+        expect(page.locator("#node")).to_contain_text(f"Waits for {MARKUP} 1 of node 1")
+
+        os.kill(cluster.until(lambda run: run["state"] == "running")["nodes"][5]["pid"], signal.SIGKILL)
+        expect(page.locator("dl .recoveries dd").first).to_have_text("1")
+        expect(page.locator("#events")).to_contain_text(re.compile("node 5 .*ended"))
+
+        cluster.scene.command("cancel", 1, 2)
+        expect(page.locator("#standing .badge")).to_have_text("cancelled")
+        expect(page.locator("#map")).to_be_hidden()
+        cluster.submit("short", nodes=3, hold_seconds=0)
+        page.get_by_role("link", name="short").click()
+        expect(page.locator("#standing .badge")).to_have_text("complete")
+        expect(page.locator("dl .progress")).to_contain_text("100%")
+    expect(page.locator("#trouble")).to_contain_text("Not up to date")
+    assert page.locator("img").count() == 0 and page.title() == "Ledgerline"
+    assert all(url.startswith(address) for url in requests)
+
+
+def test_nothing_is_shown_without_credentials_or_the_secret(cluster):
+    agent, paths = cluster.machines[0], ["/", "/page.js", "/metrics", "/api/cluster"]
+    cluster.scene.command("credentials", "init", "others")
+    for path in paths:
+        assert cluster.get(agent, path)[0] == 200
+        assert cluster.get(agent, path, method="POST")[0] == 405
+        for credentials in [None, "others/admin.pem"]:
+            with pytest.raises((ssl.SSLError, ConnectionError)):
+                cluster.get(agent, path, credentials)
+    cluster.scene.command("web", "--credentials", "others/admin.pem", code=2)
+
+    browser = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with started("web") as address, started("web") as other:
+        origin, other_secret = address.rsplit("/", 2)[0], other.split("/")[3]
+        for path in paths:
+            assert browser.open(address + path[1:]).status == 200
+            for wrong in [origin + path, f"{origin}/{other_secret}{path}"]:
+                with pytest.raises(urllib.error.HTTPError, match="403"):
+                    browser.open(wrong)
+
+
+def test_every_agent_gives_the_whole_clusters_metrics(cluster):
+    cluster.submit(MARKUP, nodes=4)
+    cluster.until(lambda run: run["straggler"] == 2 and run["tasks_done"] == 4 and run["fraction"] == 0.5)
+    for machine in cluster.machines:
+        families = text_string_to_metric_families(cluster.get(machine, "/metrics")[1])
+        samples = [sample for family in families for sample in family.samples]
+        values = {
+            (sample.name.removeprefix("ledgerline_"), *sample.labels.values()): sample.value for sample in samples
+        }
+        assert values["runs", "running"] == 1 and values["runs", "queued"] == 0
+        assert values["machine_up", "m2"] == 1 and values["machine_cores", "m2"] == 16
+        assert values["registry_leaders_total",] >= 1
+        expected = {"nodes": 4, "tasks_done": 4, "progress_ratio": 0.5, "straggler_node": 2, "recoveries_total": 0}
+        assert {name: values[f"run_{name}", "1", "ana", MARKUP] for name in expected} == expected
+
+
+def test_a_fetched_trace_has_every_task_and_an_arrow_for_every_transfer(cluster):
+    cluster.submit("traced", nodes=4, hold_seconds=0)
+    cluster.scene.command("wait", 1, "--out", "out")
+    events = json.loads((cluster.scene.folder / "out/trace.json").read_text())
+    tasks = {event["args"]["task"]: event for event in events if event.get("flow_out")}
+    arrivals = [event for event in events if event.get("flow_in")]
+    assert sorted(tasks) == list(range(1, 9))
+    assert sorted((arrival["args"]["from"], arrival["args"]["version"]) for arrival in arrivals) == [
+        (1, 6),
+        (1, 6),
+        (2, 5),
+    ]
+    for arrival in arrivals:
+        writer = tasks[arrival["args"]["version"]]
+        assert writer["bind_id"] == arrival["bind_id"] and writer["ts"] < arrival["ts"]
