@@ -51,6 +51,11 @@ impl Coordinator {
         self.recovery.unheard_until = self.now + self.config.patience * 2;
     }
 
+    /// Gives a machine's name ahead of its [`Event::MachineUp`](crate::Event::MachineUp), which may never come.
+    pub fn name_machine(&mut self, machine: MachineId, name: &str) {
+        self.hosts.entry(machine).or_default().name = name.into();
+    }
+
     pub(crate) fn machine_up(&mut self, machine: Machine) {
         let host = self.hosts.entry(machine.id).or_default();
         let returned = !std::mem::replace(&mut host.connected, true);

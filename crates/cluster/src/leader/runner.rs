@@ -22,7 +22,7 @@ use crate::drive::{self, Once, Step};
 use crate::host::{self, Command};
 use crate::protocol::{Line, RunId};
 use crate::queue::{Allotment, Demand};
-use crate::registry::{Edit, Ending, Log, Registry, Run, Spec, machine_id};
+use crate::registry::{Edit, Ending, Log, Registry, Spec, machine_id};
 use crate::session::{Answer, Ask, Down, Presence};
 
 /// New lines of a run's log are committed once a second.
@@ -67,13 +67,21 @@ impl Active {
 }
 
 /// Starts to drive a run. It goes on until the run ends, the handle is dropped, or the reign is over.
-pub fn launch(leader: &Arc<Leader>, id: RunId, run: &Run, allotment: &Allotment, record: Option<&Record>) -> Active {
+pub fn launch(
+    leader: &Arc<Leader>,
+    registry: &Registry,
+    id: RunId,
+    allotment: &Allotment,
+    record: Option<&Record>,
+) -> Active {
+    let run = &registry.runs[&id];
     let (inputs, queue) = mpsc::unbounded_channel();
     let (spec, now) = (run.spec.clone(), leader.began.elapsed());
     let mut config = spec.plan.config(&spec.settings);
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
-    let coordinator = Coordinator::new(config, record.cloned(), now);
+    let mut coordinator = Coordinator::new(config, record.cloned(), now);
+    registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
     let view = coordinator.view(now);
     let mut once = Once::default();
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));

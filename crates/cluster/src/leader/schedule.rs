@@ -78,7 +78,7 @@ impl Leader {
         self.with(|live, registry| {
             for (&id, run) in &registry.runs {
                 if let (Stage::Started(allotment, record), false) = (&run.stage, live.runs.contains_key(&id)) {
-                    let active = runner::launch(self, id, run, allotment, record.as_deref());
+                    let active = runner::launch(self, registry, id, allotment, record.as_deref());
                     live.sessions().for_each(|session| active.introduce(session, Default::default(), registry));
                     let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
                     allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
