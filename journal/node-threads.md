@@ -58,3 +58,9 @@ time, so the default receive buffer went from 256 to 64 MiB.
 | 64 MiB, and an 8 MiB copy budget | 1027, 1166, 1020 |
 
 The smaller buffer is no faster beyond the noise, but it uses less memory. The smaller copy budget is slower.
+
+## Polling yields
+
+An idle worker now yields between polls. On a busy machine, `ragged` on 8 nodes took 1.51, 1.16 and 1.23 s with it and
+1.65, 1.37 and 1.22 s without. That is within the noise; it stays because a poll that holds a core which the awaited
+thread needs is the worst case, and the call costs under a microsecond.

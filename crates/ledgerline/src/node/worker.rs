@@ -96,6 +96,8 @@ impl Node {
             let mut now = began;
             while poll && !self.has_work.load(Relaxed) && now - began < POLL_FOR {
                 self.poll_sockets(now);
+                // The machine may be busier than its agent knows, and the awaited thread may need this very core.
+                std::thread::yield_now();
                 now = Instant::now();
             }
             state = self.lock();
