@@ -333,12 +333,6 @@ impl Walk {
         self.position == self.next_stop
     }
 
-    /// Whether the next task or read makes [`Walk::stop`] due.
-    #[inline(always)]
-    pub fn before_stop(&self) -> bool {
-        self.position + 1 == self.next_stop
-    }
-
     /// Looks at the hash, and brings `batch` up to date.
     pub fn stop<K>(&mut self, batch: &mut Batch<K>) -> Stop {
         self.publish(batch);

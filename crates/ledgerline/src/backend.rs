@@ -18,6 +18,9 @@ pub struct Shape {
     pub fingerprint: u64,
 }
 
+/// Calls the function that it is given, in which the program's thread sleeps.
+pub type WaitWrapper = fn(&(dyn Fn() + Sync));
+
 /// One way to carry out a list. Each method moves `walk` past its call.
 pub(crate) trait Backend: Send {
     /// Declares a tile. `local` gives its name and recipe, and is called only if this process owns it.
@@ -44,6 +47,11 @@ pub(crate) trait Backend: Send {
 
     /// The program says how long its next task takes.
     fn expect(&mut self, _seconds: f64) {}
+
+    /// See [`Flow::wrap_waits`](crate::Flow::wrap_waits).
+    fn wrap_waits(&mut self, _wrapper: WaitWrapper) -> bool {
+        false
+    }
 
     /// Ends the list, and delivers the results.
     fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()>;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;
-pub use crate::backend::Shape;
+pub use crate::backend::{Shape, WaitWrapper};
 pub use crate::error::exit_code;
 pub use crate::kernel::Kernel;
 pub use crate::outputs::Rows;
@@ -51,15 +51,10 @@ impl Flow {
         }
     }
 
-    /// Passes a task if that takes no kernel and no waiting, and says whether it did. If not, call
-    /// [`Flow::task_raw`]. For callers that must let go of a lock before they wait.
-    #[inline(always)]
-    pub fn skip_raw(&mut self, name: &str, fingerprint: u64, accesses: &[Access]) -> Result<bool> {
-        if self.walk.before_stop() {
-            return Ok(false);
-        }
-        let skipped = self.walk.skip(Step { fingerprint, accesses });
-        skipped.map_err(|error| misuse(error.into(), || format!("task {} ({name})", self.walk.tasks() + 1)))
+    /// Has `wrapper` make each of this thread's waits, so that it can let go of a lock that kernels need. Returns false
+    /// if the run is sequential, and so runs kernels within the calls themselves.
+    pub fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {
+        self.backend.wrap_waits(wrapper)
     }
 
     /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.

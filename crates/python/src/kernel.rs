@@ -54,15 +54,17 @@ impl Kernel {
     fn __call__(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
         let (py, mut accesses, mut operands) = (args.py(), Accesses::new(), Operands::new());
         self.parse(args, keywords, 0, false, &mut operands)?;
-        let walker = self.walker(&operands, None)?;
-        let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
-        if walker.quickly(|flow| flow.skip_raw(self.name, fingerprint, &accesses))? {
-            return Ok(());
-        }
-        let walker = walker.clone();
-        let call = self.bound(py, &walker, operands)?;
-        let kernel = || raw::Kernel::new(self.name, move |views| call.run(0, None, views));
-        walker.patiently(py, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
+        let walker = self.walker(&operands, None)?.clone();
+        let (fingerprint, mut unbound) = (describe(&operands, 0, self.fingerprint, &mut accesses), None);
+        let kernel = || match Python::attach(|py| self.bound(py, &walker, std::mem::take(&mut operands))) {
+            Ok(call) => raw::Kernel::new(self.name, move |views| call.run(0, None, views)),
+            Err(error) => {
+                let message = unbound.insert(error).to_string();
+                raw::Kernel::new(self.name, move |_| Err(message.clone()))
+            }
+        };
+        let added = walker.add_one(py, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel));
+        unbound.map_or(added, Err)
     }
 
     /// Adds one task for each tile of the arrays and selections that it is given, as a loop over them would.

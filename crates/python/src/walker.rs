@@ -11,6 +11,7 @@ use crate::Error;
 pub struct Walker {
     flow: Mutex<Option<Flow>>,
     thread: usize,
+    on_node: bool,
     /// Gives a Python function with the outside variables that it uses bound to their present values.
     pub freeze: Py<PyAny>,
 }
@@ -26,8 +27,9 @@ pub fn raise(error: anyhow::Error) -> PyErr {
 }
 
 impl Walker {
-    pub fn new(flow: Flow, freeze: Py<PyAny>) -> Self {
-        Self { flow: Mutex::new(Some(flow)), thread: this_thread(), freeze }
+    pub fn new(mut flow: Flow, freeze: Py<PyAny>) -> Self {
+        let on_node = flow.wrap_waits(|wait| Python::attach(|py| py.detach(wait)));
+        Self { flow: Mutex::new(Some(flow)), thread: this_thread(), on_node, freeze }
     }
 
     /// Makes a call that never waits. An error spends the flow, even if the script catches it.
@@ -47,6 +49,12 @@ impl Walker {
         call: impl FnOnce(&mut Flow) -> anyhow::Result<V> + Send,
     ) -> PyResult<V> {
         py.detach(|| self.quickly(call))
+    }
+
+    /// Adds one task. A node keeps the GIL unless it has to wait, since to let go is to queue for it again.
+    #[inline]
+    pub fn add_one(&self, py: Python, call: impl FnOnce(&mut Flow) -> anyhow::Result<()> + Send) -> PyResult<()> {
+        if self.on_node { self.quickly(call) } else { self.patiently(py, call) }
     }
 
     /// Ends the list, as failed if there is an `error`.

@@ -33,6 +33,7 @@ use ledgerline_store::{Keeper, Spilled};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 pub(crate) use start::join;
 
+use crate::backend::WaitWrapper;
 use crate::kernel::{Kernel, panic_message};
 use crate::outputs::Outputs;
 
@@ -64,6 +65,8 @@ struct Node {
     state: Mutex<State>,
     wake_worker: Condvar,
     wake_walker: Condvar,
+    /// Makes the walker's waits. Python's lets go of the GIL, which the kernels that it waits for need.
+    wait_wrapper: OnceLock<WaitWrapper>,
     /// Whether the engine has work, for a polling worker to look at without the lock.
     has_work: AtomicBool,
     /// Whether borrowed workers may go on.
@@ -201,6 +204,13 @@ impl Node {
 
     /// The one place where the program's thread sleeps.
     fn wait_for(&self, wait: Wait) {
+        match self.wait_wrapper.get() {
+            Some(wrapper) => wrapper(&|| self.sleep_until(wait)),
+            None => self.sleep_until(wait),
+        }
+    }
+
+    fn sleep_until(&self, wait: Wait) {
         let mut state = self.lock();
         while !state.has_come(wait) {
             state.walker_waits = Some(wait);

@@ -11,7 +11,7 @@ use ledgerline_results::{PartWriter, trace_share};
 use parking_lot::MutexGuard;
 
 use super::{Node, SAME_CALLS, Wait};
-use crate::backend::{Backend, Shape};
+use crate::backend::{Backend, Shape, WaitWrapper};
 use crate::error::is_bad_input;
 use crate::kernel::Kernel;
 use crate::outputs::Outputs;
@@ -148,6 +148,10 @@ impl Backend for Walker {
             self.gather(batch)
         }
         Ok(())
+    }
+
+    fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {
+        self.node.wait_wrapper.set(wrapper).is_ok()
     }
 
     fn progress(&mut self, share: f64) {
