@@ -20,7 +20,9 @@ from numpy.typing import NDArray
 
 BLOCK = 512
 EXAMPLE = Path(__file__).parents[2] / "examples/python/heat.py"
-DASK_WAYS = ["threads overlap", "threads slices", "processes overlap"]
+DASK_WAYS = ["threads overlap", "threads overlap tuned", "threads slices", "processes overlap"]
+# The limits that Ledgerline sets for its own processes.
+TUNED = ["env", f"MALLOC_MMAP_THRESHOLD_={32 << 20}", f"MALLOC_TRIM_THRESHOLD_={64 << 20}"]
 OUR_WAYS = ["nodes", "nodes unsaved", "workers"]
 
 
@@ -44,7 +46,7 @@ def with_dask(way: str, size: int, steps: int, cores: int, out: Path) -> float:
     import dask.array as da
     import distributed
 
-    scheduler, style = way.split()
+    scheduler, style, *_ = way.split()
     client = None
     if scheduler == "processes":
         options = {"host": "127.0.0.1", "dashboard_address": None, "memory_limit": None}
@@ -74,7 +76,8 @@ def with_dask(way: str, size: int, steps: int, cores: int, out: Path) -> float:
 def command(way: str, out: Path) -> list[object]:
     sizes: list[object] = ["--size", args.size, "--steps", args.steps]
     if way in DASK_WAYS:
-        return [sys.executable, __file__, *sizes, "--persist", args.persist, "--dask", way, "--out", out]
+        python = [*TUNED, sys.executable] if "tuned" in way else [sys.executable]
+        return [*python, __file__, *sizes, "--persist", args.persist, "--dask", way, "--out", out]
     nodes, workers = (1, cores) if way == "workers" else (cores, 1)
     saving = ["--save-every", "never"] if "unsaved" in way else []
     ours = [Path(sysconfig.get_path("scripts")) / "ledgerline", "run", "--nodes", nodes, "--workers", workers, *saving]
@@ -96,7 +99,7 @@ def compare() -> None:
     print(f"{args.size} x {args.size} cells, {args.steps} steps, {cores} cores: median seconds (least to most)")
     for way, pairs in times.items():
         spans = [f"{statistics.median(t):6.2f} ({min(t):.2f} to {max(t):.2f})" for t in zip(*pairs, strict=True)]
-        print(f"{'dask' if way in DASK_WAYS else 'ledgerline':10} {way:18} steps {spans[0]}   command {spans[1]}")
+        print(f"{'dask' if way in DASK_WAYS else 'ledgerline':10} {way:22} steps {spans[0]}   command {spans[1]}")
 
 
 if __name__ == "__main__":

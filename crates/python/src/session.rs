@@ -68,6 +68,18 @@ fn bytes_of(shape: &[usize], dtype: &Dtype) -> usize {
     shape.iter().fold(dtype.itemsize(), |bytes, len| bytes.saturating_mul(*len))
 }
 
+/// NumPy makes and frees a tile-sized temporary for each operator. By default glibc gives that memory back after each
+/// kernel, and faulting it in again takes longer than the arithmetic. These are the highest limits that glibc would
+/// ever choose by itself.
+fn keep_temporaries() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call only sets two limits of the allocator.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+    }
+}
+
 /// A Python function that writes tiles' first values.
 struct Recipe {
     function: Py<PyAny>,
@@ -118,6 +130,7 @@ impl Session {
 impl Session {
     #[new]
     fn open(py: Python, freeze: Py<PyAny>) -> Self {
+        keep_temporaries();
         Self(Arc::new(Walker::new(py.detach(Flow::open), freeze)))
     }
 
