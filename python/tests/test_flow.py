@@ -28,6 +28,16 @@ def test_a_ragged_array_comes_back_as_it_went_in(dtype):
     np.testing.assert_array_equal(ll.load()["maps/corner"], values[:2, 3:6], strict=True)
 
 
+def test_index_arrays_pick_as_numpy_does():
+    numbers, some = np.arange(12).reshape(3, 4), np.array([2, 0, 1])
+    with ll.Flow() as flow:
+        a = flow.array("a", (3, 4), tile=1)
+        for key in [(some, some + 1), (some, -some), (some, some[:1]), (1, some), np.s_[1:, ::2], numbers % 5 == 0]:
+            assert [tile.id for tile in a[key]] == numbers[key].ravel().tolist()
+        with pytest.raises(IndexError):
+            a[some * 0, some + 2]
+
+
 def test_reports_and_files_reach_the_results():
     with ll.Flow() as flow:
         flow.report("peak", {"depth": np.float32(1.5), "cell": np.array([1, 2])})

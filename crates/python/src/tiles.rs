@@ -61,6 +61,20 @@ impl Family {
             _ => None,
         }
     }
+
+    /// The tiles that two plain index arrays of one length name, if all are in range. NumPy takes several times as long.
+    fn paired_indices(&self, key: &Bound<PyAny>) -> Option<Arc<[u32]>> {
+        let (&[rows, cols], pair) = (&self.grid[..], key.cast_exact::<PyTuple>().ok()?) else { return None };
+        let (down, across) = pair.extract::<(PyReadonlyArray1<i64>, PyReadonlyArray1<i64>)>().ok()?;
+        let (down, across) = (down.as_slice().ok()?, across.as_slice().ok()?);
+        let mut within = down.len() == across.len();
+        let index = |(&i, &j): (&i64, &i64)| {
+            within &= (i.cast_unsigned() < rows as u64) & (j.cast_unsigned() < cols as u64);
+            (i as u32).wrapping_mul(cols as u32).wrapping_add(j as u32)
+        };
+        let indices = down.iter().zip(across).map(index).collect();
+        within.then_some(indices)
+    }
 }
 
 /// The key that picks `spans` out of a NumPy array.
@@ -158,6 +172,9 @@ impl Array {
 
     fn pick<'py>(&self, key: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let (py, family) = (key.py(), self.family.clone());
+        if let Some(indices) = family.paired_indices(key) {
+            return Ok(Bound::new(py, Tiles { family, indices })?.into_any());
+        }
         let numbers = self.numbers.get_or_try_init(py, || {
             let numbers = numpy::PyArray1::from_iter(py, 0..family.len() as u32);
             numbers.call_method1("reshape", (self.grid(py)?,)).map(Bound::unbind)

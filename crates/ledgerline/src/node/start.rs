@@ -109,7 +109,7 @@ impl Node {
             state: Mutex::new(state),
             wake_worker: Condvar::new(),
             wait_wrapper: OnceLock::new(),
-        wake_walker: Condvar::new(),
+            wake_walker: Condvar::new(),
             has_work: AtomicBool::new(false),
             borrowing: AtomicBool::new(true),
             busy_nanos: AtomicU64::new(0),
