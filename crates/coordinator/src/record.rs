@@ -18,9 +18,9 @@ pub struct Record {
     pub(crate) probe: u64,
     /// The save to restart from. If its epoch is not the run's, it was found on the disks.
     pub(crate) save: Option<SaveId>,
-    /// The tasks in the newest save that is known to have committed. No smaller save is ever used.
+    /// The tasks in the newest save that is known to have had all its copies. No smaller save is ever used.
     pub(crate) tasks_committed: u64,
-    /// What the disks showed to be safe, when the record was lost.
+    /// The tasks in the oldest save on the disks, which stand in for those while no such save is known.
     pub(crate) tasks_found: u64,
     pub(crate) saves: u64,
     pub(crate) recoveries: u64,

@@ -40,15 +40,13 @@ impl Survey {
         *self = Self { sure: true, ..Self::default() };
     }
 
-    /// How many tasks may be called saved: those of the newest save that has all its copies. If none has, the
-    /// committed one has lost a copy, and it is no older than the oldest.
+    /// The tasks of the newest save that has all its copies. Whether or not it committed, it is as good as if it had.
     fn tasks_safe(&self, saves: &[Vec<Ack>]) -> u64 {
         let is_on = |ack: &Ack, disk: NodeId| {
             self.manifests.range((disk, 0)..=(disk, MachineId::MAX)).any(|(_, held)| held.contains(ack))
         };
         let has_all_copies = |acks: &&Vec<Ack>| acks.iter().all(|ack| ack.disks.iter().all(|&disk| is_on(ack, disk)));
-        let newest = saves.iter().filter(has_all_copies).map(|acks| tasks(acks)).max();
-        newest.or(saves.iter().map(|acks| tasks(acks)).min()).unwrap_or(0)
+        saves.iter().filter(has_all_copies).map(|acks| tasks(acks)).max().unwrap_or(0)
     }
 
     /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
@@ -119,6 +117,8 @@ impl Coordinator {
         // With no save on record, this epoch's saves are known not to have committed.
         saves.retain(|acks| self.record.save.is_some() || acks[0].save.epoch != self.record.epoch);
         let tasks_safe = self.survey.tasks_safe(&saves);
+        // If none has all its copies, the committed one has lost a copy, and it is no older than the oldest.
+        let tasks_found = saves.iter().map(|acks| tasks(acks)).min().unwrap_or(0);
         // The record's save had all of its copies, which a newer one may lack.
         let best = saves.into_iter().max_by_key(|acks| (Some(acks[0].save) == self.record.save, tasks(acks)));
         let on_record = best.as_ref().is_some_and(|acks| Some(acks[0].save) == self.record.save);
@@ -132,7 +132,8 @@ impl Coordinator {
             Some(acks) => {
                 self.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
                 self.use_save(acks[0].save, &acks.iter().collect::<Vec<_>>());
-                self.record.tasks_found = tasks_safe;
+                self.record.tasks_committed = self.record.tasks_committed.max(tasks_safe);
+                self.record.tasks_found = tasks_found;
                 self.return_to_folders_with(acks[0].save);
             }
             None if self.record.ran_for.is_none() && self.wait_for_folders() => return false,

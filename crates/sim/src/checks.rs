@@ -1,9 +1,10 @@
 //! The judges. They know the sequential run, and can look at every disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_coordinator::{Cause, Outcome, Record};
+use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Name, NodeId, Position, Rules, SaveId};
 use ledgerline_store::{Caller, Store};
@@ -19,26 +20,76 @@ use crate::world::{Pid, World};
 #[derive(Default)]
 pub struct Ledger {
     pub faults: u32,
-    /// The nodes of which a fault has destroyed part of some folder.
-    pub harmed: BTreeSet<NodeId>,
-    /// Whether the registry has lost its record or been given an old one, and whether the latter.
-    pub registry_harmed: bool,
+    /// For each node, the last time at which a fault destroyed part of one of its folders.
+    harmed: BTreeMap<NodeId, Micros>,
+    /// Whether the registry has ever been given an old record.
     pub registry_lied: bool,
-    /// Whether a machine has been out of the leader's reach since then.
-    pub blind: bool,
+    /// What the registry doesn't know, from the loss of its record until the next commit.
+    pub amnesia: Option<Amnesia>,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
     announced: BTreeMap<(u64, u64), Micros>,
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
-    tasks_saved: u64,
-    /// The last save to commit, which an old record doesn't name.
-    last_committed: Option<SaveId>,
+    /// The last save to commit, which an old record doesn't name, and its tasks.
+    last_committed: Option<(SaveId, u64)>,
+}
+
+/// Why a registry that has lost its record, or has an old one, may be unable to find the last commit.
+#[derive(Clone, Copy, Default)]
+pub struct Amnesia {
+    /// A machine has been out of the leader's reach.
+    pub blind: bool,
+    /// The old record could pass for the true one, because the disks still hold the save that it names.
+    pub misled: bool,
+}
+
+impl Ledger {
+    pub fn harm(&mut self, node: NodeId, until: Micros) {
+        let latest = self.harmed.entry(node).or_default();
+        *latest = until.max(*latest);
+    }
+
+    pub fn lose_sight_of_a_machine(&mut self) {
+        self.amnesia.iter_mut().for_each(|amnesia| amnesia.blind = true);
+    }
+
+    fn manifests_of(&self, save: SaveId) -> impl Iterator<Item = &Arc<Manifest>> {
+        let keys = (save.epoch, save.number, 0)..=(save.epoch, save.number, NodeId::MAX);
+        self.manifests.range(keys).map(|(_, manifest)| manifest)
+    }
+
+    fn tasks_of(&self, save: SaveId) -> u64 {
+        self.manifests_of(save).map(|manifest| manifest.cut.tasks).sum()
+    }
+
+    /// Whether faults have hit every disk of this manifest. Those from before its save began can't have touched it.
+    fn all_disks_hit(&self, manifest: &Manifest) -> bool {
+        let announced = self.announced[&(manifest.save.epoch, manifest.save.number)];
+        manifest.disks.iter().all(|disk| self.harmed.get(disk).is_some_and(|&time| time >= announced))
+    }
+
+    /// Whether the run may go on from fewer tasks than its last commit held.
+    fn may_fall_back(&self) -> bool {
+        let is_lost = |(save, _)| self.manifests_of(save).any(|manifest| self.all_disks_hit(manifest));
+        self.amnesia.is_some_and(|amnesia| amnesia.blind || amnesia.misled || self.last_committed.is_some_and(is_lost))
+    }
 }
 
 fn includes(cut: &Cut, position: Position) -> bool {
     position <= cut.walked && cut.pending.binary_search(&position).is_err()
+}
+
+/// A node's saved log must hold exactly the reads in its cut, for its own walk and for its children in the tree.
+fn check_reads(program: &Program, manifest: &Manifest) -> Result<(), String> {
+    let mut log = Vec::new();
+    for (_, step) in (1..).zip(&program.steps).filter(|(at, step)| step.task.is_none() && includes(&manifest.cut, *at))
+    {
+        let value = &program.versions[&step.inputs[0]];
+        log_read(&mut log, &Buffer::copy_of(&value.bytes, value.stamp));
+    }
+    if log == manifest.cut.reads { Ok(()) } else { Err(format!("has a wrong log of node {}'s reads", manifest.node)) }
 }
 
 /// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
@@ -51,6 +102,7 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize
             return Err(format!("holds a false value of {name:?}"));
         }
     }
+    manifests.iter().try_for_each(|manifest| check_reads(program, manifest))?;
     let cut = |node: NodeId| &manifests[usize::from(node)].cut;
     let can_have = |name: Name, bytes: bool| {
         let made_again =
@@ -115,16 +167,19 @@ impl World {
     /// Looks at a record as it becomes durable.
     pub fn check_record(&mut self, record: &Record) {
         let last = self.registry.records.last();
-        let Some(save) = record.save().filter(|&save| last.and_then(Record::save) != Some(save)) else { return };
         let committed = record.saves() > last.map_or(0, Record::saves);
-        // Only a registry that has lost its memory, with a disk gone or away besides, may fall back.
-        let excused = self.ledger.registry_lied
-            || self.ledger.registry_harmed && (self.ledger.blind || !self.ledger.harmed.is_empty());
-        if record.tasks_saved() < self.ledger.tasks_saved && !excused {
-            self.violation(format!("tasks_saved fell from {} to {}", self.ledger.tasks_saved, record.tasks_saved()));
+        let (before, new_save) = (last.map_or(0, Record::tasks_saved), last.and_then(Record::save) != record.save());
+        // A save that was found on the disks, short of a copy, is given up if the stall for it runs out.
+        let given_up = self.ledger.amnesia.is_some() && record.save().is_none();
+        if record.tasks_saved() < before && !given_up {
+            self.violation(format!("tasks_saved fell from {before} to {}", record.tasks_saved()));
         }
-        self.ledger.tasks_saved = record.tasks_saved();
-        self.ledger.last_committed = committed.then_some(save).or(self.ledger.last_committed);
+        let Some(save) = record.save().filter(|_| new_save) else { return };
+        let tasks = self.ledger.tasks_of(save);
+        self.check_nothing_redone(tasks);
+        if committed {
+            (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
+        }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
         let sealed = |node| self.ledger.manifests.get(&(save.epoch, save.number, node)).cloned();
         let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
@@ -133,6 +188,14 @@ impl World {
         let verdict = check_save(&self.program, &manifests, self.plan.engine.read_fanout);
         let verdict = verdict.and_then(|()| if committed { self.check_copies(record, save) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
+    }
+
+    /// The run goes on from a save of this many tasks.
+    pub fn check_nothing_redone(&mut self, tasks: u64) {
+        let saved = self.ledger.last_committed.map_or(0, |(_, tasks)| tasks);
+        if tasks < saved && !self.ledger.may_fall_back() {
+            self.violation(format!("{saved} tasks were saved, and the run goes on from {tasks}"));
+        }
     }
 
     /// Each node's part of a newly committed save must be durable on its own disk and each backup's.
@@ -216,20 +279,29 @@ impl World {
         }
     }
 
-    /// Whether faults have hit every disk to which some node's save was written, and what is left doesn't add up.
+    /// Whether the newest save to count as saved has lost all copies of some node's part. An older one's loss
+    /// excuses nothing.
     fn is_destroyed(&self) -> bool {
-        let on_record = self.registry.records.last().and_then(Record::save);
-        on_record.into_iter().chain(self.ledger.last_committed).any(|save| self.is_save_destroyed(save))
+        let (ledger, disks) = (&self.ledger, self.all_disks());
+        let reported = self.registry.records.last().map_or(0, Record::tasks_saved);
+        let counts = |save: SaveId| match ledger.last_committed {
+            Some((committed, tasks)) if tasks >= reported => save == committed,
+            _ => ledger.tasks_of(save) == reported,
+        };
+        let mut manifests = ledger.manifests.values().filter(|manifest| counts(manifest.save));
+        manifests.any(|manifest| ledger.all_disks_hit(manifest) && !hold(&disks, manifest.node, manifest.save))
     }
 
-    fn is_save_destroyed(&self, save: SaveId) -> bool {
+    /// Whether the disks could bear out the registry's record.
+    pub fn record_is_plausible(&self) -> bool {
+        let disks = self.all_disks();
+        let is_held = |save| (0..self.program.nodes).any(|owner| hold(&disks, owner, save));
+        self.registry.records.last().is_some_and(|record| record.save().is_none_or(is_held))
+    }
+
+    fn all_disks(&self) -> Vec<Store> {
         let folders = self.machines.iter().flat_map(|machine| &machine.folders);
-        let disks: Vec<Store> = folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect();
-        let of_save =
-            self.ledger.manifests.range((save.epoch, save.number, 0)..=(save.epoch, save.number, NodeId::MAX));
-        of_save.into_iter().any(|(_, manifest)| {
-            manifest.disks.iter().all(|disk| self.ledger.harmed.contains(disk)) && !hold(&disks, manifest.node, save)
-        })
+        folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect()
     }
 
     pub fn describe_run(&self) -> String {

@@ -151,7 +151,7 @@ impl World {
     }
 
     fn harm(&mut self, target: Target, until: Micros) -> &mut Folder {
-        self.ledger.harmed.insert(target.node);
+        self.ledger.harm(target.node, until);
         let folder = self.folder(target);
         folder.harmed_until = folder.harmed_until.max(Some(until));
         folder
@@ -234,7 +234,8 @@ impl World {
     fn destroy(&mut self, target: Target) {
         if self.machines.iter().filter(|machine| machine.away_until < Micros::MAX).count() > 1 {
             self.cut_power(target.machine, Micros::MAX);
-            self.ledger.harmed.extend(std::mem::take(&mut self.machines[target.machine].folders).keys());
+            let folders = std::mem::take(&mut self.machines[target.machine].folders);
+            folders.into_keys().for_each(|node| self.ledger.harm(node, self.clock.now));
         }
     }
 
@@ -284,7 +285,7 @@ impl World {
         } else {
             self.depose(target.until - self.clock.now)
         }
-        self.ledger.registry_harmed = true;
+        self.ledger.amnesia.get_or_insert_default();
     }
 
     fn lose_registry(&mut self, target: Target) {
@@ -297,6 +298,8 @@ impl World {
         self.ledger.registry_lied = true;
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
+        let misled = self.record_is_plausible();
+        self.ledger.amnesia.get_or_insert_default().misled |= misled;
     }
 
     fn drain(&mut self, target: Target) {

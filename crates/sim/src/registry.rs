@@ -1,7 +1,7 @@
 //! The registry: a durable record, and a leader that drives the coordinator. Consensus itself is not simulated.
 
 use ledgerline_coordinator::{self as coordinator, Action, Config, Coordinator, Instance, MachineId, Record, Time};
-use ledgerline_core::control::Order;
+use ledgerline_core::control::{Order, Start};
 
 use crate::dice::{MS, Micros};
 use crate::faults::Moment;
@@ -48,8 +48,9 @@ impl World {
             let delay = self.dice.delay(20 * MS);
             if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
         }
-        self.ledger.blind |=
-            self.ledger.registry_harmed && self.machines.iter().any(|machine| machine.away_until > self.clock.now);
+        if self.machines.iter().any(|machine| machine.away_until > self.clock.now) {
+            self.ledger.lose_sight_of_a_machine();
+        }
         self.poll_soon();
     }
 
@@ -91,7 +92,7 @@ impl World {
     pub fn give_up_if_silent(&mut self, machine: usize, session: u64) {
         if self.machines[machine].session == session {
             self.tally.note("machines given up");
-            self.ledger.blind |= self.ledger.registry_harmed;
+            self.ledger.lose_sight_of_a_machine();
             self.inform(coordinator::Event::MachineLost(machine as u64));
         }
     }
@@ -166,6 +167,9 @@ impl World {
     }
 
     fn act(&mut self, action: Action) {
+        if let Action::Order(_, _, Order::Start(Start { save: None, .. })) = action {
+            self.check_nothing_redone(0);
+        }
         match action {
             Action::Persist(record) => {
                 let delay = self.dice.delay(self.plan.control);

@@ -56,7 +56,8 @@ impl Node {
                 let written = Done::Sent(pin, std::mem::replace(buffer, on_the_wire));
                 world.later(self.pid, world.plan.network / 2, Input::Done(written));
             } else {
-                assert!(Arc::strong_count(buffer) == 1, "a version is pinned while it is sent");
+                let is_read = world.program.steps.iter().any(|step| step.task.is_none() && step.inputs[0] == *name);
+                assert!(is_read && Arc::strong_count(buffer) == 1, "a version is pinned while it is sent");
                 world.tally.note("reads passed on from a log");
             }
         }
