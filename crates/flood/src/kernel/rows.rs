@@ -26,6 +26,8 @@ pub struct Constants {
     pub theta: f32,
     /// The greatest depth whose waves this step can carry. Deeper water's are slowed until the step catches up.
     pub depth_cap: f32,
+    /// Δx.
+    pub cell: f32,
     /// Δt.
     pub dt: f32,
     /// The depth that can soak away in one step.
@@ -189,7 +191,7 @@ pub fn update<S: Simd>(simd: S, constants: Constants, cells: Cells<'_>, recordin
         store::<S>(new, depth, at);
         store::<S>(change - (new - old), carry, at);
         if let Some(recording) = &mut recording {
-            let speed2 = speed2(simd, [west + east, north + south], [old, new]);
+            let speed2 = speed2(simd, [west, east, north, south], old);
             recording.note(simd, constants, new, speed2, at);
             top = [larger::<S>(top[0], new), larger::<S>(top[1], speed2)];
         }
@@ -199,13 +201,15 @@ pub fn update<S: Simd>(simd: S, constants: Constants, cells: Cells<'_>, recordin
     }
 }
 
-/// The squared speed, from the sums of the discharges through opposite faces and the depths before and after a step.
+/// The squared speed of the water that leaves a cell, from its four discharges and its depth before the step.
+///
+/// Inflows don't count: over the depth of a cell that they have just wetted, they would give Δx / Δt whatever the flow.
 #[inline(always)]
-fn speed2<S: Simd>(simd: S, [x, y]: [S::f32s; 2], [old, new]: [S::f32s; 2]) -> S::f32s {
-    // In a cell that has just emptied or filled, the smaller depth would give a speed that no water had.
-    let depth = larger::<S>(old, new);
-    let twice = depth + depth;
-    depth.simd_ge(SPEED_DEPTH_M).select(x.mul_add_precise(x, y * y) / (twice * twice), S::f32s::splat(simd, 0.0))
+fn speed2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4], depth: S::f32s) -> S::f32s {
+    let zero = S::f32s::splat(simd, 0.0);
+    let x = larger::<S>(east, zero) + smaller::<S>(west, zero);
+    let y = larger::<S>(south, zero) + smaller::<S>(north, zero);
+    depth.simd_ge(SPEED_DEPTH_M).select(x.mul_add_precise(x, y * y) / (depth * depth), zero)
 }
 
 impl<S: Simd> Recording<'_, S> {

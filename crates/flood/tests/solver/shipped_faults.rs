@@ -103,6 +103,18 @@ fn a_pit_that_fills_between_surveys_stays_stable() {
 }
 
 #[test]
+fn a_collapsing_column_of_water_does_not_run_away() {
+    let mut scenario = scenario(Grid::new(60, 80, 5.0), 60.0, |_| 0.0);
+    let column = |cell: Cell| if cell.col < 30 && (15..45).contains(&cell.row) { 10.0 } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), column));
+    scenario.manning = Field::Uniform(0.03);
+    let run = Run::of(&scenario);
+    // A real front moves at 2·√(g·h), which is 20 m/s.
+    let (speed, depth) = (greatest(run.map("max_speed.tif")), greatest(run.map("max_depth.tif")));
+    assert!(speed < 40.0 && depth < 11.0, "{speed} m/s, {depth} m");
+}
+
+#[test]
 fn an_unstable_run_stops_and_names_the_cell_and_the_time() {
     let mut scenario = scenario(Grid::new(40, 40, 10.0), 600.0, |_| 0.0);
     scenario.inflows = vec![inflow(20, 25, &[(100.0, 0.0), (100.0, 1e12)])];
