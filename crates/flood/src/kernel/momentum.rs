@@ -12,8 +12,6 @@ use super::rows::{Constants, FILM_M, larger, load, smaller, store};
 ///
 /// The factor makes 16·y³·h² lie between 0.31 and 0.40 s²/m, a little over (5/3)² / g: see `Geometry::balance`.
 const GUESS: f32 = 0x68df_3000 as f32;
-/// Times h²·y·slope / n², this is about 0.7 s²/m times the squared speed of uniform flow: twice what its waves need.
-const DOWNHILL: f32 = 2.5;
 /// With t = h²·y³, h^(−10/3) is exactly y⁵·t^(−5/3). Over t's narrow range this cubic gives the last factor to 0.01%.
 const CUBIC: [f32; 4] = [-1.467_215_2e8, 1.239_562_2e7, -376_239.22, 4_418.960_4];
 
@@ -45,8 +43,6 @@ pub struct Around<'a> {
 struct Geometry<S: Simd> {
     /// How much higher the water stands beyond the face.
     rise: S::f32s,
-    /// How much higher the bed is there.
-    step: S::f32s,
     /// The depth of water over the face, h.
     depth: S::f32s,
     /// See [`GUESS`].
@@ -64,7 +60,7 @@ impl<S: Simd> Geometry<S> {
         let depth = larger::<S>(here, there);
         let bits: S::f32s = depth.to_bits().cast_signed().to_float();
         let guess: S::i32s = bits.mul_add_precise(-2.0 / 3.0, GUESS).to_int();
-        Self { rise: there - here, step, depth, y: S::f32s::from_bits(guess.cast_unsigned()) }
+        Self { rise: there - here, depth, y: S::f32s::from_bits(guess.cast_unsigned()) }
     }
 
     /// `factor`·h^(−10/3), and y³.
@@ -77,30 +73,18 @@ impl<S: Simd> Geometry<S> {
         [y2 * y3 * cubic.mul_add_precise(t, CUBIC[2] * factor).mul_add_precise(t, CUBIC[3] * factor), y3]
     }
 
-    /// The second stage. The face's n² is `n2`, times `varying` if that is given.
+    /// The second stage. `drag` is g·Δt·n² / 8.
     #[inline(always)]
-    fn balance(
-        self,
-        simd: S,
-        constants: &Constants,
-        old: Discharges<S>,
-        n2: f32,
-        varying: Option<S::f32s>,
-    ) -> Balance<S> {
-        let [mut power, y3] = self.powers(simd, constants.friction * n2 / 8.0);
-        let mut downhill = self.depth * self.depth * self.y * (self.step.abs() * (DOWNHILL / (n2 * constants.cell)));
-        if let Some(varying) = varying {
-            (power, downhill) = (power * varying, downhill / varying);
-        }
+    fn balance(self, simd: S, constants: &Constants, old: Discharges<S>, drag: f32) -> Balance<S> {
+        let [power, y3] = self.powers(simd, drag);
         // All three are four times a discharge: this face's, and the means along and across it.
         let twice = old.own + old.own;
         let (own, along, across2) = (twice + twice, old.in_line + old.in_line, old.crosswise * old.crosswise);
 
         // Waves travel as they would in water of this depth. Where it is not the real one, the water has less inertia
         // or more, which changes no steady flow. A flood moves at 5/3 of its water's speed, and if it outran its waves
-        // every ripple would grow without bound. Only the speed that the bed can sustain counts: elsewhere, less inertia
-        // would let the water speed up, and so have less still.
-        let to_keep_up = smaller::<S>(along.mul_add_precise(along, across2) * y3, downhill);
+        // every ripple would grow without bound.
+        let to_keep_up = along.mul_add_precise(along, across2) * y3;
         let wave_depth = smaller::<S>(larger::<S>(to_keep_up, self.depth), S::f32s::splat(simd, constants.depth_cap));
 
         let pull = self.rise * constants.gravity * wave_depth;
@@ -239,19 +223,22 @@ impl Around<'_> {
             in_line: north + load(simd, next, at),
             crosswise: (west + qx) + (load(simd, below, at) + load(simd, below, at + 1)),
         };
-        let (n2, varying) = match self.roughness {
-            Roughness::Uniform(n2) if !VARIES => (n2, [None; 2]),
+        match self.roughness {
+            Roughness::Uniform(n2) if !VARIES => {
+                let drag = constants.friction * n2 / 8.0;
+                [east.balance(simd, constants, eastward, drag), south.balance(simd, constants, southward, drag)]
+            }
             Roughness::Cells(here, below) if VARIES => {
                 // A face takes the mean of its cells' n².
-                let own = load(simd, here, at);
-                (0.5, [Some(own + load(simd, here, at + 1)), Some(own + load(simd, below, at))])
+                let (own, drag) = (load(simd, here, at), constants.friction / 16.0);
+                let mut east = east.balance(simd, constants, eastward, drag);
+                let mut south = south.balance(simd, constants, southward, drag);
+                east.eighth *= own + load(simd, here, at + 1);
+                south.eighth *= own + load(simd, below, at);
+                [east, south]
             }
             _ => unreachable!("the pipeline is chosen by the roughness"),
-        };
-        [
-            east.balance(simd, constants, eastward, n2, varying[0]),
-            south.balance(simd, constants, southward, n2, varying[1]),
-        ]
+        }
     }
 }
 

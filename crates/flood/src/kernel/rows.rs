@@ -26,8 +26,6 @@ pub struct Constants {
     pub theta: f32,
     /// The greatest depth whose waves this step can carry. Deeper water's are slowed until the step catches up.
     pub depth_cap: f32,
-    /// Δx.
-    pub cell: f32,
     /// Δt.
     pub dt: f32,
     /// The depth that can soak away in one step.

@@ -118,7 +118,6 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             spread: (dt_s / cell_m) as f32,
             theta: theta as f32,
             depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
-            cell: cell_m as f32,
             dt: dt_s as f32,
             soak: (model.scenario.infiltration_m_s * dt_s) as f32,
             arrival_depth: model.scenario.arrival_depth_m as f32,
