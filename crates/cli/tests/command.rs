@@ -154,7 +154,7 @@ fn the_trace_has_every_task_once_and_every_transfer_with_its_writer() {
     assert_eq!(named("arrival").count() as u64, ended.count("transfers"));
     for arrival in named("arrival").filter(|arrival| arrival["flow_in"] == true) {
         let writer = tasks[arrival["bind_id"].as_u64().unwrap() as usize - 1];
-        assert_eq!(writer["pid"].as_u64(), arrival["args"]["from"].as_u64().map(|node| node + 1));
+        assert_eq!(writer["pid"], arrival["args"]["from"]);
     }
     assert!(!scene.path("out/trace.shares").exists());
 }

@@ -102,7 +102,7 @@ impl Folder {
 
     fn join_trace(&self, shares: &[(&String, &Vec<Span>)]) -> Result<()> {
         self.stage(TRACE_FILE, |trace| {
-            trace.write_all(br#"[{"ph":"M","pid":0,"name":"process_name","args":{"name":"run"}}"#)?;
+            trace.write_all(br#"[{"ph":"M","pid":0,"name":"process_name","args":{"name":"node"}}"#)?;
             for (file, spans) in shares {
                 // A lost node may have left a longer share than its replacement wrote over it.
                 let length = spans.last().map_or(0, |span| span.end());

@@ -50,31 +50,37 @@ impl Trace {
         let events = self.events.lock();
         let (now, clock) = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
         let micros = |time: Duration| format!("{}.{:03}", time.as_micros(), time.subsec_nanos() % 1000);
-        let (mut json, pid) = (String::new(), node + 1);
+        let mut json = String::new();
         let mut add =
-            |row: u32, fields: String| _ = write!(json, ",\n{{\"pid\":{pid},\"tid\":{},{fields}}}", 10_000 + row);
+            |row: u32, fields: String| _ = write!(json, ",\n{{\"pid\":{node},\"tid\":{},{fields}}}", 10_000 + row);
         let label = |kind: &str, text: &str| format!(r#""ph":"M","name":"{kind}_name","args":{{"name":"{text}"}}"#);
-        let cut_short = if events.len() == self.limit { " (only its first events)" } else { "" };
-        add(ARRIVALS, label("process", &format!("node {node}{cut_short}")));
+        // Perfetto shows a process's number after its name.
+        add(
+            ARRIVALS,
+            label("process", if events.len() == self.limit { "only the first events of node" } else { "node" }),
+        );
         add(ARRIVALS, label("thread", "arrivals"));
+        // A task's number is its outputs' version, so it also binds the arrow from the task to their arrivals. First
+        // values have no number of their own, and Perfetto reports a binding without an arrow as lost data.
+        let arrow = |end: &str, number: u64| match number {
+            0 => String::new(),
+            _ => format!(r#","bind_id":{number},"flow_{end}":true"#),
+        };
         let mut named_workers = 0;
         for (ended, what) in events.iter() {
             let ended = clock.saturating_sub(now - *ended);
-            // A task's number is its outputs' version, so it also binds the arrow from the task to their arrivals.
             match *what {
                 What::Task { kernel, number, worker, took } => {
                     (named_workers..=worker).for_each(|new| add(1 + new, label("thread", &format!("worker {new}"))));
                     named_workers = named_workers.max(worker + 1);
                     let (kernel, began, took) = (Value::from(kernel), micros(ended.saturating_sub(took)), micros(took));
-                    let arrow = format!(r#""bind_id":{number},"flow_out":{}"#, number > 0);
                     let fields = format!(r#""name":{kernel},"ts":{began},"dur":{took},"args":{{"task":{number}}}"#);
-                    add(1 + worker, format!(r#""ph":"X",{fields},{arrow}"#));
+                    add(1 + worker, format!(r#""ph":"X",{fields}{}"#, arrow("out", number)));
                 }
                 What::Arrival { name: Name { tile, version }, from, bytes } => {
-                    let arrow = format!(r#""bind_id":{version},"flow_in":{}"#, version > 0);
                     let args = format!(r#"{{"tile":{tile},"version":{version},"from":{from},"bytes":{bytes}}}"#);
                     let fields = format!(r#""name":"arrival","ts":{},"dur":0.001,"args":{args}"#, micros(ended));
-                    add(ARRIVALS, format!(r#""ph":"X",{fields},{arrow}"#));
+                    add(ARRIVALS, format!(r#""ph":"X",{fields}{}"#, arrow("in", version)));
                 }
             }
         }
