@@ -92,7 +92,7 @@ def page():
         assert not errors
 
 
-def test_the_page_follows_a_run_through_a_loss(cluster, page):
+def test_the_page_follows_a_run_through_the_loss_of_a_node_and_of_the_leader(cluster, page):
     requests = []
     page.on("request", lambda request: requests.append(request.url))
     with started("web") as address:
@@ -125,6 +125,11 @@ def test_the_page_follows_a_run_through_a_loss(cluster, page):
         page.get_by_role("link", name="short").click()
         expect(page.locator("#standing .badge")).to_have_text("complete")
         expect(page.locator("dl .progress")).to_contain_text("100%")
+
+        leader = page.locator("#machines tr", has_text="leader").locator("td").first.inner_text()
+        os.kill(next(machine["pid"] for machine in cluster.machines if machine["name"] == leader), signal.SIGKILL)
+        expect(page.locator("#machines tbody tr").first).to_contain_text(re.compile(f"{leader}.*down"))
+        expect(page.locator("#trouble")).to_be_hidden()
     expect(page.locator("#trouble")).to_contain_text("Not up to date")
     assert page.locator("img").count() == 0 and page.title() == "Ledgerline"
     assert all(url.startswith(address) for url in requests)
@@ -182,3 +187,6 @@ def test_a_fetched_trace_has_every_task_and_an_arrow_for_every_transfer(cluster)
     for arrival in arrivals:
         writer = tasks[arrival["args"]["version"]]
         assert writer["bind_id"] == arrival["bind_id"] and writer["ts"] < arrival["ts"]
+        assert writer["pid"] == arrival["args"]["from"]
+    # Perfetto reports a binding without an arrow as lost data.
+    assert sum("bind_id" in event for event in events) == len(tasks) + len(arrivals)

@@ -98,7 +98,7 @@ pub struct NodeView {
     pub address: Option<SocketAddr>,
     /// The nodes that back it up.
     pub backups: Vec<NodeId>,
-    /// How many times it has been started.
+    /// How many times it has been restarted.
     pub incarnation: Incarnation,
     /// Where it stands. `Complete` means that its last task has finished.
     pub state: State,

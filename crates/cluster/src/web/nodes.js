@@ -91,7 +91,7 @@ function showNode(node, link, name) {
     "node",
     element("b", {}, `Node ${node.node}`),
     ` on ${node.machine ?? "no machine"}: ${count(tasks_done, "task")} done, ${bytes(transfer_bytes)} sent, `,
-    `at most ${bytes(peak_memory_bytes)} of tiles in memory, started ${count(node.incarnation, "time")}.`,
+    `at most ${bytes(peak_memory_bytes)} of tiles in memory, restarted ${count(node.incarnation, "time")}.`,
     ...(node.backups.length ? [" Backed up by node ", ...commas(node.backups.map(link)), "."] : []),
     ...(waits.length ? [" Waits for ", ...commas(waits), "."] : []),
   );
