@@ -71,6 +71,21 @@ fn a_paused_node_is_replaced_and_the_programs_output_is_shown_once() {
 }
 
 #[test]
+fn a_node_that_freezes_behind_a_wrapper_is_replaced_too() {
+    let (scene, list) = (Scene::new(), ring());
+    let mut run =
+        scene.start(&format!("{OPTIONS} --silence 1"), &format!("timeout 9999 {}", scene.braked(&list, FREE)));
+    let wrapper = run.until_saved(FREE).nodes[1].pid();
+    let frozen =
+        fs::read_to_string(format!("/proc/{wrapper}/task/{wrapper}/children")).unwrap().trim().parse().unwrap();
+    signal(frozen, libc::SIGSTOP);
+    run.until_recovered(1);
+    assert!(!is_alive(frozen));
+    scene.release();
+    run.wait().right(&list).says(0, &["stopped answering"]);
+}
+
+#[test]
 fn an_input_that_changes_fails_the_run_even_if_it_is_changed_back() {
     let (scene, list) = (Scene::new(), ring());
     fs::write(scene.path("rain.csv"), "1").unwrap();

@@ -104,7 +104,9 @@ impl Runs {
         }
         let runs = Arc::downgrade(self);
         let sink = Arc::new(move |event| {
-            runs.upgrade().into_iter().zip([event]).for_each(|(runs, event)| runs.note(run, event))
+            if let Some(runs) = runs.upgrade() {
+                runs.note(run, event);
+            }
         });
         let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
         let (processes, output) = Default::default();

@@ -4,6 +4,7 @@ mod exec;
 mod node;
 mod pin;
 mod process;
+mod silence;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;

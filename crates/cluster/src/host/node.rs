@@ -20,7 +20,8 @@ use tokio::process::{Child, ChildStdout};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::process::{Inherited, Machine, is_stopped, kill_group};
+use super::process::{Inherited, Machine, kill_group};
+use super::silence::Pulse;
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk::{self, about};
 
@@ -32,8 +33,6 @@ const LINE_BYTES: u64 = 64 << 10;
 const TAIL_BYTES: u64 = 2000;
 /// How long a killed process may take to let go of its folder or its descriptors.
 const DEATH: Duration = Duration::from_secs(10);
-/// How often to ask the kernel whether the process has been stopped.
-const GLANCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Node {
     pub machine: Arc<Machine>,
@@ -68,6 +67,8 @@ impl Node {
             }
             Err(error) => (false, format!("could not be started: {error}")),
         };
+        // What it has sent to its peers outlives it.
+        self.pins_hold(false);
         let crash = fs::read_to_string(self.dir.join(CRASH_FILE)).ok().map(|line| line.trim_end().to_owned());
         let crash = crash.filter(|line| !line.is_empty());
         (self.sink)(Event::Exited { instance: self.instance, signalled, how, crash });
@@ -109,13 +110,14 @@ impl Node {
     ) -> (bool, String) {
         let Started { mut child, pid, mut control, output, log_start } = started;
         let (reader, writer) = control.split();
-        let listen = async { tokio::join!(self.relay_reports(reader), self.relay_output(output)) }.shared();
+        let pulse = Pulse::default();
+        let listen = async { tokio::join!(self.relay_reports(reader, &pulse), self.relay_output(output)) }.shared();
         let verdict = tokio::select! {
             _ = child.wait() => None,
             _ = killed => None,
-            _ = self.relay_orders(writer, orders).then(|_| std::future::pending::<()>()) => None,
+            _ = self.relay_orders(writer, orders, &pulse).then(|_| std::future::pending::<()>()) => None,
             () = listen.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
-            () = self.stays_stopped(pid) => Some("was stopped for too long, and was killed"),
+            verdict = pulse.lost(pid, self.setup.silence) => Some(verdict),
         };
         kill_group(pid);
         let status = child.wait().await;
@@ -134,25 +136,23 @@ impl Node {
         (signalled, how)
     }
 
-    /// Ends once the process has been stopped for the whole of the allowed silence. Only the kernel's word counts,
-    /// so neither a long kernel nor a crowded machine looks like silence. Counting glances, not time, leaves out
-    /// the watcher's own pauses.
-    async fn stays_stopped(&self, pid: u32) {
-        let mut stopped = Duration::ZERO;
-        while stopped <= self.setup.silence {
-            sleep(GLANCE).await;
-            stopped = if is_stopped(pid) { stopped + GLANCE } else { Duration::ZERO };
-        }
-    }
-
-    async fn relay_orders(&self, mut to: WriteHalf<'_>, mut orders: mpsc::UnboundedReceiver<Frame>) -> io::Result<()> {
+    async fn relay_orders(
+        &self,
+        mut to: WriteHalf<'_>,
+        mut orders: mpsc::UnboundedReceiver<Frame>,
+        pulse: &Pulse,
+    ) -> io::Result<()> {
         frame::write_async(&mut to, &self.launch()).await?;
-        let mut batch = Vec::new();
-        while orders.recv_many(&mut batch, usize::MAX).await > 0 {
-            to.write_all(&batch.concat()).await?;
-            batch.clear();
+        loop {
+            let mut batch = Vec::new();
+            tokio::select! {
+                count = orders.recv_many(&mut batch, usize::MAX) => match count {
+                    0 => return Ok(()),
+                    _ => to.write_all(&batch.concat()).await?,
+                },
+                question = pulse.question() => frame::write_async(&mut to, &question).await?,
+            }
         }
-        Ok(())
     }
 
     fn launch(&self) -> Launch {
@@ -171,7 +171,7 @@ impl Node {
         }
     }
 
-    async fn relay_reports(&self, from: ReadHalf<'_>) {
+    async fn relay_reports(&self, from: ReadHalf<'_>, pulse: &Pulse) {
         let mut from = BufReader::with_capacity(1024, from);
         loop {
             let report = match frame::read_async(&mut from, REPORT_BYTES).await {
@@ -187,7 +187,7 @@ impl Node {
                 Report::Saved(_) | Report::Computed | Report::Delivered => self.pins_hold(false),
                 _ => true,
             };
-            if trusted {
+            if pulse.hear(&report) && trusted {
                 (self.sink)(Event::Report(self.instance, report));
             }
         }

@@ -68,7 +68,8 @@ impl Pin {
 
     /// Says what is wrong if the file is no longer the one that was pinned.
     pub fn check(&self) -> Result<(), String> {
-        let what = match fs::metadata(&self.path) {
+        // A network file system may answer from its cache, unless the file is opened.
+        let what = match fs::File::open(&self.path).and_then(|file| file.metadata()) {
             Ok(metadata) if Stat::of(&metadata, self.kind) == self.stat => return Ok(()),
             Ok(_) => "changed".into(),
             Err(error) => format!("became unreadable ({error})"),

@@ -116,16 +116,17 @@ impl Leader {
                     Up::Roll(roll, files) => {
                         self.group.peek(|registry| self.enter(live, registry, session, roll, files))
                     }
-                    Up::Event(run, event) => live
-                        .runs
-                        .get(&run)
-                        .into_iter()
-                        .zip([event])
-                        .for_each(|(run, event)| run.tell(Input::Event(session.id, event))),
+                    Up::Event(run, event) => {
+                        if let Some(run) = live.runs.get(&run) {
+                            run.tell(Input::Event(session.id, event));
+                        }
+                    }
                     Up::Fetched(blob) => live.files.set(session.id, blob, true),
                     Up::Files(files) => live.files.listed(session.id, files),
                     Up::Answer(number, answer) => {
-                        drop(session.unanswered.lock().remove(&number).map(|to| to.send(answer)))
+                        if let Some(asker) = session.unanswered.lock().remove(&number) {
+                            let _ = asker.send(answer);
+                        }
                     }
                 }
             }
