@@ -9,6 +9,9 @@ use ledgerline_core::{Access, Digest, Mode, Name, NodeId, Position, TileId};
 
 use crate::dice::Dice;
 
+/// The size of the largest tiles.
+const LARGE: usize = 200;
+
 pub struct Tile {
     pub bytes: usize,
     pub owner: NodeId,
@@ -44,6 +47,8 @@ enum Shape {
     Pipeline,
     /// Most tasks stay within their node, so that cuts lie far apart.
     Ensemble,
+    /// No task has two large tiles, so that the least memory can't hold one coming in and one going out.
+    Lean,
 }
 
 #[derive(Default)]
@@ -80,8 +85,12 @@ impl Program {
     pub fn new(seed: u64, nodes: NodeId) -> Self {
         let mut dice = Dice::new(seed);
         let mut program = Self { nodes, ..Self::default() };
-        let shape = dice.pick(&[Shape::Random, Shape::Random, Shape::FanOut, Shape::Pipeline, Shape::Ensemble]);
-        let sizes = dice.pick::<&[usize]>(&[&[8], &[8, 16, 24], &[8, 8, 64, 200]]);
+        let shape =
+            dice.pick(&[Shape::Random, Shape::Random, Shape::FanOut, Shape::Pipeline, Shape::Ensemble, Shape::Lean]);
+        let sizes: &[usize] = match shape {
+            Shape::Lean => &[8, LARGE],
+            _ => dice.pick(&[&[8][..], &[8, 16, 24], &[8, 8, 64, LARGE]]),
+        };
         let read_every = dice.pick(&[u64::MAX, u64::MAX, 25, 6]);
         let longest = dice.pick(&[8, 40, 40, 70, 120]);
         let mut remaining = dice.between(0, longest);
@@ -130,19 +139,23 @@ impl Program {
         };
         let first = any_tile(dice);
         let runner = self.owner(first);
-        let mut accesses = Vec::new();
+        let mut accesses: Vec<Access> = Vec::new();
+        let is_large = |tile: TileId| self.tiles[tile as usize].bytes == LARGE;
         for _ in 0..dice.pick(&[0, 1, 1, 2, 2, 3, 5]) {
             let tile = if matches!(shape, Shape::FanOut) && !dice.one_in(3) { 0 } else { any_tile(dice) };
             let fits = match shape {
                 Shape::Pipeline => self.owner(tile) <= runner,
                 Shape::Ensemble => self.owner(tile) == runner || dice.one_in(6),
+                Shape::Lean => {
+                    !(is_large(tile) && (is_large(first) || accesses.iter().any(|read| is_large(read.tile))))
+                }
                 Shape::Random | Shape::FanOut => true,
             };
             accesses.extend(fits.then_some(Access { tile, mode: Mode::Read }));
         }
         accesses.insert(dice.index(accesses.len() + 1), output(dice, first));
         let second = any_tile(dice);
-        if second != first && self.owner(second) == runner {
+        if second != first && self.owner(second) == runner && !matches!(shape, Shape::Lean) {
             accesses.push(output(dice, second));
         }
         accesses
