@@ -6,6 +6,7 @@
 //! close to the most that it has held in tiles at once.
 
 use std::alloc::{Layout, handle_alloc_error};
+use std::ops::Range;
 use std::ptr::{self, NonNull};
 
 use parking_lot::Mutex;
@@ -39,7 +40,7 @@ struct Padded(Mutex<Class>);
 static FREE: [Padded; CLASSES] = [const { Padded(Mutex::new(Class { warm: Vec::new(), cold: Vec::new() })) }; CLASSES];
 
 /// The addresses that are still unused in the newest region.
-static UNUSED: Mutex<std::ops::Range<usize>> = Mutex::new(0..0);
+static UNUSED: Mutex<Range<usize>> = Mutex::new(0..0);
 
 /// The class of blocks that hold `len` bytes.
 fn class_of(len: usize) -> usize {
@@ -114,7 +115,7 @@ fn fresh(class: usize) -> usize {
 }
 
 /// Maps a region of at least `size` bytes, with huge pages from a huge page's boundary on.
-fn map(size: usize, first: bool) -> std::ops::Range<usize> {
+fn map(size: usize, first: bool) -> Range<usize> {
     let (length, flags) = (size + 2 * HUGE_PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
     // SAFETY: a new anonymous mapping touches nothing else, and the advice stays inside it.
     unsafe {
@@ -136,12 +137,20 @@ fn give_back(bytes: usize) {
     for (size, class) in classes() {
         while excess > 0 {
             let Some(address) = class.lock().warm.pop() else { break };
-            // SAFETY: the block is free, and is whole pages of a private mapping. It reads as zeros afterwards.
-            unsafe { libc::madvise(ptr::with_exposed_provenance_mut(address), size, libc::MADV_DONTNEED) };
+            // SAFETY: the block is free, and these pages of a private mapping lie inside it. They then read as zeros.
+            unsafe {
+                let pages = pages_within(address..address + size, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+                libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
+            }
             class.lock().cold.push(address);
             excess = excess.saturating_sub(size);
         }
     }
+}
+
+/// The system's pages may be larger than [`PAGE`], and `madvise` would round a length up, into the next block.
+fn pages_within(block: Range<usize>, page: usize) -> Range<usize> {
+    block.start.next_multiple_of(page)..block.end / page * page
 }
 
 #[cfg(test)]
@@ -157,6 +166,14 @@ mod tests {
             assert!(class < CLASSES && size >= len && (class == 0 || size_of_class(class - 1) < len), "{len}");
             assert!(size <= len + len / 8 + ALIGN && (size < WHOLE_PAGES || size.is_multiple_of(PAGE)), "{len}");
         }
+    }
+
+    #[test]
+    fn only_pages_inside_a_block_are_given_back() {
+        let within = |start: usize, end: usize, page: usize| pages_within(start << 10..end << 10, page << 10);
+        assert_eq!(within(64, 100, 4), 64 << 10..100 << 10);
+        assert_eq!(within(60, 200, 64), 64 << 10..192 << 10);
+        assert_eq!([within(64, 100, 64).len(), within(68, 104, 64).len()], [0, 0]);
     }
 
     #[test]
