@@ -45,6 +45,8 @@ pub(super) struct Pump {
     /// Set by a thread that found the links locked, for the holder to see.
     again: AtomicBool,
     ticking: AtomicU8,
+    /// Whether the pump's thread waits on the sockets with no time-out.
+    dozing: AtomicBool,
     /// Nanoseconds after the node's birth.
     lease_ends: AtomicU64,
     last_flush: AtomicU64,
@@ -69,6 +71,7 @@ impl Pump {
             links: Mutex::new(Traffic { links: Links::new(epoll.as_fd(), nodes), outgoing: Vec::new(), open: false }),
             again: AtomicBool::new(false),
             ticking: AtomicU8::new(NOT_TICKING),
+            dozing: AtomicBool::new(false),
             lease_ends: AtomicU64::new(0),
             last_flush: AtomicU64::new(0),
         })
@@ -84,6 +87,13 @@ impl Pump {
     #[inline]
     pub fn remind(&self) {
         if self.ticking.load(SeqCst) != TICKING && self.ticking.swap(TICKING, SeqCst) == NOT_TICKING {
+            self.wake();
+        }
+    }
+
+    /// A worker has stopped polling. Epoll gives an event to one thread only, so it may have taken a reminder.
+    pub fn pass_on_reminder(&self) {
+        if self.ticking.load(SeqCst) != NOT_TICKING && self.dozing.load(SeqCst) {
             self.wake();
         }
     }
@@ -172,7 +182,10 @@ impl Node {
             } else if leased > 0 {
                 thread::park_timeout(Duration::from_nanos(leased));
             } else {
-                self.serve_sockets(ticking.then_some(TICK));
+                // `ticking` is read again after this, so either this thread sees a reminder or the worker sees it doze.
+                self.pump.dozing.store(!ticking, SeqCst);
+                self.serve_sockets((ticking || self.pump.ticking.load(SeqCst) != NOT_TICKING).then_some(TICK));
+                self.pump.dozing.store(false, SeqCst);
             }
         }
     }

@@ -100,6 +100,9 @@ impl Node {
                 std::thread::yield_now();
                 now = Instant::now();
             }
+            if poll {
+                self.pump.pass_on_reminder();
+            }
             state = self.lock();
             state.polling_worker &= !poll;
         }
