@@ -70,7 +70,8 @@ impl Store {
         let prepare = || {
             let new_folders = whole.ancestors().take_while(|folder| !folder.exists()).count();
             fs::create_dir_all(&whole)?;
-            whole.ancestors().skip(1).take(new_folders).try_for_each(|folder| File::open(folder)?.sync_all())?;
+            // The last process may have died between naming a blob and syncing that name.
+            whole.ancestors().take(new_folders + 1).try_for_each(|folder| File::open(folder)?.sync_all())?;
             absent_is_fine(fs::remove_dir_all(&drafts))?;
             fs::create_dir(&drafts)
         };

@@ -158,6 +158,13 @@ impl Disk {
         durable.await.map_err(io::Error::other)?
     }
 
+    /// Makes durable what was read at the start. The last process may have died before its sync, or seen it fail,
+    /// and openraft acknowledges the entries that it finds without writing them again.
+    pub async fn rewrite(&self) -> io::Result<()> {
+        let is_empty = self.state.lock().membership().is_none();
+        if is_empty { Ok(()) } else { self.commit(Change::Append(Vec::new())).await }
+    }
+
     /// Waits for the writes that have been started, whether or not they succeed.
     pub async fn settle(&self) {
         let (sender, settled) = oneshot::channel();

@@ -95,6 +95,7 @@ impl<M: Machine> Local<M> {
         }
         let founder = self.founder.load(Ordering::SeqCst);
         if !founder {
+            self.disk.rewrite().await?;
             self.adopt(self.survey().await).await?;
         }
         let (id, settings) = (self.config.id, Arc::new(settings().validate()?));

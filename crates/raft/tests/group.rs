@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -372,4 +373,17 @@ async fn random_faults(voters: usize) {
 #[tokio::test]
 async fn no_confirmed_item_is_lost_while_members_restart_and_forget() {
     tokio::join!(random_faults(3), random_faults(5));
+}
+
+#[tokio::test]
+async fn a_restarted_member_writes_its_file_again_before_it_takes_part() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    let follower = (cluster.leader().await + 1) % 3;
+    cluster.holds(follower, 1).await;
+    cluster.stop(follower).await;
+    let old = fs::File::open(cluster.file(follower)).unwrap();
+    cluster.start(follower).await;
+    cluster.holds(follower, 1).await;
+    assert_eq!(old.metadata().unwrap().nlink(), 0, "the old file may never have been synced");
 }

@@ -26,10 +26,13 @@ pub struct Folder {
     staging: PathBuf,
     /// The folder itself, locked.
     handle: File,
+    /// How many folders were made for it, whose names are not durable yet.
+    new_folders: usize,
 }
 
 /// Makes the folder `out` if need be, locks it against other runs, and clears an earlier run's results from it.
 pub fn prepare(out: &Path) -> Result<Folder> {
+    let new_folders = std::path::absolute(out).at(out)?.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(out).at(out)?;
     let out = out.canonicalize().at(out)?;
     let handle = File::open(&out).at(&out)?;
@@ -37,7 +40,7 @@ pub fn prepare(out: &Path) -> Result<Folder> {
     if let Err(TryLockError::WouldBlock) = handle.try_lock() {
         return Err(Error::Busy(out));
     }
-    let folder = Folder { staging: out.join(STAGING), out, handle };
+    let folder = Folder { staging: out.join(STAGING), out, handle, new_folders };
     folder.clear()?;
     if_present(fs::remove_dir_all(&folder.staging)).at(&folder.staging)?;
     fs::create_dir(&folder.staging).at(&folder.staging)?;
@@ -86,6 +89,8 @@ impl Folder {
         report.extra.extend(fields);
         report.total_seconds += began.elapsed().as_secs_f64();
         self.publish_text(REPORT_FILE, &report.to_json())?;
+        // The saves are deleted once this returns, so a power loss must not unlink the folder itself.
+        self.out.ancestors().skip(1).take(self.new_folders).try_for_each(sync)?;
         self.publish(TILES_FILE)?;
         self.sync()?;
         Ok(report)
