@@ -19,11 +19,11 @@ LOSSES = 10
 
 # At length 1 each takes about 11 s, and so spans five saves 2 s apart.
 WORKLOADS: dict[str, Callable[[Bench, int], Words]] = {
-    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 3200 * length),
-    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={130 * length} work=150000"),
-    "cholesky": lambda bench, length: listed(bench, f"cholesky n=24 work={9_000_000 * length}"),
-    "ensemble": lambda bench, length: listed(bench, f"ensemble steps={200 * length} work=500000"),
-    "transpose": lambda bench, length: listed(bench, f"transpose rounds={300 * length} work=50000"),
+    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 1600 + 1100 * length),
+    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={90 * length} work=150000"),
+    "cholesky": lambda bench, length: listed(bench, f"cholesky n=24 work={7_500_000 * length}"),
+    "ensemble": lambda bench, length: listed(bench, f"ensemble steps={170 * length} work=500000"),
+    "transpose": lambda bench, length: listed(bench, f"transpose rounds={270 * length} work=50000"),
 }
 
 
