@@ -7,6 +7,7 @@ mod grid;
 mod kernel;
 mod session;
 mod tiles;
+mod turns;
 mod value;
 mod views;
 mod walker;
