@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use crate::foreign::{Foreign, Passed};
 use crate::tiles::{Family, Tile, Tiles};
-use crate::turns::Pace;
 use crate::value::{Each, Value};
 use crate::views::{Axes, Loan, invoke, lend};
 
@@ -78,7 +77,7 @@ pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut A
 
 /// The code that a task runs.
 pub enum Body {
-    Python(Py<PyAny>, Arc<Pace>),
+    Python(Py<PyAny>),
     Compiled(Arc<Foreign>),
 }
 
@@ -100,9 +99,7 @@ impl Call {
     /// Runs task `at`. `views` has one for each of its accesses.
     pub fn run(&self, at: usize, cells: Option<Cells>, views: &mut [View]) -> Result<(), String> {
         match &self.body {
-            Body::Python(function, pace) => {
-                pace.run(|| lend(|loan| invoke(function, loan.py, &self.arguments(at, cells, views, loan)?)))
-            }
+            Body::Python(function) => lend(|loan| invoke(function, loan.py, &self.arguments(at, cells, views, loan)?)),
             Body::Compiled(function) => {
                 let mut pointers = views.iter_mut().map(|view| match view {
                     View::Input(bytes) => bytes.as_ptr().cast_mut(),

@@ -45,7 +45,7 @@ impl Kernel {
         let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| modes[mode]))).collect();
         let body = match compiled {
             Some((address, slots, status)) => Body::Compiled(Arc::new(Foreign::new(function, address, slots, status)?)),
-            None => Body::Python(function, Arc::default()),
+            None => Body::Python(function),
         };
         Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, bind })
     }
@@ -157,7 +157,7 @@ impl Kernel {
     /// Fixes what the tasks will run, as it is now.
     pub fn bound(&self, py: Python, walker: &Walker, operands: Operands) -> PyResult<Call> {
         let body = match &self.body {
-            Body::Python(function, pace) => Body::Python(walker.freeze.call1(py, (function,))?, pace.clone()),
+            Body::Python(function) => Body::Python(walker.freeze.call1(py, (function,))?),
             Body::Compiled(function) => Body::Compiled(function.clone()),
         };
         Ok(Call { body, operands })
@@ -177,7 +177,7 @@ impl Kernel {
             return if many { Ok(Operand::Tiles(mode, tiles)) } else { Err(self.wrong(index, why)) };
         }
         let is_list = arg.is_instance_of::<PyList>() || arg.is_instance_of::<PyTuple>();
-        let tiles = arg.extract::<Vec<Bound<Tile>>>().ok().filter(|_| is_list && matches!(self.body, Body::Python(..)));
+        let tiles = arg.extract::<Vec<Bound<Tile>>>().ok().filter(|_| is_list && matches!(self.body, Body::Python(_)));
         let tiles = tiles.ok_or_else(|| self.wrong(index, &format!("takes a tile, not a {}", arg.get_type())))?;
         Ok(Operand::List(mode, tiles.iter().map(|tile| tile.get().clone()).collect()))
     }

@@ -7,7 +7,6 @@ mod grid;
 mod kernel;
 mod session;
 mod tiles;
-mod turns;
 mod value;
 mod views;
 mod walker;
