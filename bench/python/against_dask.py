@@ -60,7 +60,7 @@ def with_dask(way: str, size: int, steps: int, cores: int, out: Path) -> float:
             wide = da.overlap.overlap(u, depth=1, boundary=0.0)
             u = wide.map_blocks(diffuse_block, chunks=u.chunks, meta=u._meta)
         else:
-            u = diffuse(da.pad(u, 1, constant_values=((100.0, 0.0), (0.0, 0.0)))).rechunk(BLOCK)
+            u = da.rechunk(diffuse(da.pad(u, 1, constant_values=((100.0, 0.0), (0.0, 0.0)))), BLOCK)
         # A graph's memory grows with its steps.
         if step % args.persist == 0 or step == steps:
             u = u.persist()

@@ -1,9 +1,11 @@
 """Turns Python functions and compiled ones into kernels."""
 
+import ast
 import ctypes
 import enum
 import functools
 import inspect
+import textwrap
 import typing
 from collections.abc import Callable, Iterable
 from typing import Annotated, Any, TypeAlias
@@ -44,6 +46,7 @@ def kernel(function: Callable[..., None]) -> Kernel:
         raise TypeError(f"{function.__name__}: a kernel has no `*` or `**` parameters; use `list[Read]` for many tiles")
     names = inspect.unwrap(function).__globals__
     modes = {name: _mode(parameter.annotation, names) for name, parameter in signature.parameters.items()}
+    _refuse_lost_assignments(function, {name for name, mode in modes.items() if mode not in (None, Mode.READ)})
     made = _make(function.__name__, function, modes, signature)
     functools.update_wrapper(made, function)
     return made
@@ -96,6 +99,22 @@ def _make(name: str, function: Any, modes: dict[str, Mode | None], signature: in
         return bound.args[given:]
 
     return Kernel(name, list(modes.items()), function, bind, *code)
+
+
+def _refuse_lost_assignments(function: Callable[..., None], outputs: set[str]) -> None:
+    """`u = u + 1` is the usual way to write a NumPy loop, and in a kernel it would leave the tile as it was."""
+    try:
+        nodes = list(ast.walk(ast.parse(textwrap.dedent(inspect.getsource(function)))))
+    except (OSError, SyntaxError):
+        return
+    uses = [(node.id, node.lineno) for node in nodes if isinstance(node, ast.Name)]
+    for node in nodes:
+        match node:
+            case ast.Assign(targets=[ast.Name(id=name)], value=value) if not isinstance(value, ast.Subscript):
+                if name in outputs and not any(used == name and line > (node.end_lineno or 0) for used, line in uses):
+                    raise TypeError(
+                        f"{function.__name__}: `{name} = ...` leaves the tile as it was; write `{name}[:] =`"
+                    )
 
 
 def _mode(annotation: Any, names: dict[str, Any]) -> Mode | None:

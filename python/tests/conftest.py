@@ -1,5 +1,6 @@
 """The installed command, and programs built from this checkout."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -76,6 +77,16 @@ class Scene:
                 os.kill(victim["pid"], signal.SIGSTOP)
                 time.sleep(0.005)
         raise AssertionError("the run saved nothing")
+
+
+@contextlib.contextmanager
+def started(*words):
+    """A command that stays in the foreground, once it has printed its first line."""
+    with subprocess.Popen([COMMAND, *map(str, words)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.terminate()
 
 
 def assert_same_bits(one, other):

@@ -6,7 +6,7 @@ import sys
 
 import ledgerline as ll
 import pytest
-from conftest import assert_same_bits
+from conftest import ROOT, assert_same_bits, started
 
 
 def test_kernels_see_the_script_as_it_was_when_their_task_was_added(scene):
@@ -135,3 +135,14 @@ def test_the_command_finds_its_python_and_ends_a_script_with_its_flow(scene, mon
     for way in (["--nodes", 2], ["--sequential"]):
         assert scene.run(*way, script).report["python"] == sys.prefix
     assert not (scene.folder / "after").exists()
+
+
+def test_a_submitted_script_is_fetched_loaded_and_verified(scene, monkeypatch):
+    words = [ROOT / "examples/python/cg.py", "--size", 4000, "--tile", 500]
+    with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 2, "--memory", "1GiB") as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        scene.command("submit", "--nodes", 3, "--wait", *words)
+        scene.command("fetch", 1, "--out", "fetched")
+    assert_same_bits(ll.load("fetched"), scene.run("--sequential", *words))
+    scene.command("verify", "--recompute", "fetched", *words)

@@ -80,6 +80,19 @@ def test_a_returned_value_is_not_lost_silently():
         run_once(returns)
 
 
+def test_an_assignment_that_would_be_lost_is_refused():
+    def rebinds(source: ll.Read, target: ll.Update):
+        target = target + source
+
+    def reshapes(source: ll.Read, target: ll.Update):
+        target = target.reshape(10, 100)
+        target += source[0]
+
+    with pytest.raises(TypeError, match=r"write `target\[:\] =`"):
+        run_once(rebinds)
+    assert (run_once(reshapes) == 4).all()
+
+
 def test_an_exception_fails_the_run_even_if_the_script_catches_it():
     @ll.kernel
     def divide(x: ll.Update):

@@ -8,29 +8,18 @@ import re
 import shutil
 import signal
 import ssl
-import subprocess
 import time
 import urllib.error
 import urllib.request
 
 import pytest
-from conftest import COMMAND, PATIENCE
+from conftest import PATIENCE, started
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 MARKUP = '<img src=x onerror="document.title=1"> \\ & </td>'
 BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 expect.set_options(timeout=PATIENCE * 1000)
-
-
-@contextlib.contextmanager
-def started(*words):
-    """A command that stays in the foreground, once it has printed its first line."""
-    with subprocess.Popen([COMMAND, *map(str, words)], stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process.stdout.readline().strip()
-        finally:
-            process.terminate()
 
 
 class Cluster:
