@@ -22,31 +22,42 @@ def parse() -> argparse.Namespace:
     there.add_argument("record", type=Path, help="the file to write")
     there.add_argument("--cluster", required=True, help="some of its agents, separated by commas")
     there.add_argument("--keys", type=Path, nargs="+", required=True, help="NAME.pem for each modeler")
-    there.add_argument("--follow", metavar="PROGRAM", help="instead submit this once, such as 'flood /data/a.toml'")
-    there.add_argument("--option", action="append", default=[], metavar="KEY=VALUE", help="for --follow: nodes=16")
-    there.add_argument("--may-lose-tiles", action="store_true", help="for --follow: both copies will be destroyed")
-    there.add_argument("--reference", help="for --follow: where the judge will find the results of run --sequential")
+    here.add_argument("--machines", type=int, default=5, help="those over five are destroyed for good")
+    here.add_argument("--power", action="store_true", help="a killed machine loses its unsynced writes. Needs root")
+    here.add_argument("--faketime", type=Path, metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks jump")
     for action in (here, there):
         action.add_argument("--seed", required=True, help="also part of the tokens, so use it once on a cluster")
         action.add_argument("--seconds", type=float, default=60, help="how long new runs are submitted")
         action.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS, help="what the modelers submit")
+        action.add_argument(
+            "--follow", metavar="PROGRAM", help="instead submit this once, such as 'flood /data/a.toml'"
+        )
+        action.add_argument("--option", action="append", default=[], metavar="KEY=VALUE", help="for --follow: nodes=16")
+        action.add_argument("--may-lose-tiles", action="store_true", help="for --follow: both copies will be destroyed")
+        action.add_argument(
+            "--reference", help="for --follow: where the judge will find the results of run --sequential"
+        )
     actions.add_parser("judge", help="hold records against each promise").add_argument("records", type=Path, nargs="+")
     return parser.parse_args()
 
 
-def put_load(args: argparse.Namespace, build: Build) -> None:
+def put_load(args: argparse.Namespace, clients: list[Client]) -> None:
+    if not args.follow:
+        modelers.work(clients, args.seed, args.kinds, args.seconds)
+        return
+    job = {"kind": "given", "line": args.follow, "options": dict(pair.split("=") for pair in args.option)}
+    job["may_exit_with"] = 3 if args.may_lose_tiles else None
+    job |= {"reference": args.reference} if args.reference else {}
+    give_up = time.monotonic() + args.seconds + modelers.HANG
+    if run := modelers.confirm(clients[0], f"{args.seed}-0", job, give_up):
+        modelers.follow(clients[0], run, give_up)
+
+
+def use_cluster(args: argparse.Namespace, build: Build) -> None:
     book = record.Record(args.record)
     with tempfile.TemporaryDirectory() as scratch:
         clients = [Client(key.stem, build, args.cluster, key.resolve(), Path(scratch), book) for key in args.keys]
-        if args.follow:
-            job = {"kind": "given", "line": args.follow, "options": dict(pair.split("=") for pair in args.option)}
-            job["may_exit_with"] = 3 if args.may_lose_tiles else None
-            job |= {"reference": args.reference} if args.reference else {}
-            give_up = time.monotonic() + args.seconds + modelers.HANG
-            if run := modelers.confirm(clients[0], f"{args.seed}-0", job, give_up):
-                modelers.follow(clients[0], run, give_up)
-        else:
-            modelers.work(clients, args.seed, args.kinds, args.seconds)
+        put_load(args, clients)
         modelers.close(clients[0], args.seed)
 
 
@@ -67,12 +78,13 @@ def main() -> bool:
     args = parse()
     build = Build(args.build.resolve())
     if args.action == "clients":
-        put_load(args, build)
+        use_cluster(args, build)
         return True
     if args.action == "round":
         args.folder.mkdir(parents=True)
-        with StandIn(build, args.folder.resolve()) as cluster:
-            nemesis.round_of(cluster, args.seed, args.kinds, args.seconds)
+        with StandIn(build, args.folder.resolve(), args.machines, args.power) as cluster:
+            cluster.faketime = args.faketime
+            nemesis.round_of(cluster, args.seed, lambda clients: put_load(args, clients), args.seconds)
         args.records = [cluster.record.path]
     verdicts = [pass_judgement(path, build) for path in args.records]
     return all(verdicts)

@@ -2,12 +2,12 @@
 
 import random
 import signal
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from . import modelers
+from .client import Client
 from .stand_in import MODELERS, StandIn, send, wait_for
 
 
@@ -15,14 +15,17 @@ class Nemesis:
     def __init__(self, cluster: StandIn, seed: str) -> None:
         self.cluster, self.dice = cluster, random.Random(f"{seed} nemesis")
 
-    def rage(self, stop: threading.Event) -> None:
-        """Deals faults like cards from a deck, so that a short round has many kinds, until `stop` is set."""
+    def rage(self, is_over: Callable[[], bool]) -> None:
+        """Deals faults like cards from a deck, so that a short round has many kinds."""
         deck: list[Callable[..., None]] = [self.kill_node, self.pause_node, self.kill_machine, self.pause_machine]
         deck += [self.kill_leader, self.kill_all, self.wipe, self.old_disk]
         deck += [self.split, self.isolate_leader, self.one_way, self.cut_link] if self.cluster.network else []
+        deck += [self.skew] * 2 if self.cluster.faketime else []
         while True:
-            for fault in self.dice.sample(deck, len(deck)):
-                if stop.wait(self.dice.uniform(0.5, 2.5)):
+            spare: list[Callable[..., None]] = [self.destroy] if len(self.cluster.all) > 5 else []
+            for fault in self.dice.sample(deck + spare, len(deck + spare)):
+                time.sleep(self.dice.uniform(0.5, 2.5))
+                if is_over():
                     return
                 machines = self.dice.sample(self.cluster.all, 2)
                 self.cluster.note(fault.__name__, *machines)
@@ -78,6 +81,17 @@ class Nemesis:
         self.linger()
         self.until_all_has_two_copies()
 
+    def destroy(self, machine: int, _: int) -> None:
+        self.until_all_has_two_copies()
+        self.cluster.wipe(machine)
+        self.cluster.all.remove(machine)
+        self.until_all_has_two_copies()
+
+    def skew(self, machine: int, _: int) -> None:
+        draft = self.cluster.folder / "clock"
+        draft.write_text(self.dice.choice(["-400d", "-1h", "-30", "+30", "+1h", "+400d"]))
+        draft.replace(self.cluster.clock(machine))
+
     def old_disk(self, machine: int, _: int) -> None:
         self.until_all_has_two_copies()
         image = self.cluster.copy_disk(machine)
@@ -102,13 +116,12 @@ class Nemesis:
         self.linger()
 
 
-def round_of(cluster: StandIn, seed: str, kinds: list[str], seconds: float) -> None:
-    """Four modelers work under faults for `seconds`, and then finish in peace. It is all in the cluster's record."""
+def round_of(cluster: StandIn, seed: str, load: Callable[[list[Client]], None], seconds: float) -> None:
+    """The modelers work under faults for at most `seconds`, and finish in peace. It is all in the cluster's record."""
     cluster.until_whole()
-    clients, stop = [cluster.client(who) for who in MODELERS], threading.Event()
+    clients = [cluster.client(who) for who in MODELERS]
     with ThreadPoolExecutor(1) as pool:
-        load = pool.submit(modelers.work, clients, seed, kinds, seconds)
-        threading.Timer(seconds, stop.set).start()
-        Nemesis(cluster, seed).rage(stop)
-        load.result()
+        work, until = pool.submit(load, clients), time.monotonic() + seconds
+        Nemesis(cluster, seed).rage(lambda: work.done() or time.monotonic() > until)
+        work.result()
     modelers.close(clients[0], seed)

@@ -7,24 +7,14 @@ from pathlib import Path
 HUB = "10.0.0.254"
 
 
-def enter(holder: "subprocess.Popen[bytes]") -> tuple[str, ...]:
-    folder = f"/proc/{holder.pid}/ns"
-    return (
-        "nsenter",
-        "--preserve-credentials",
-        f"--user={folder}/user",
-        f"--net={folder}/net",
-        f"--mount={folder}/mnt",
-    )
-
-
 class Network:
-    """It needs no privilege, and touches nothing outside its own namespaces, which end with this process."""
+    """It touches nothing outside its namespaces, which end with this process. Only `as_root` needs privilege."""
 
-    def __init__(self, machines: int) -> None:
+    def __init__(self, machines: int, as_root: bool = False) -> None:
+        self.as_root = as_root
         self.holders: list[subprocess.Popen[bytes]] = []
         self.cuts: set[tuple[int, int]] = set()
-        self.hub = self.hold("unshare", "--map-root-user", "--net", "--mount")
+        self.hub = self.hold("unshare", *["--map-root-user"] * (not as_root), "--net", "--mount")
         self.shell(f"ip link set lo up; ip address add {HUB} dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward")
         self.machines = [self.hold(*self.prefix(), "unshare", "--net") for _ in range(machines)]
         for number, holder in enumerate(self.machines):
@@ -52,8 +42,10 @@ class Network:
 
     def prefix(self, machine: int | None = None) -> tuple[str, ...]:
         """The words that run a command on a machine, or on the hub, which no partition cuts off."""
+        folder = f"/proc/{(self.hub if machine is None else self.machines[machine]).pid}/ns"
+        user = [] if self.as_root else ["--preserve-credentials", f"--user={folder}/user"]
         # Entering a mount namespace resets the working folder, unless it is named.
-        return (*enter(self.hub if machine is None else self.machines[machine]), "--wd=.")
+        return ("nsenter", *user, f"--net={folder}/net", f"--mount={folder}/mnt", "--wd=.")
 
     def shell(self, script: str, machine: int | None = None) -> None:
         subprocess.run([*self.prefix(machine), "sh", "-ec", f'PATH="$PATH:/usr/sbin:/sbin"; {script}'], check=True)

@@ -18,6 +18,7 @@ from .jobs import Build
 from .lists import Json
 from .modelers import HANG
 from .record import Record
+from .volume import Volume
 
 T = TypeVar("T")
 MODELERS = ["ana", "ben", "cho", "dev"]
@@ -60,9 +61,15 @@ def loopback_address() -> str:
 class StandIn:
     """Machine n is called `mn`. Each has a network namespace of its own, where those are allowed."""
 
-    def __init__(self, build: Build, folder: Path, machines: int = 5, options: Iterable[str] = ()) -> None:
-        self.build, self.folder, self.options, self.all = build, folder, list(options), list(range(machines))
-        self.network = None if network.refusal() else network.Network(machines)
+    def __init__(self, build: Build, folder: Path, machines: int = 5, power: bool = False) -> None:
+        """With `power`, each has a file system of its own, and whatever kills a machine also cuts its power."""
+        self.build, self.folder, self.all = build, folder, list(range(machines))
+        self.options: list[str] = []
+        self.network = None if network.refusal() else network.Network(machines, as_root=power)
+        if power and not self.network:
+            raise OSError(network.refusal())
+        self.volumes = {n: Volume(self.network, folder / f"m{n}") for n in self.all if power and self.network}
+        self.faketime: Path | None = None
         self.addresses = [self.network.address(n) if self.network else loopback_address() for n in self.all]
         self.agents: dict[int, subprocess.Popen[bytes]] = {}
         # What machines offer from their next start, if not 16.
@@ -79,6 +86,8 @@ class StandIn:
         self.kill(*self.agents)
         if self.network:
             self.network.close()
+        for volume in self.volumes.values():
+            volume.image.unlink()
 
     def client(self, who: str, on: int | None = None, patience: float = 20) -> Client:
         """A client that reaches every machine, or one that sits on a machine and shares its partitions."""
@@ -86,7 +95,28 @@ class StandIn:
         return Client(who, self.build, ",".join(self.addresses), key, self.folder, self.record, patience, prefix)
 
     def disk(self, machine: int) -> Path:
-        return self.folder / f"m{machine}"
+        return self.folder / f"m{machine}" / "disk"
+
+    def reach(self, machine: int) -> Path:
+        """The path by which this process gets at a machine's disk."""
+        return self.network.inside(self.disk(machine)) if self.network and self.volumes else self.disk(machine)
+
+    def clock(self, machine: int) -> Path:
+        """If `faketime` names libfaketime, the file that holds how far off the machine's wall clock is."""
+        return self.folder / f"m{machine}.clock"
+
+    def environment(self, machine: int) -> dict[str, str]:
+        if not self.faketime:
+            return dict(os.environ)
+        if not self.clock(machine).exists():
+            self.clock(machine).write_text("+0")
+        return os.environ | {
+            "LD_PRELOAD": str(self.faketime),
+            "FAKETIME_TIMESTAMP_FILE": str(self.clock(machine)),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
 
     def note(self, what: str, *where: object) -> None:
         self.record.add({"op": "fault", "what": what, "where": where, "began": time.monotonic()})
@@ -108,7 +138,9 @@ class StandIn:
             words += [f"--cores={self.cores.get(n, 16)}", "--memory=4GiB", *["--found"] * (n == 0)]
             command = [*(self.network.prefix(n) if self.network else ()), self.build.command, "agent", *words]
             with (self.folder / f"m{n}.log").open("a") as log:
-                self.agents[n] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+                self.agents[n] = subprocess.Popen(
+                    command, cwd=self.folder, env=self.environment(n), stdout=log, stderr=log
+                )
 
     def until_whole(self) -> None:
         """Starts all agents, and waits until they are up, with all votes given and two copies of every file."""
@@ -136,15 +168,20 @@ class StandIn:
 
     def kill(self, *machines: int) -> None:
         """Ends all their processes at one moment: none sees another die."""
-        send(self.pause(*machines), signal.SIGKILL)
+        doomed, volumes = self.pause(*machines), [self.volumes[n] for n in machines if n in self.volumes]
+        for volume in volumes:
+            volume.cut_power()
+        send(doomed, signal.SIGKILL)
         for n in machines:
             if n in self.agents:
                 self.agents.pop(n).wait()
+        for volume in volumes:
+            volume.boot()
 
     def wipe(self, *machines: int) -> None:
         self.kill(*machines)
         for n in machines:
-            shutil.rmtree(self.disk(n))
+            shutil.rmtree(self.reach(n))
 
     def copy_disk(self, machine: int) -> Path:
         """An image of a running machine's disk, as a crash would leave it."""
@@ -152,14 +189,16 @@ class StandIn:
         shutil.rmtree(image, ignore_errors=True)
         self.pause(machine)
         # A call that was under way when the signal came may still rename a file, so a first try can fail.
-        copy = ["cp", "-aT", str(self.disk(machine)), str(image)]
+        copy = ["cp", "-aT", str(self.reach(machine)), str(image)]
         wait_for("a copy of the disk", lambda: subprocess.run(copy, check=False).returncode == 0)
         self.wake(machine)
         return image
 
     def put_back(self, machine: int, image: Path) -> None:
         self.wipe(machine)
-        image.rename(self.disk(machine))
+        shutil.move(image, self.reach(machine))
+        if self.volumes:
+            subprocess.run(["sync", "--file-system", self.reach(machine)], check=True)
 
     def cut(self, side: Iterable[int], others: Iterable[int] | None = None, one_way: bool = False) -> None:
         """Loses what `side` sends to the others, and unless `one_way` also what they send to it."""

@@ -1,10 +1,12 @@
 """Processes and machines that die or freeze, at the worst moments."""
 
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from ..jobs import Build
 from ..lists import Json
 from ..stand_in import StandIn, send, wait_for
 from .trial import machine_of, trial
@@ -68,6 +70,30 @@ def test_everything_is_killed_at_once_and_again_while_it_resumes(cluster: StandI
             cluster.start(*cluster.all)
             run.until("the nodes' restart", lambda view: view["state"] == "recovering")
         run.gate.rmdir()
+        run.until_saved()
+
+
+def test_all_lose_power_just_after_a_save_a_submission_and_a_completion(build: Build, tmp_path: Path) -> None:
+    try:
+        cluster = StandIn(build, tmp_path, power=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"power losses need root, namespaces and loop devices: {error}")
+
+    def black_out() -> None:
+        cluster.kill(*cluster.all)
+        cluster.start(*cluster.all)
+
+    with cluster, trial(cluster) as run:
+        unsynced = cluster.reach(0).with_name("unsynced")
+        unsynced.write_text("this shows that the power loss is real")
+        black_out()
+        assert not unsynced.exists() or not unsynced.read_text()
+        run.until_saved()
+        cho = cluster.client("cho", patience=300)
+        number = cho.submit("trial-0", {"kind": "flood", "seed": 1, "options": {"nodes": 3}})["reply"]["run"]
+        black_out()
+        assert cho.ask("wait", str(number))["code"] == 0
+        black_out()
         run.until_saved()
 
 

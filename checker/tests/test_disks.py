@@ -65,7 +65,7 @@ def test_an_owner_and_its_backup_both_get_old_disks_and_the_run_never_goes_back(
 
 def small_disks(cluster: StandIn, net: Network) -> None:
     for machine in cluster.all:
-        cluster.disk(machine).mkdir()
+        cluster.disk(machine).mkdir(parents=True)
         net.shell(f"mount -t tmpfs tmpfs '{cluster.disk(machine)}'")
 
 

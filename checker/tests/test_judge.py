@@ -11,7 +11,7 @@ from ..stand_in import StandIn
 
 
 def test_a_round_of_clients_under_random_faults_keeps_every_promise(cluster: StandIn) -> None:
-    nemesis.round_of(cluster, "ci", KINDS, seconds=30)
+    nemesis.round_of(cluster, "ci", lambda clients: modelers.work(clients, "ci", KINDS, 30), 30)
     broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
     assert broken == {}
     assert all(seen[f"runs: {kind}, {'failed' if kind == 'crash' else 'complete'}"] for kind in KINDS), seen
