@@ -39,6 +39,8 @@ def remembered(key: str, build: Build) -> Json:
             command = [build.command, "run", "--sequential", "--out=out", *jobs.lay_out(job, build, Path(folder))]
             subprocess.run(command, cwd=folder, check=True, capture_output=True)
         found = contents(Path(job.get("reference", f"{folder}/out")))
+    if found["tiles"] is None:
+        raise FileNotFoundError(f"{job['reference']} holds no complete run")
     for tile in found["tiles"]:
         del tile["node"]
     return found | {"report": {key: found["report"][key] for key in ("tasks", "list_hash")}}

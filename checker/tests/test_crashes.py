@@ -36,6 +36,13 @@ def test_a_killed_node_restarts_and_then_its_machine_is_lost_for_good(cluster: S
         run.until_saved_without(machine_of(owner))
 
 
+def test_with_three_copies_an_owner_and_a_backup_may_be_lost_together(cluster: StandIn) -> None:
+    with trial(cluster, {"copies": 3}, load=False) as run:
+        lost = [machine_of(node) for node in run.pair()]
+        cluster.wipe(*lost)
+        run.until_saved_without(*lost)
+
+
 def test_a_paused_node_is_replaced_and_does_not_live_on(cluster: StandIn) -> None:
     with trial(cluster) as run:
         owner, _ = run.pair()

@@ -1,0 +1,59 @@
+# Checking the promises from outside
+
+The simulator covers the protocol, but not Raft, agents, sockets, threads or the client. This check was written without
+having written any of the product, and drives only the command. [docs/promises.md](../docs/promises.md) has the list.
+
+## Choices
+
+| question | chosen | why, and what else there was |
+| --- | --- | --- |
+| language | Python | The Rust tests have a good list oracle and a stand-in cluster. But a checker that links no product code can't share its mistakes, and its clients need only Python on another machine. The price is a second oracle of about 50 lines |
+| assert as it goes, or record and judge | record, then judge | The same twelve rules then serve the fault tests, random rounds and other clusters, and a record can be doctored to test the judge: 19 doctorings, each caught by its rule |
+| partitions | a namespace for each machine, and `blackhole` rules in a hub | Packets vanish one way or both with no reset, and nodes use TLS, as they do off loopback. A user-space proxy would have missed the nodes' own ports |
+| "saved work is never redone" | kernels append to a file | `status` gives `tasks_done` as the greater of itself and `tasks_saved`, so that pair can't show a fault |
+| a fault during the final collection | pause two machines that run no nodes but are to hold second copies | My first way made every `drafts` folder a file. That stopped the agent from taking the part at all, so the test passed through restarts of the node, in a race with the restart limit |
+| power loss | ext4 on a loop device, shut down unflushed | A kill keeps the page cache. The test also writes a file without syncing, and asserts that it is gone |
+
+## What it found
+
+| found by | broken promise | cause and fix |
+| --- | --- | --- |
+| a full disk, under load | no single machine is needed | Every new run that was given a share of the full machine failed. A node that could not be started counted as a program that exits by itself: three tries, all in place. The agent now reports it as broken, so it moves. The run that was already going had moved as documented, so without the second modeler's load the test would have passed |
+| round, seed 3 | a stall names the missing tiles | A flood stalled with `tiles  are missing`. The node that learns the names stopped walking at the first `flow.read`. Reading on, I saw that a river's flood declares nearly all its tiles after that. The node now borrows the log of reads from other nodes' saves |
+| round, seed 4 | the same | A run that had just started showed for a moment as `stalled: no machine is left`, before it had heard of its machines. It no longer does |
+
+The flood of seed 3 was a small one with rain, which declares its blocks first, so its lost node probably owned no tile
+at all. Such a node's save still holds its place in the list, and the run stalls without it. The message now says so,
+and the judge accepts an empty list of tiles with that message alone. That is the one rule that I made weaker. It would
+be better if such a node rejoined without its save.
+
+No check ever saw a wrong value, a lost or doubled run, or a fall in `tasks_saved`.
+
+## Rounds
+
+All on one 32-core machine whose load average was 40 to 150, with release builds.
+
+| seeds | code | machines and faults | runs | faults | recoveries | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2, 3, 4, for 150 s | after the first fix | 5 | 363 | 99 | 204 | the two above |
+| 11, 12, 13, for 180 s | after all three | 6; `--power`, `--faketime`, one destroyed | 607 | 113 | 237 | none |
+| 21, 22: a flood of 2,000 by 3,000 cells on 6 nodes | the same | the same | 2 | 104 | 74 | none: the sequential bytes |
+
+The fault tests took 186 s when confined to two cores.
+
+## A silent machine
+
+`python -m checker.silence`: ten nodes on five machines run a ring of sleeping tasks, saving every 2 s, and one machine
+is cut off at 60%. Five runs of each. The target is 13 s: 12 s and half the save interval.
+
+| cut off | median run | adds | at worst |
+| --- | --- | --- | --- |
+| nothing | 36.0 s | | |
+| a machine | 41.8 s | 5.8 s | 6.3 s |
+| the registry's leader | 40.8 s | 4.9 s | 5.2 s |
+
+The tasks sleep, so this says nothing of how fast a run goes with a machine's cores gone.
+
+## Separate machines
+
+None of the above ran on separate machines. Three requests for them were refused for lack of capacity.
