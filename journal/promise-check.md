@@ -35,8 +35,8 @@ All on one 32-core machine whose load average was 40 to 150, with release builds
 
 | seeds | code | machines and faults | runs | faults | recoveries | broken |
 | --- | --- | --- | --- | --- | --- | --- |
-| 2, 3, 4, for 150 s | after the first fix | 5 | 363 | 99 | 204 | the two above |
-| 11, 12, 13, for 180 s | after all three | 6; `--power`, `--faketime`, one destroyed | 607 | 113 | 237 | none |
+| 2, 3, 4, for 150 s | after the first fix | 5 | 365 | 99 | 204 | the two above |
+| 11, 12, 13, for 180 s | after all three | 6; `--power`, `--faketime`, one destroyed | 608 | 111 | 237 | none |
 | 21, 22: a flood of 2,000 by 3,000 cells on 6 nodes | the same | the same | 2 | 104 | 74 | none: the sequential bytes |
 
 The fault tests took 186 s when confined to two cores.
