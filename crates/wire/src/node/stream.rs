@@ -4,6 +4,7 @@ use std::io::{self, BufReader, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
 
 use rustls::Connection;
+use socket2::SockRef;
 
 /// rustls asks for 4 KiB at a time, which would be 512 system calls for one tile.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -71,7 +72,7 @@ impl Write for Stream {
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
         self.flush()?;
-        let Some(tls) = &mut self.tls else { return self.socket.get_mut().write_vectored(slices) };
+        let Some(tls) = &mut self.tls else { return Quiet(self.socket.get_ref()).write_vectored(slices) };
         let taken = tls.writer().write_vectored(slices)?;
         match self.flush() {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
@@ -82,11 +83,30 @@ impl Write for Stream {
     fn flush(&mut self) -> io::Result<()> {
         let Some(tls) = &mut self.tls else { return Ok(()) };
         while tls.wants_write() {
-            match tls.write_tls(self.socket.get_mut()) {
+            match tls.write_tls(&mut Quiet(self.socket.get_ref())) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
         }
+        Ok(())
+    }
+}
+
+/// Writes without raising SIGPIPE, which the standard library's vectored write does if the peer has died. Only Rust's
+/// and Python's `main` ignore that signal, so it would kill a C or Fortran node.
+struct Quiet<'a>(&'a TcpStream);
+
+impl Write for Quiet<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
+        SockRef::from(self.0).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -120,3 +120,21 @@ fn junk_and_silence_end_the_handshake() {
         assert_eq!(answer(&ACCEPTOR, accepted, true, Duration::from_millis(200)).err().unwrap().kind(), kind);
     }
 }
+
+#[test]
+fn writing_to_a_dead_peer_raises_no_signal() {
+    // SAFETY: the calls only fill `signals` and change this thread's mask, under which a signal stays pending.
+    let is_pending = || unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigaddset(&mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+        libc::sigpending(&mut signals);
+        libc::sigismember(&signals, libc::SIGPIPE) == 1
+    };
+    for encrypt in [false, true] {
+        assert!(!is_pending());
+        let mut sender = shake(ACCEPTOR, encrypt, true).0.unwrap();
+        while sender.write(b"anyone?").err().is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {}
+        assert!(!is_pending());
+    }
+}
