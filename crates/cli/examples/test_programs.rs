@@ -58,7 +58,7 @@ fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Res
         File::options().append(true).open(folder.join("executed")).ok().map(|file| &*Box::leak(Box::new(file)));
     let list = List::open(list)?;
     let (mut entries, mut number) = (list.entries(), 0);
-    while let Some(entry) = entries.next_entry() {
+    while let Some(entry) = entries.next_entry()? {
         match entry {
             Entry::Tile(tile) => {
                 let seed = tile.seed;

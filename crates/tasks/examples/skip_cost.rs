@@ -34,13 +34,13 @@ fn compiling(list: &Path, compiled: &Path) -> Result<Value, Box<dyn Error>> {
 fn skipping(compiled: &Path) -> Result<Value, Box<dyn Error>> {
     let list = List::open(compiled)?;
     let (mut entries, began) = (list.entries(), Instant::now());
-    while black_box(entries.next_entry()).is_some() {}
+    while black_box(entries.next_entry()?).is_some() {}
     let decoding = began.elapsed();
 
     let (mut entries, mut batch) = (list.entries(), Batch::<()>::default());
     let mut walk = Walk::new(NODES - 1, NODES, None);
     let (before, began) = (private_bytes()?, Instant::now());
-    while let Some(entry) = entries.next_entry() {
+    while let Some(entry) = entries.next_entry()? {
         match entry {
             Entry::Tile(tile) => {
                 walk.declare(tile.bytes as usize, tile.group.into(), tile.fingerprint(), &mut batch, || None)?;

@@ -150,7 +150,8 @@ impl List {
         if !map.starts_with(MAGIC) || map.len() <= CHECKED_FROM + PADDING.len() {
             return Err(io::Error::other("it is not a list that this version of Ledgerline compiled"));
         }
-        if word(&map, MAGIC.len()) != XxHash3_64::oneshot(&map[CHECKED_FROM..]) {
+        let is_intact = word(&map, MAGIC.len()) == Ok(XxHash3_64::oneshot(&map[CHECKED_FROM..]));
+        if !is_intact || !(1..=8).contains(&map[CHECKED_FROM]) {
             return Err(io::Error::other("the compiled list is damaged; run the command again to remake it"));
         }
         Ok(Self { map })
@@ -173,57 +174,77 @@ pub struct Entries<'a> {
     accesses: Vec<Access>,
 }
 
+/// A compiled list has the right checksum, and yet is not one that [`compile`](crate::compile) could have written.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the compiled list is malformed; run the command again to remake it")]
+pub struct Malformed;
+
 impl Entries<'_> {
     /// The next entry, or `None` at the end.
     #[inline(always)]
-    pub fn next_entry(&mut self) -> Option<Entry<'_>> {
-        if self.rest.len() <= PADDING.len() {
-            return None;
+    pub fn next_entry(&mut self) -> Result<Option<Entry<'_>>, Malformed> {
+        if self.rest.len() == PADDING.len() {
+            return Ok(None);
         }
-        let count = match self.take(1, 0xFF) as u8 {
-            TILE => return Some(Entry::Tile(self.tile())),
-            MANY_ACCESSES => self.take(8, u64::MAX) as usize,
+        let count = match self.take(1, 0xFF)? as u8 {
+            TILE => return Ok(Some(Entry::Tile(self.tile()?))),
+            MANY_ACCESSES => self.take(8, u64::MAX)? as usize,
             count => count.into(),
         };
-        let codes = self.take(1, 0xFF) as usize;
-        let mix = Mix { arg: self.number(codes), work: self.number(codes >> 2), sleep_us: self.number(codes >> 4) };
+        let codes = self.take(1, 0xFF)? as usize;
+        let mix = Mix { arg: self.number(codes)?, work: self.number(codes >> 2)?, sleep_us: self.number(codes >> 4)? };
+        let (rest, width) = (self.rest, self.access_width);
+        self.rest = rest.get(count.saturating_mul(width)..).ok_or(Malformed)?;
         if self.accesses.len() < count {
             self.accesses.resize(count, Access { tile: 0, mode: Mode::Read });
         }
-        let (rest, width) = (self.rest, self.access_width);
         let mask = u64::MAX >> (64 - 8 * width);
         for (index, access) in self.accesses[..count].iter_mut().enumerate() {
-            let packed = word(rest, index * width) & mask;
+            let packed = word(rest, index * width)? & mask;
             *access = Access { tile: (packed >> 2) as TileId, mode: MODES[packed as usize & 3] };
         }
-        self.rest = &rest[count * width..];
-        Some(Entry::Task(mix, &self.accesses[..count]))
+        Ok(Some(Entry::Task(mix, &self.accesses[..count])))
     }
 
     #[inline(always)]
-    fn tile(&mut self) -> Tile<'_> {
-        let bytes = self.take(4, u32::MAX.into()) as u32;
-        let (group, seed) = (self.take(8, u64::MAX), self.take(8, u64::MAX));
-        let length = self.take(4, u32::MAX.into()) as usize;
-        let name;
-        (name, self.rest) = self.rest.split_at(length);
-        Tile { name: std::str::from_utf8(name).expect("the checksum held, so a name is UTF-8"), bytes, group, seed }
+    fn tile(&mut self) -> Result<Tile<'_>, Malformed> {
+        let bytes = self.take(4, u32::MAX.into())? as u32;
+        let (group, seed) = (self.take(8, u64::MAX)?, self.take(8, u64::MAX)?);
+        let length = self.take(4, u32::MAX.into())? as usize;
+        let name = self.rest.split_off(..length).and_then(|name| std::str::from_utf8(name).ok());
+        Ok(Tile { name: name.ok_or(Malformed)?, bytes, group, seed })
     }
 
     #[inline(always)]
-    fn number(&mut self, code: usize) -> u64 {
+    fn number(&mut self, code: usize) -> Result<u64, Malformed> {
         self.take(NUMBER_WIDTHS[code & 3], NUMBER_MASKS[code & 3])
     }
 
     #[inline(always)]
-    fn take(&mut self, width: usize, mask: u64) -> u64 {
-        let number = word(self.rest, 0) & mask;
+    fn take(&mut self, width: usize, mask: u64) -> Result<u64, Malformed> {
+        let number = word(self.rest, 0)? & mask;
         self.rest = &self.rest[width..];
-        number
+        Ok(number)
     }
 }
 
 #[inline(always)]
-fn word(bytes: &[u8], at: usize) -> u64 {
-    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("the range is 8 bytes long"))
+fn word(bytes: &[u8], at: usize) -> Result<u64, Malformed> {
+    let word = bytes.get(at..at + 8).ok_or(Malformed)?;
+    Ok(u64::from_le_bytes(word.try_into().expect("the range is 8 bytes long")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_that_overruns_the_list_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("list");
+        for entry in [&[TILE][..], &[200, 0], &[MANY_ACCESSES; 9]] {
+            write(&path, 1, &[entry.to_vec()]).unwrap();
+            assert_eq!(List::open(&path).unwrap().entries().next_entry(), Err(Malformed));
+        }
+    }
 }

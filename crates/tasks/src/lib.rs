@@ -11,6 +11,6 @@ pub mod mix;
 mod program;
 
 pub use compile::compile;
-pub use compiled::{Entries, Entry, List, Tile};
+pub use compiled::{Entries, Entry, List, Malformed, Tile};
 pub use error::Error;
 pub use program::program;

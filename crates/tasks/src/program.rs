@@ -11,7 +11,7 @@ use crate::{Entry, List, Tile, mix};
 pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
     let list = List::open(path)?;
     let mut entries = list.entries();
-    while let Some(entry) = entries.next_entry() {
+    while let Some(entry) = entries.next_entry()? {
         match entry {
             Entry::Tile(tile) => declare(flow, tile)?,
             Entry::Task(task, accesses) => {

@@ -16,7 +16,7 @@ fn round_trip(text: impl AsRef<[u8]>) -> Result<Vec<Value>, Error> {
     compile(&list, &compiled)?;
     let list = List::open(&compiled)?;
     let (mut entries, mut names, mut lines) = (list.entries(), Vec::new(), Vec::new());
-    while let Some(entry) = entries.next_entry() {
+    while let Some(entry) = entries.next_entry().unwrap() {
         lines.push(match entry {
             Entry::Tile(tile) => {
                 names.push(tile.name.to_owned());
