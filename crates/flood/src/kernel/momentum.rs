@@ -138,111 +138,107 @@ struct Quotient<S: Simd> {
     divisor: S::f32s,
 }
 
-/// What the discharges through one kind of face depend on. Every slice starts at the row's first cell.
-#[derive(Clone, Copy)]
-struct Stencil<'a> {
-    /// Of the cell, and of its neighbour beyond the face.
-    bed: [&'a [f32]; 2],
-    depth: [&'a [f32]; 2],
-    n2: [&'a [f32]; 2],
-    own: &'a [f32],
-    in_line: [&'a [f32]; 2],
-    crosswise: [&'a [f32]; 4],
-}
-
 /// Writes the new discharges through the east and south faces of a row of at least one vector.
 #[inline(always)]
 pub fn discharges<S: Simd>(simd: S, constants: Constants, around: Around<'_>, qx: &mut [f32], qy: &mut [f32]) {
-    let Around { bed, depth, qx: [row, below], qy: [above, here, next], roughness } = around;
-    let n2 = if let Roughness::Cells(here, below) = roughness { [here, below] } else { bed };
-    let east = Stencil {
-        bed: [bed[0], &bed[0][1..]],
-        depth: [depth[0], &depth[0][1..]],
-        n2: [n2[0], &n2[0][1..]],
-        own: &row[1..],
-        in_line: [row, &row[2..]],
-        crosswise: [above, here, &above[1..], &here[1..]],
-    };
-    let south =
-        Stencil { bed, depth, n2, own: here, in_line: [above, next], crosswise: [row, &row[1..], below, &below[1..]] };
-    for (stencil, new) in [(east, qx), (south, qy)] {
-        match roughness {
-            Roughness::Uniform(n2) => stencil.pipeline::<S, false>(simd, constants, constants.friction * n2 / 8.0, new),
-            // A face takes the mean of its cells' n².
-            Roughness::Cells(..) => stencil.pipeline::<S, true>(simd, constants, constants.friction / 16.0, new),
+    match around.roughness {
+        Roughness::Uniform(_) => pipeline::<S, false>(simd, constants, around, qx, qy),
+        Roughness::Cells(..) => pipeline::<S, true>(simd, constants, around, qx, qy),
+    }
+}
+
+#[inline(always)]
+fn pipeline<S: Simd, const VARIES: bool>(
+    simd: S,
+    constants: Constants,
+    around: Around<'_>,
+    qx: &mut [f32],
+    qy: &mut [f32],
+) {
+    let (len, lanes) = (qx.len(), S::f32s::LEN);
+    let (around, qy) = (around.cut(len), &mut qy[..len]);
+    let mut geometries = around.geometries(simd, 0);
+    let mut balances = around.balances::<S, VARIES>(simd, &constants, geometries, 0);
+    let mut quotients = [balances[0].solve(), balances[1].solve()];
+    let count = len / lanes;
+    for turn in 1..count + 3 {
+        if turn >= 3 {
+            for (q, Quotient { flows, driven, divisor }) in [(&mut *qx, quotients[0]), (&mut *qy, quotients[1])] {
+                store::<S>(flows.select(driven / divisor, S::f32s::splat(simd, 0.0)), q, (turn - 3) * lanes);
+            }
+        }
+        if (3..count + 2).contains(&turn) {
+            quotients = [balances[0].solve(), balances[1].solve()];
+        }
+        if (2..count + 1).contains(&turn) {
+            balances = around.balances::<S, VARIES>(simd, &constants, geometries, (turn - 1) * lanes);
+        }
+        if turn < count {
+            geometries = around.geometries(simd, turn * lanes);
         }
     }
 }
 
-impl Stencil<'_> {
-    #[inline(always)]
-    fn pipeline<S: Simd, const VARIES: bool>(self, simd: S, constants: Constants, drag: f32, new: &mut [f32]) {
-        let (count, lanes) = (new.len() / S::f32s::LEN, S::f32s::LEN);
-        let this = self.cut(new.len());
-        let mut geometry = this.geometry(simd, 0);
-        let mut balance = this.balance::<S, VARIES>(simd, &constants, drag, geometry, 0);
-        let mut quotient = balance.solve();
-        for turn in 1..count + 3 {
-            if turn >= 3 {
-                let Quotient { flows, driven, divisor } = quotient;
-                store::<S>(flows.select(driven / divisor, S::f32s::splat(simd, 0.0)), new, (turn - 3) * lanes);
-            }
-            if (3..count + 2).contains(&turn) {
-                quotient = balance.solve();
-            }
-            if (2..count + 1).contains(&turn) {
-                balance = this.balance::<S, VARIES>(simd, &constants, drag, geometry, (turn - 1) * lanes);
-            }
-            if turn < count {
-                geometry = this.geometry(simd, turn * lanes);
-            }
-        }
-    }
-
-    /// With exactly `len` cells, which lets the compiler drop most of the loop's bounds checks.
+impl Around<'_> {
+    /// With exactly the lengths that `len` cells need, which lets the compiler drop the loop's bounds checks.
     #[inline(always)]
     fn cut(self, len: usize) -> Self {
-        let [a, b, c, d] = self.crosswise;
         Self {
-            bed: [&self.bed[0][..len], &self.bed[1][..len]],
-            depth: [&self.depth[0][..len], &self.depth[1][..len]],
-            n2: [&self.n2[0][..len], &self.n2[1][..len]],
-            own: &self.own[..len],
-            in_line: [&self.in_line[0][..len], &self.in_line[1][..len]],
-            crosswise: [&a[..len], &b[..len], &c[..len], &d[..len]],
+            bed: [&self.bed[0][..len + 1], &self.bed[1][..len]],
+            depth: [&self.depth[0][..len + 1], &self.depth[1][..len]],
+            qx: [&self.qx[0][..len + 2], &self.qx[1][..len + 1]],
+            qy: [&self.qy[0][..len + 1], &self.qy[1][..len + 1], &self.qy[2][..len]],
+            roughness: self.roughness,
         }
     }
 
+    /// For the east faces and the south faces.
     #[inline(always)]
-    fn geometry<S: Simd>(&self, simd: S, at: usize) -> Geometry<S> {
-        let Self { bed, depth, .. } = self;
-        Geometry::new(
-            simd,
-            [load(simd, bed[0], at), load(simd, bed[1], at)],
-            [load(simd, depth[0], at), load(simd, depth[1], at)],
-        )
+    fn geometries<S: Simd>(&self, simd: S, at: usize) -> [Geometry<S>; 2] {
+        let (z, h) = (load(simd, self.bed[0], at), load(simd, self.depth[0], at));
+        [
+            Geometry::new(simd, [z, load(simd, self.bed[0], at + 1)], [h, load(simd, self.depth[0], at + 1)]),
+            Geometry::new(simd, [z, load(simd, self.bed[1], at)], [h, load(simd, self.depth[1], at)]),
+        ]
     }
 
     #[inline(always)]
-    fn balance<S: Simd, const VARIES: bool>(
+    fn balances<S: Simd, const VARIES: bool>(
         &self,
         simd: S,
         constants: &Constants,
-        drag: f32,
-        geometry: Geometry<S>,
+        [east, south]: [Geometry<S>; 2],
         at: usize,
-    ) -> Balance<S> {
-        let [a, b, c, d] = self.crosswise;
-        let old = Discharges::<S> {
-            own: load(simd, self.own, at),
-            in_line: load(simd, self.in_line[0], at) + load(simd, self.in_line[1], at),
-            crosswise: (load(simd, a, at) + load(simd, b, at)) + (load(simd, c, at) + load(simd, d, at)),
+    ) -> [Balance<S>; 2] {
+        let ([row, below], [above, here, next]) = (self.qx, self.qy);
+        let (west, qx, north, qy) =
+            (load(simd, row, at), load(simd, row, at + 1), load(simd, above, at), load(simd, here, at));
+        let eastward = Discharges::<S> {
+            own: qx,
+            in_line: west + load(simd, row, at + 2),
+            crosswise: (north + qy) + (load(simd, above, at + 1) + load(simd, here, at + 1)),
         };
-        let mut balance = geometry.balance(simd, constants, old, drag);
-        if VARIES {
-            balance.eighth *= load(simd, self.n2[0], at) + load(simd, self.n2[1], at);
+        let southward = Discharges::<S> {
+            own: qy,
+            in_line: north + load(simd, next, at),
+            crosswise: (west + qx) + (load(simd, below, at) + load(simd, below, at + 1)),
+        };
+        match self.roughness {
+            Roughness::Uniform(n2) if !VARIES => {
+                let drag = constants.friction * n2 / 8.0;
+                [east.balance(simd, constants, eastward, drag), south.balance(simd, constants, southward, drag)]
+            }
+            Roughness::Cells(here, below) if VARIES => {
+                // A face takes the mean of its cells' n².
+                let (own, drag) = (load(simd, here, at), constants.friction / 16.0);
+                let mut east = east.balance(simd, constants, eastward, drag);
+                let mut south = south.balance(simd, constants, southward, drag);
+                east.eighth *= own + load(simd, here, at + 1);
+                south.eighth *= own + load(simd, below, at);
+                [east, south]
+            }
+            _ => unreachable!("the pipeline is chosen by the roughness"),
         }
-        balance
     }
 }
 
