@@ -157,6 +157,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             for (behind, step) in (0..).step_by(2).zip(&mut steps) {
                 let rows = band.saturating_sub(behind)..(band + BAND).saturating_sub(behind);
                 for row in overlap(&rows, &(step.rows.start - 2..step.rows.end + 1)) {
+                    self.prefetch(row + behind + BAND + 2, behind / 2);
                     self.visit(step, row);
                 }
             }
@@ -165,6 +166,26 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         tally.infiltration_m3 += self.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
         tally.deepest_m = tally.deepest_m.max(self.top[0].reduce_max().into());
         tally.fastest_m_s = tally.fastest_m_s.max(f64::from(self.top[1].reduce_max()).sqrt());
+    }
+
+    /// Asks for one line of a row that the first step will soon need from memory. Each step asks for another line, which
+    /// spreads the fetching over the whole task.
+    #[inline(always)]
+    fn prefetch(&mut self, row: usize, line: usize) {
+        let (block, Some(span)) = (&self.block, self.spans.get(row).cloned()) else { return };
+        match line.checked_sub(LAYERS) {
+            None => prefetch(&self.tiles.water[row * block.pitch() + line * block.stride..][span]),
+            Some(0) => prefetch(&self.tiles.ground.bed[row * block.stride..][span]),
+            Some(record @ (1 | 2)) if self.owns(row, block.halo) => {
+                let own = overlap(&span, &(block.halo..block.halo + records::stride(block)));
+                if !own.is_empty() {
+                    let cols = own.start - block.halo..own.end - block.halo;
+                    let peaks = records::row(block, self.tiles.records, row - block.halo, cols);
+                    prefetch(if record == 1 { peaks.depth } else { peaks.speed2 });
+                }
+            }
+            Some(_) => {}
+        }
     }
 
     /// Drafts a row's discharges, which is the last thing that the row above it needs to be finished.
@@ -350,4 +371,16 @@ fn split<'a>(block: &Block, water: &'a mut [f32], row: usize) -> (&'a [f32], [&'
     let (qy, rest) = rest.split_at_mut(block.stride);
     let (depth, carry) = rest.split_at_mut(block.stride);
     (&above[QY * block.stride..], [qx, qy, depth, carry])
+}
+
+/// Starts to bring cells into the L2 cache, on the CPUs where that has been found to pay.
+#[inline(always)]
+#[allow(unused_variables)]
+fn prefetch(cells: &[f32]) {
+    #[cfg(target_arch = "x86_64")]
+    for chunk in cells.chunks(CHUNK) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 CPU has the instruction, and it changes nothing.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(chunk.as_ptr().cast()) };
+    }
 }
