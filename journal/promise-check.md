@@ -56,4 +56,5 @@ The tasks sleep, so this says nothing of how fast a run goes with a machine's co
 
 ## Separate machines
 
-None of the above ran on separate machines. Three requests for them were refused for lack of capacity.
+None of the above ran on separate machines. Four requests for them were refused, as none could be started. So how fast a run
+goes after losing a real machine is not measured.
