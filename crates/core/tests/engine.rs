@@ -1,6 +1,6 @@
 //! Small scripted runs of real engines, with messages passed by hand. The simulator covers faults.
 
-use ledgerline_core::engine::{Config, Message, Work};
+use ledgerline_core::engine::{Config, Message, Route, Work};
 use ledgerline_core::job::View;
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Engine, Mode, NodeId, Rules, TileId};
@@ -121,4 +121,16 @@ fn a_large_version_reaches_500_readers_once_each_and_no_node_sends_more_than_fou
     (1..=500).for_each(|reader| cluster.task(0, &[0], reader));
     assert!(cluster.finish().iter().all(|&(_, value)| value == 7));
     assert_eq!((cluster.sent.iter().sum::<usize>(), cluster.sent.iter().max()), (500, Some(&4)));
+}
+
+#[test]
+fn a_node_that_waits_for_a_log_keeps_no_reader_waiting() {
+    let Node { mut walk, mut batch, mut engine } = Cluster::new(34, RELAY_BYTES).nodes.pop().unwrap();
+    walk.read(0, &mut batch).unwrap();
+    engine.apply(&mut batch);
+    // Node 1 is its parent for the read, and was sent here because an earlier incarnation had asked the owner.
+    engine.receive(1, Message::Want(Route::Relay, vec![walk.current(0)]));
+    let mut sent = Vec::new();
+    engine.poll_messages(|to, message, _| sent.push((to, message)));
+    assert!(matches!(sent[..], [(1, Message::Want(Route::Log(0), _)), (1, Message::Gone(_))]), "{sent:?}");
 }

@@ -362,7 +362,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             let queue = if name.version == 0 { &mut self.transfers.undeclared } else { &mut self.transfers.early };
             return queue.push(Reverse((name, peer, route)));
         }
-        let coming = |&key: &Key| self.versions[key].has_bytes() && self.versions[key].state != State::Unasked;
+        let coming = |&key: &Key| match self.versions[key].state {
+            State::Unasked => false,
+            // A relay that has restarted may be waiting for a log, and that log for the very node that is asking.
+            State::Asked(_) => self.versions[key].in_log_of.is_none(),
+            _ => self.versions[key].has_bytes(),
+        };
         let Some(key) = self.versions.find(name).filter(coming) else {
             return self.transfers.say(peer, Message::Gone(name));
         };
