@@ -92,6 +92,11 @@ impl Record {
         if self.tasks_committed > 0 { self.tasks_committed } else { self.tasks_found }
     }
 
+    /// Whether [`Record::tasks_saved`] is only a guess from the disks, on which no save had all its copies.
+    pub fn is_guess(&self) -> bool {
+        self.tasks_committed == 0
+    }
+
     pub(crate) fn tasks_in_save(&self) -> u64 {
         self.seats.iter().map(|seat| seat.tasks).sum()
     }

@@ -18,6 +18,8 @@ pub(crate) struct Survey {
     pub sure: bool,
     /// The manifests in each folder, when a node last came up in it.
     manifests: BTreeMap<(NodeId, MachineId), Vec<Ack>>,
+    /// The epoch in which each folder was listed. That epoch's saves may have been abandoned and deleted since.
+    listed_in: BTreeMap<(NodeId, MachineId), u64>,
     /// The folders that agents have listed, in which no node has come up yet.
     unvisited: BTreeSet<(NodeId, MachineId)>,
     /// The nodes that had a folder before this coordinator made one.
@@ -43,7 +45,9 @@ impl Survey {
     /// The tasks of the newest save that has all its copies. Whether or not it committed, it is as good as if it had.
     fn tasks_safe(&self, saves: &[Vec<Ack>]) -> u64 {
         let is_on = |ack: &Ack, disk: NodeId| {
-            self.manifests.range((disk, 0)..=(disk, MachineId::MAX)).any(|(_, held)| held.contains(ack))
+            self.manifests
+                .range((disk, 0)..=(disk, MachineId::MAX))
+                .any(|(folder, held)| self.listed_in[folder] != ack.save.epoch && held.contains(ack))
         };
         let has_all_copies = |acks: &&Vec<Ack>| acks.iter().all(|ack| ack.disks.iter().all(|&disk| is_on(ack, disk)));
         saves.iter().filter(has_all_copies).map(|acks| tasks(acks)).max().unwrap_or(0)
@@ -81,6 +85,7 @@ impl Coordinator {
             if !self.survey.sure {
                 self.survey.unvisited.remove(&(node, machine));
                 self.survey.manifests.insert((node, machine), acks);
+                self.survey.listed_in.insert((node, machine), self.record.epoch);
             }
         }
     }

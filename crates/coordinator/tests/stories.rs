@@ -24,6 +24,8 @@ struct Stage {
     nodes: BTreeMap<NodeId, Node>,
     /// The nodes that can't restore.
     doomed: Vec<NodeId>,
+    /// The manifests that every disk holds.
+    on_disks: Vec<Ack>,
     actions: Vec<Action>,
 }
 
@@ -33,8 +35,8 @@ impl Stage {
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
         change(&mut config);
         let run = Coordinator::new(config.clone(), None, Time::ZERO);
-        let (nodes, doomed, actions) = Default::default();
-        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, actions };
+        let (nodes, doomed, on_disks, actions) = Default::default();
+        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, on_disks, actions };
         stage.connect(machines);
         stage
     }
@@ -103,7 +105,7 @@ impl Stage {
                         self.run.handle(self.now, Event::Spawned(machine, process.clone()));
                         let (sticky, status) = Default::default();
                         self.nodes.insert(instance.node, Node { machine, process, sticky, status });
-                        self.note(instance.node, Report::Up(Vec::new()));
+                        self.note(instance.node, Report::Up(self.on_disks.clone()));
                     }
                     Action::Order(_, instance, order) => self.obey(instance.node, &order),
                     Action::Broadcast(_, order) => (0..self.config.nodes).for_each(|node| self.obey(node, &order)),
@@ -268,6 +270,22 @@ fn a_double_loss_stalls_and_goes_on_if_a_disk_returns_and_otherwise_names_the_ti
             stage.assert_failed(3, &["depth-0", "node 0 (backed up by node 2)", "Bring back"]);
         }
     }
+}
+
+#[test]
+fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    for (tasks, node) in [(5, 0), (5, 1), (8, 0), (8, 1)] {
+        let (save, disks) = (SaveId { epoch: 1, number: tasks }, vec![node, 1 - node]);
+        stage.on_disks.push(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] });
+    }
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, None, stage.now);
+    stage.connect(2);
+    stage.doomed = vec![0];
+    stage.kill(0, None);
+    stage.wait(stage.config.stall_timeout.as_secs() * 3);
+    stage.assert_failed(3, &["depth-0"]);
+    assert_eq!(stage.record.unwrap().tasks_saved(), 16);
 }
 
 #[test]

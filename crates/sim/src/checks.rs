@@ -169,9 +169,8 @@ impl World {
         let last = self.registry.records.last();
         let committed = record.saves() > last.map_or(0, Record::saves);
         let (before, new_save) = (last.map_or(0, Record::tasks_saved), last.and_then(Record::save) != record.save());
-        // A save that was found on the disks, short of a copy, is given up if the stall for it runs out.
-        let given_up = self.ledger.amnesia.is_some() && record.save().is_none();
-        if record.tasks_saved() < before && !given_up {
+        let was_a_guess = self.ledger.amnesia.is_some() && last.is_some_and(Record::is_guess);
+        if record.tasks_saved() < before && !was_a_guess {
             self.violation(format!("tasks_saved fell from {before} to {}", record.tasks_saved()));
         }
         let Some(save) = record.save().filter(|_| new_save) else { return };
