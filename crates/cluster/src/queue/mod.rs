@@ -1,12 +1,13 @@
 //! Which waiting runs start, and on which machines. It has no I/O, and knows no run's length in advance.
 //!
-//! Owners take turns, each with their widest run that fits. Those who hold the fewest cores go first, and of them those
-//! who were not served lately. Then the widest run goes first, because narrow ones can fill the gaps that wide ones
-//! leave, and not the other way round.
+//! Owners take turns, those who hold the fewest cores first. Small runs go first, since they cost the others little.
+//! Then the widest goes first, because narrow runs can fill the gaps that wide ones leave, and not the other way round.
 //!
-//! That alone could leave a run waiting for ever. So one run is the *head*: the oldest of the owner who has gone
-//! longest unserved. Once it has been overtaken enough, it reserves: later runs may take only what it won't need, so
-//! it starts at the latest when the runs that were under way at that moment have ended.
+//! That alone could leave a run waiting for ever, so a run may *reserve*: later runs may take only what it won't need,
+//! and it starts at the latest when the runs that were under way at that moment have ended. Two runs can come to it:
+//! - The *head*, which is the oldest of the owner who has gone longest unserved, once it has been overtaken enough.
+//! - The widest, once the cluster has been in small pieces for a while. A wide run that ends leaves room for the next,
+//!   so emptying the cluster once gets them all going while there are still narrow runs to put beside them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
@@ -22,6 +23,11 @@ use crate::protocol::RunId;
 const OVERTAKING: u64 = 16;
 /// Or once it has waited this long, on a cluster where few runs start.
 const PATIENCE: Duration = Duration::from_secs(1800);
+/// The widest run reserves once this many times the cluster's cores have gone to narrow runs, with no wide one under
+/// way. A run is narrow if it has at most half of the widest waiting run's cores.
+const NARROW_STREAK: u64 = 3;
+/// A run is small if this many like it fit the cluster's cores.
+const SMALL: u64 = 8;
 
 /// How many of a run's nodes each machine gets.
 pub type Allotment = BTreeMap<MachineId, u32>;
@@ -90,24 +96,31 @@ pub struct Situation {
     pub now: Duration,
 }
 
-/// What the queue remembers between decisions. Losing it only restarts the head's wait.
+/// What the queue remembers between decisions. Losing it only puts off the next reservation.
 #[derive(Default)]
 pub struct Queue {
     head: Option<Head>,
+    /// The cores of the narrow runs that have started since a wide one was last under way.
+    narrow_streak: u64,
+    reservation: Option<Reservation>,
 }
 
 struct Head {
     demand: Demand,
     since: Duration,
     overtaken_by_cores: u64,
-    /// The runs that have started since it reserved, if it has.
-    latecomers: Option<HashSet<RunId>>,
+}
+
+struct Reservation {
+    demand: Demand,
+    /// The runs that have started since it was made.
+    latecomers: HashSet<RunId>,
 }
 
 impl Queue {
     /// The run for which cores are being kept free.
     pub fn reserved_for(&self) -> Option<RunId> {
-        self.head.as_ref().filter(|head| head.latecomers.is_some()).map(|head| head.demand.run)
+        self.reservation.as_ref().map(|reservation| reservation.demand.run)
     }
 
     /// The runs to start now.
@@ -116,25 +129,20 @@ impl Queue {
         self.head.take_if(|head| {
             waiting.iter().all(|demand| demand.run != head.demand.run) || head.demand.place(capacity).is_none()
         });
-        let mut round = Round::new(situation, self.head.as_ref());
-        let mut served = None;
-        let reserving = self.head.as_ref().filter(|head| head.latecomers.is_some());
-        if let Some((head, allotment)) = reserving.and_then(|head| Some((head, head.demand.place(&round.free)?))) {
-            served = Some(head.demand.run);
-            round.start(&head.demand, allotment);
-            (self.head, round.left_for_head) = (None, capacity.clone());
-        }
+        let mut round = Round::new(situation);
+        self.review_reservation(&round);
+        let reserved = self.reservation.as_ref().map(|reservation| reservation.demand.clone());
+        let served = reserved.filter(|demand| self.consider(demand, &mut round)).map(|demand| demand.run);
         let mut lines: BTreeMap<&str, VecDeque<&Demand>> = BTreeMap::new();
         for demand in waiting.iter().filter(|demand| Some(demand.run) != served) {
             lines.entry(&demand.owner).or_default().push_back(demand);
         }
-        lines.values_mut().for_each(|line| line.make_contiguous().sort_by_key(|demand| Reverse(demand.cores())));
-        // An owner was served lately if fewer runs have started since than half the number of owners who wait.
-        let newest = situation.last_served.values().copied().max().unwrap_or(0);
-        let lately = newest.saturating_sub((lines.len() as u64).div_ceil(2));
+        lines.values_mut().for_each(|line| line.make_contiguous().sort_by_key(|demand| round.rank(demand)));
+        // The owner who was served last yields, or their many wide runs would all go before another's narrower one.
+        let newest = situation.last_served.values().copied().max();
         let turn = |round: &Round, next: &Demand| {
             let (held, served) = round.standing(&next.owner);
-            (held, served.saturating_sub(lately), Reverse(next.cores()), served, next.run)
+            (held, Some(served) == newest, round.rank(next), served, next.run)
         };
         while let Some((&owner, line)) = lines.iter_mut().min_by_key(|(_, line)| turn(&round, line[0])) {
             let demand = line.pop_front().expect("an empty line is removed");
@@ -144,29 +152,54 @@ impl Queue {
             self.consider(demand, &mut round);
         }
         self.head = self.head.take().or_else(|| round.next_head());
-        round.started
+        round.started.into_iter().map(|(demand, allotment)| (demand.run, allotment)).collect()
     }
 
-    fn consider(&mut self, demand: &Demand, round: &mut Round) {
-        let Situation { capacity, now, .. } = round.situation;
+    /// Starts a run if it fits and no reservation forbids it, and says whether it did.
+    fn consider(&mut self, demand: &Demand, round: &mut Round) -> bool {
         let Some(allotment) = (demand.cores() <= round.free_cores).then(|| demand.place(&round.free)).flatten() else {
-            return;
+            return false;
         };
-        self.head.take_if(|head| head.demand.run == demand.run);
-        if let Some(head) = &mut self.head {
-            if head.overtaken_by_cores >= OVERTAKING * cores(capacity) || now.saturating_sub(head.since) >= PATIENCE {
-                let latecomers = head.latecomers.get_or_insert_default();
-                let mut left = round.left_for_head.clone();
-                demand.occupy(&allotment, &mut left);
-                if head.demand.place(&left).is_none() {
-                    return;
-                }
-                latecomers.insert(demand.run);
-                round.left_for_head = left;
-            }
-            head.overtaken_by_cores += demand.cores();
+        if !self.may_start(demand, &allotment, round) {
+            return false;
         }
         round.start(demand, allotment);
+        self.head.take_if(|head| head.demand.run == demand.run);
+        self.head.iter_mut().for_each(|head| head.overtaken_by_cores += demand.cores());
+        self.reservation.iter_mut().for_each(|reservation| _ = reservation.latecomers.insert(demand.run));
+        self.narrow_streak += demand.cores();
+        self.review_reservation(round);
+        true
+    }
+
+    fn may_start(&self, demand: &Demand, allotment: &Allotment, round: &Round) -> bool {
+        let Some(Reservation { demand: reserved, latecomers }) = &self.reservation else { return true };
+        // Any wide run will do to end a streak of narrow ones.
+        if demand.run == reserved.run || self.overdue_head(round).is_none() && round.is_wide(demand) {
+            return true;
+        }
+        let mut left = round.situation.capacity.clone();
+        let late = round.under_way().filter(|(other, _)| latecomers.contains(&other.run));
+        late.chain([(demand, allotment)]).for_each(|(other, allotment)| other.occupy(allotment, &mut left));
+        reserved.place(&left).is_some()
+    }
+
+    fn overdue_head(&self, round: &Round) -> Option<&Demand> {
+        let head = self.head.as_ref()?;
+        let waited = round.situation.now.saturating_sub(head.since);
+        (head.overtaken_by_cores >= OVERTAKING * round.cores || waited >= PATIENCE).then_some(&head.demand)
+    }
+
+    /// Makes, keeps or drops the reservation.
+    fn review_reservation(&mut self, round: &Round) {
+        if round.widest.is_none() || round.wide_under_way {
+            self.narrow_streak = 0;
+        }
+        let widest = round.widest.filter(|_| self.narrow_streak >= NARROW_STREAK * round.cores);
+        let due = self.overdue_head(round).or(widest);
+        if due.map(|demand| demand.run) != self.reserved_for() {
+            self.reservation = due.map(|demand| Reservation { demand: demand.clone(), latecomers: HashSet::new() });
+        }
     }
 }
 
@@ -177,36 +210,51 @@ fn cores(room: &Room) -> u64 {
 /// The working state of one decision.
 struct Round<'a> {
     situation: &'a Situation,
+    /// The cluster's cores.
+    cores: u64,
     free: Room,
     free_cores: u64,
-    /// What will be free once only the head's latecomers are left.
-    left_for_head: Room,
+    /// The oldest of the widest waiting runs that the cluster could hold.
+    widest: Option<&'a Demand>,
+    wide_under_way: bool,
     /// Cores, by owner.
     held: HashMap<String, u64>,
-    started: Vec<(RunId, Allotment)>,
+    started: Vec<(Demand, Allotment)>,
 }
 
 impl<'a> Round<'a> {
-    fn new(situation: &'a Situation, head: Option<&Head>) -> Self {
-        let (mut free, mut left_for_head) = (situation.capacity.clone(), situation.capacity.clone());
-        let mut held = HashMap::new();
-        for (demand, allotment) in &situation.running {
-            demand.occupy(allotment, &mut free);
-            if head.and_then(|head| head.latecomers.as_ref()).is_some_and(|late| late.contains(&demand.run)) {
-                demand.occupy(allotment, &mut left_for_head);
-            }
-            *held.entry(demand.owner.clone()).or_default() += demand.cores();
-        }
-        Self { situation, free_cores: cores(&free), free, left_for_head, held, started: Vec::new() }
+    fn new(situation: &'a Situation) -> Self {
+        let Situation { capacity, running, waiting, .. } = situation;
+        let mut by_width: Vec<&Demand> = waiting.iter().collect();
+        by_width.sort_by_key(|demand| Reverse(demand.cores()));
+        let widest = by_width.into_iter().find(|demand| demand.place(capacity).is_some());
+        let (cores, free) = (cores(capacity), capacity.clone());
+        let (wide_under_way, held, started) = Default::default();
+        let mut round = Self { situation, cores, free, free_cores: cores, widest, wide_under_way, held, started };
+        running.iter().for_each(|(demand, allotment)| round.count(demand, allotment));
+        round
+    }
+
+    fn is_wide(&self, demand: &Demand) -> bool {
+        self.widest.is_some_and(|widest| demand.cores() * 2 > widest.cores())
+    }
+
+    /// Sorts small runs first, narrowest first, and then the others, widest first.
+    fn rank(&self, demand: &Demand) -> u64 {
+        if demand.cores() * SMALL <= self.cores { demand.cores() } else { u64::MAX - demand.cores() }
+    }
+
+    fn under_way(&self) -> impl Iterator<Item = (&Demand, &Allotment)> {
+        self.situation.running.iter().chain(&self.started).map(|(demand, allotment)| (demand, allotment))
     }
 
     fn next_head(&self) -> Option<Head> {
         let Situation { capacity, waiting, now, .. } = self.situation;
-        let started: HashSet<RunId> = self.started.iter().map(|(run, _)| *run).collect();
+        let started: HashSet<RunId> = self.started.iter().map(|(demand, _)| demand.run).collect();
         let mut left: Vec<&Demand> = waiting.iter().filter(|demand| !started.contains(&demand.run)).collect();
         left.sort_by_cached_key(|demand| self.standing(&demand.owner));
         let demand = left.into_iter().find(|demand| demand.place(capacity).is_some())?.clone();
-        Some(Head { demand, since: *now, overtaken_by_cores: 0, latecomers: None })
+        Some(Head { demand, since: *now, overtaken_by_cores: 0 })
     }
 
     /// The cores that an owner holds, and when they were last served.
@@ -214,11 +262,16 @@ impl<'a> Round<'a> {
         (self.held.get(owner).copied().unwrap_or(0), self.situation.last_served.get(owner).copied().unwrap_or(0))
     }
 
-    fn start(&mut self, demand: &Demand, allotment: Allotment) {
-        demand.occupy(&allotment, &mut self.free);
-        self.free_cores -= demand.cores();
+    fn count(&mut self, demand: &Demand, allotment: &Allotment) {
+        demand.occupy(allotment, &mut self.free);
+        self.free_cores = cores(&self.free);
+        self.wide_under_way |= self.is_wide(demand);
         *self.held.entry(demand.owner.clone()).or_default() += demand.cores();
-        self.started.push((demand.run, allotment));
+    }
+
+    fn start(&mut self, demand: &Demand, allotment: Allotment) {
+        self.count(demand, &allotment);
+        self.started.push((demand.clone(), allotment));
     }
 }
 

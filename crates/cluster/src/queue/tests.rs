@@ -71,8 +71,26 @@ fn a_small_run_does_not_wait_behind_one_owners_many_large_ones() {
 fn wide_runs_from_many_owners_do_not_starve_a_narrow_one() {
     let mut jobs: Vec<Job> = (0..200).map(|run| Job { owner: 1 + run % 9, nodes: 16, arrives: 0, takes: 1 }).collect();
     jobs.push(Job { owner: 0, nodes: 1, arrives: 30, takes: 1 });
-    // It is the head once the present one has started, and then it reserves.
-    assert!(simulate(&machines(4, 4), &jobs)[200] <= 30 + 2 * (OVERTAKING + 1));
+    assert_eq!(simulate(&machines(4, 4), &jobs)[200], 30);
+    // One that is not small is the head once the present one has started, and then it reserves.
+    jobs[200].nodes = 3;
+    assert!(simulate(&machines(4, 4), &jobs)[200] <= 64);
+}
+
+#[test]
+fn one_owners_wide_runs_take_turns_with_anothers_narrower_one() {
+    let mut jobs = vec![Job { owner: 0, nodes: 16, arrives: 0, takes: 10 }; 20];
+    jobs.push(Job { owner: 1, nodes: 12, arrives: 5, takes: 1 });
+    assert_eq!(simulate(&machines(4, 4), &jobs)[20], 10);
+}
+
+#[test]
+fn a_stream_of_fairly_wide_runs_does_not_starve_the_widest() {
+    // A run of 9 nodes is always under way, and counts as wide, so only the head's reservation helps.
+    let stream = |run: u64| Job { owner: 1 + run % 9, nodes: [9, 4][run as usize % 2], arrives: run, takes: 2 };
+    let mut jobs: Vec<Job> = (0..1000).map(stream).collect();
+    jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
+    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 55);
 }
 
 #[test]
@@ -80,9 +98,7 @@ fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    // It is the head from the tick after it arrives, is overtaken by two cores a tick until it reserves, and then
-    // waits for the runs under way.
-    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 11 + OVERTAKING * 16 / 2 + 5);
+    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 40);
 }
 
 #[test]
