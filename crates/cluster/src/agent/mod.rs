@@ -4,6 +4,7 @@
 //! while that member leads, so does this agent.
 
 mod runs;
+mod thin;
 mod uplink;
 
 use std::io;

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::thin::Thinner;
 use super::{Agent, log};
 use crate::disk::{self, blocking};
 use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready};
@@ -48,6 +49,14 @@ struct State {
     uplink: Option<mpsc::UnboundedSender<Up>>,
 }
 
+impl State {
+    fn tell(&self, run: RunId, events: Vec<Event>) {
+        if let Some(uplink) = &self.uplink {
+            events.into_iter().for_each(|event| _ = uplink.send(Up::Event(run, event)));
+        }
+    }
+}
+
 struct Hosted {
     crew: Crew,
     spec: Arc<Spec>,
@@ -56,6 +65,7 @@ struct Hosted {
     output: VecDeque<(Instance, Vec<u8>)>,
     kept_bytes: usize,
     printed_bytes: usize,
+    thinner: Thinner,
 }
 
 impl Runs {
@@ -110,7 +120,8 @@ impl Runs {
         });
         let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
         let (processes, output) = Default::default();
-        state.hosted.insert(run, Hosted { crew, spec, processes, output, kept_bytes: 0, printed_bytes: 0 });
+        let thinner = Thinner::new(spec.plan.nodes, spec.plan.config(&spec.settings).replay_budget);
+        state.hosted.insert(run, Hosted { crew, spec, processes, output, kept_bytes: 0, printed_bytes: 0, thinner });
     }
 
     pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
@@ -134,12 +145,22 @@ impl Runs {
         }
     }
 
-    fn note(&self, run: RunId, event: Event) {
+    fn note(self: Arc<Self>, run: RunId, event: Event) {
         let state = &mut *self.state.lock();
-        let event = state.hosted.get_mut(&run).and_then(|hosted| hosted.note(event));
-        if let Some((uplink, event)) = state.uplink.as_ref().zip(event) {
-            let _ = uplink.send(Up::Event(run, event));
+        let Some(hosted) = state.hosted.get_mut(&run) else { return };
+        let was_empty = hosted.thinner.is_empty();
+        let events = hosted.note(event).map(|event| hosted.thinner.pass(event)).unwrap_or_default();
+        if let Some(hold) = hosted.thinner.hold.filter(|_| was_empty && !hosted.thinner.is_empty()) {
+            self.hosting.spawn(self.clone().release_after(hold, run));
         }
+        state.tell(run, events);
+    }
+
+    async fn release_after(self: Arc<Self>, hold: Duration, run: RunId) {
+        sleep(hold).await;
+        let state = &mut *self.state.lock();
+        let events = state.hosted.get_mut(&run).map(|hosted| hosted.thinner.release()).unwrap_or_default();
+        state.tell(run, events);
     }
 
     pub fn close(&self, run: RunId, logs_too: bool) {
