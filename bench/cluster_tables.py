@@ -213,7 +213,6 @@ def report_queue(runs: list[Any], jobs: dict[int, Job], load: dict[str, float]) 
     row("runs complete, once each, and right", len(runs))
     row("seconds from the first submission to the last end", figure(seconds))
     row("runs an hour", figure(len(runs) * 3600 / seconds))
-    row("cores given to a run", f"{sum(r['node_count'] * (r['ended'] - r['started']) for r in runs) / capacity:.1%}")
     needed = sum(job.nodes * job.steps for job in jobs.values()) * TASK_MICROS / 1e6
     row("cores busy in a task, redone ones not counted", f"{needed / capacity:.1%}")
     groups: dict[str, Callable[[Job], bool]] = {

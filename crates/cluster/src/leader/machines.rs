@@ -226,7 +226,7 @@ impl Leader {
         let voters = self.voters();
         self.with(|live, registry| {
             let mut used = std::collections::HashMap::<MachineId, Size>::new();
-            for (run, (&id, &nodes)) in live.runs.values().flat_map(|run| run.placed.iter().map(move |it| (run, it))) {
+            for (run, (&id, &nodes)) in live.occupants().flat_map(|run| run.placed.iter().map(move |it| (run, it))) {
                 let used = used.entry(id).or_default();
                 used.cores += run.demand.node_size.cores * nodes;
                 used.memory += run.demand.node_size.memory * u64::from(nodes);

@@ -29,6 +29,8 @@ use crate::session::{Answer, Ask, Down, Presence};
 const TICKS_A_SECOND: u32 = 4;
 /// The pause before trying again to give a part of the results its copies.
 const RECOLLECT: Duration = Duration::from_millis(500);
+/// Tiles of up to one in this many parts of a node's memory fit in what an agent does not offer to runs.
+const SLIGHT_MEMORY: u64 = 16;
 
 /// The leader's handle on a run under way.
 pub struct Active {
@@ -36,6 +38,8 @@ pub struct Active {
     /// Where its nodes are, or are going.
     pub placed: Allotment,
     pub view: View,
+    /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
+    pub made_way: bool,
     inputs: mpsc::UnboundedSender<Input>,
 }
 
@@ -109,7 +113,7 @@ pub fn launch(
         });
         OptionFuture::from(outcome.map(|outcome| runner.end(outcome))).await;
     });
-    Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, inputs }
+    Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, made_way: false, inputs }
 }
 
 type Collected = Result<Vec<Pinned>, (Instance, String)>;
@@ -249,6 +253,8 @@ impl Runner {
                 }
                 Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
                 Step::Collect(parts) => {
+                    let peak = self.view().counters.peak_memory_bytes;
+                    self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
                     let collect = collect(self.leader.clone(), self.id, parts);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
@@ -259,12 +265,25 @@ impl Runner {
         None
     }
 
+    /// Lets the next runs start while this one's results are copied, or takes its room back for a restarted node.
+    fn make_way(&self, made_way: bool) {
+        if let Some(active) = self.leader.live.lock().runs.get_mut(&self.id) {
+            active.made_way = made_way;
+        }
+        if made_way {
+            self.leader.requeue.notify_one();
+        }
+    }
+
     fn commit(&self, edit: Edit) -> BoxFuture<'static, ()> {
         let leader = self.leader.clone();
         async move { leader.commit(edit).await }.boxed()
     }
 
     fn command(&mut self, machine: MachineId, command: Command) {
+        if matches!(command, Command::Spawn { .. }) {
+            self.make_way(false);
+        }
         let Some(session) = self.sessions.get(&machine) else { return };
         if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
             self.manned.insert(machine);

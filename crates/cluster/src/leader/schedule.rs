@@ -27,11 +27,16 @@ impl Live {
         if room.len() < COPIES { Room::new() } else { room }
     }
 
+    /// The runs that take up room.
+    pub fn occupants(&self) -> impl Iterator<Item = &runner::Active> {
+        self.runs.values().filter(|run| !run.made_way)
+    }
+
     /// How many of a run's nodes each machine that is up could take, beside the other runs.
     pub fn room_for(&self, run: RunId) -> Vec<(MachineId, u32)> {
         let Some(own) = self.runs.get(&run) else { return Vec::new() };
         let mut room: Room = self.sessions().map(|session| (session.id, session.profile.size)).collect();
-        let others = self.runs.values().filter(|other| other.demand.run != run);
+        let others = self.occupants().filter(|other| other.demand.run != run);
         others.for_each(|other| other.demand.occupy(&other.placed, &mut room));
         room.into_iter().map(|(id, size)| (id, own.demand.slots(size))).collect()
     }
@@ -60,7 +65,7 @@ impl Leader {
                 let situation = Situation {
                     waiting: queued.map(|(&id, run)| demand(id, run)).collect(),
                     capacity: live.capacity(registry),
-                    running: live.runs.values().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
+                    running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };
