@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::collections::HashSet;
+
 use support::{List, Scene, Task, is_alive, signal, wait_for};
 
 const SAVING: &str = "--save-every 0.1";
@@ -14,20 +16,31 @@ fn braked_ring(scene: &Scene, nodes: usize) -> (List, String, u64) {
     (list, what, free)
 }
 
+/// Which processes have begun which tasks of a braked list. An audit's rerun is not counted again.
+fn kernel_runs(scene: &Scene) -> HashSet<(u32, u64)> {
+    let lines = std::fs::read_to_string(scene.path("executed")).unwrap();
+    let whole = lines.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')?.split_once(' '));
+    whole.map(|(pid, task)| (pid.parse().unwrap(), task.parse().unwrap())).collect()
+}
+
 #[test]
 fn a_node_lost_with_its_disk_goes_on_from_the_last_save() {
     for (nodes, recovery) in [(2, "replay"), (2, "roll-back"), (7, "replay"), (7, "roll-back")] {
         let scene = Scene::new();
         let (list, what, free) = braked_ring(&scene, nodes);
+        std::fs::write(scene.path("executed"), "").unwrap();
         let mut run = scene.start(&format!("--nodes {nodes} --machines 3 --recovery {recovery} {SAVING}"), &what);
         let before = run.until_saved(free);
         run.destroy(&[&before.nodes[1]]);
         run.until_recovered(1);
+        // The kernels' own record is used because a status lags behind, and forgets the work that was lost.
+        let begun: HashSet<u64> = kernel_runs(&scene).into_iter().map(|(_, task)| task).collect();
+        let unsaved = begun.len() as u64 - before.tasks_saved;
         scene.release();
         let ended = run.wait().right(&list);
-        let redone = ended.count("tasks_executed").saturating_sub(list.tasks());
-        // Starting just the lost node from zero would redo twice this.
-        assert!(redone < free / nodes as u64 / 2, "{redone} tasks were redone");
+        let redone = kernel_runs(&scene).len() as u64 - list.tasks();
+        assert!(redone <= unsaved, "{redone} tasks were redone, and only {unsaved} were not in the save");
+        assert!(ended.count("tasks_executed") <= list.tasks() + redone);
         assert_eq!(ended.count("recoveries"), 1);
     }
 }
