@@ -138,6 +138,11 @@ impl Coordinator {
     }
 
     fn announce(&mut self) {
+        // Time in which no save could be tried, as in a stall, doesn't count against the disks.
+        let overdue = self.now.saturating_sub(self.saves.not_before.max(self.saves.announced_at));
+        if let Some(trouble) = &mut self.saves.trouble {
+            (trouble.since, trouble.disk_since) = (trouble.since + overdue, trouble.disk_since + overdue);
+        }
         let after = self.record.save.filter(|save| save.epoch == self.record.epoch).map_or(0, |save| save.number);
         let number = self.record.announced + 1;
         if number > after + 1 {

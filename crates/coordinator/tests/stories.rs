@@ -323,6 +323,20 @@ fn a_disk_that_stays_full_loses_its_node_or_else_stops_the_run() {
 }
 
 #[test]
+fn two_failed_saves_far_apart_do_not_stop_the_run() {
+    let mut stage = Stage::new(2, 1, |config| config.stall_timeout = Duration::from_secs(30));
+    for _ in 0..2 {
+        stage.work(1);
+        stage.wait(2);
+        stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk: 1, error: "full".into() });
+        // With nothing new to save, no save is tried.
+        stage.work(0);
+        stage.wait(60);
+    }
+    assert_eq!(stage.view().state, State::Running);
+}
+
+#[test]
 fn walks_that_differ_say_where() {
     let mark = |position, hash, what: &str| Mark { position, hash, what: what.into() };
     let mut stage = Stage::new(2, 1, |_| {});
