@@ -1,0 +1,72 @@
+# What the code assumes, checked by a second reader
+
+The reader, a model, had written none of the code. It read the simulator's checks against the promises, and the code
+against what it relies on.
+
+## The simulator's excuses
+
+Three changes had loosened a check.
+
+| check | verdict | now |
+| --- | --- | --- |
+| A stop that names tiles | Too lax. The loss of an older save excused it, and so did harm to the disks from before the save existed | Only the newest save counts, and only harm since it was announced |
+| A fall in `tasks_saved` | Too lax. One old record excused every later fall, and a fall to "no save" was never looked at | Each record is compared with the one before, and each start with the last real commit. The excuse ends at the next commit |
+| Reads passed along logs | Sound, but a restart now rests on the saved logs, and nothing checked them | Each saved log must be exactly the reads in its cut. Only a read's value may be sent unpinned |
+
+What came of that, in order:
+
+| seeds that failed | cause | fix |
+| --- | --- | --- |
+| 29 of 60,000 | After a lost record, a save was reported as saved and then given up, in one seed after an outage of 2 s | A save found with all its copies counts as committed |
+| 1 of 1,000,000 | My own fix. It trusted a listing of a save that had since been abandoned and deleted, and the run stopped | Only listings from a later epoch count |
+| 6 of 1,000,000 | If no save has all its copies, the number reported is a guess, and it fell | None: the limit is documented, and my new check allows that one fall. Reporting 0 would be a fall too |
+| 5 of 1,000,000 | A deadlock. The owner sent a reader to a relay that had restarted, and now waited for that reader's log | Such a relay answers `Gone` |
+| 1 of 1,000,000 | Two failed saves, one on each side of a long stall, counted as 92 s of failing and ended the run | Time in which no save is tried doesn't count |
+
+The test that the seeds reach "wants withdrawn" 10 times had begun to fail, with 8. The true rate was 5 in 10,000 seeds.
+Tight bounds in a sixth of the seeds gave only 10: a withdrawal needs memory that can't hold two large tiles, and nearly
+every program had a task with two. A shape of program without such tasks gives about 150.
+
+Still unchecked: a stop is excused even if the two disks were hit far apart, so a lost copy that is never made again
+would pass.
+
+## Mismatches
+
+| assumed | in truth | effect |
+| --- | --- | --- |
+| Writing to a dead peer gives an error | The standard library's `write_vectored` is `writev`, which raises SIGPIPE. A ten-line program showed it | A C or Fortran node could be killed by its peer's death. Now `sendmsg` with `MSG_NOSIGNAL` |
+| Pages are 4 KiB | `madvise` rounds a length up to the real page size | With 16 or 64 KiB pages, freeing a tile could zero part of its neighbour: a wrong answer. Only the arithmetic is tested, on no such machine |
+| Writing the eventfd wakes the pump's thread | An edge goes to one caller of `epoll_wait`, which may be a polling worker | Ticks stopped, so work could wait for a whole kernel. Found by reading, and never reproduced |
+| What a Raft member reads at its start is durable | Its last process may have died before the sync, and openraft acknowledges entries that it already has | A commit with one copy too few. The file is now written again first |
+| A blob that is there is durable | The same, for its name | Its folder is synced on opening |
+| Syncing the output folder keeps it | A new folder's own name is in its parent | The saves were deleted before the results were sure to last |
+
+## What held
+
+- **openraft 0.10.2.** A purge waits for its snapshot (`Condition::Snapshot`), so it may be written lazily. Without
+  `save_committed` the state can go back at a restart, but a leader commits an entry before it looks. Votes and truncations
+  are synced before they return, and after a failed sync every write fails.
+- **Saves.** Tiles are synced before their manifest, and the manifest before its rename, then the folder. A failed sync
+  spoils every draft that was open, and nothing unsynced is ever named by a manifest.
+- **Sockets.** Short writes, `EINTR`, and bytes held inside TLS are all handled. A link's reset reaches the engine before
+  any message of the next link. The locks have one order, and the keeper never calls back on the caller's thread.
+- **TLS.** Both ends' handshake signatures are verified. A client's certificate can't pass for a machine's, and no chain
+  is accepted, so a leaf can't issue another.
+- **The pool.** Blocks stay inside their mapping for every class and alignment.
+- **BigTIFF.** A sparse 40,000 × 40,000 result opens in rasterio, with the right value in a chunk at byte 6,461,624,320.
+
+## Fuzzing
+
+Each target ran on one core of a loaded machine.
+
+| target | seconds | inputs | found |
+| --- | --- | --- | --- |
+| `frame` | 150 | 10,408,960 | nothing |
+| `manifest` | 150 | 2,532,432 | nothing |
+| `list` | 270 | 300,701 | nothing |
+| `part` | 150 | 85,068 | nothing |
+| `compiled_list` | 120, after the fix | 84,394 | a panic, within a second, behind a right checksum |
+
+The compiled list's decoder now returns an error. The best of 25 walks of a list took 46.8 ns a task, against 44.7 before,
+in the development profile. The last three targets go through real files, which makes them slow. The header between nodes
+and the clients' requests are not fuzzed.
