@@ -95,6 +95,40 @@ def test_a_grid_matches_a_padded_array(shape, dtype):
     np.testing.assert_array_equal(ll.load()["grid"], expected, strict=True)
 
 
+@ll.kernel
+def pull(u: ll.Update, other: ll.Read, bed: ll.Read):
+    u[1:-1, 1:-1] += other[:-2, 2:] - other[2:, 1:-1] + bed[1, :-4, 2:-2]
+
+
+def test_a_sweep_reads_other_grids_with_their_present_halos():
+    first = np.arange(70).reshape(7, 10) ** 2
+    bed = np.stack([first, first % 7]).astype("i2")
+    plain = [np.pad(first, 1), np.pad(-3 * first, 1)]
+    with ll.Flow() as flow:
+        fixed = flow.grid("bed", bed.shape, "i2", block=(3, 4), halo=2, init=bed)
+        grids = [flow.grid(f"u{i}", first.shape, "i8", block=(3, 4), init=first * (1 - 4 * i)) for i in range(2)]
+        for swept, read in [(0, 1), (1, 0), (1, 0), (0, 1), (0, 0), (0, 0), (1, 0)]:
+            grids[swept].sweep(pull, grids[read], fixed)
+            pull.__wrapped__(plain[swept], plain[read], np.pad(bed, [(0, 0), (2, 2), (2, 2)]))
+        for grid, expected in zip(grids, plain, strict=True):
+            np.testing.assert_array_equal(flow.read(grid), expected[1:-1, 1:-1], strict=True)
+
+
+def test_a_grid_that_a_sweep_can_not_take_is_refused():
+    @ll.kernel
+    def both(u: ll.Update, v: ll.Update):
+        pass
+
+    with ll.Flow() as flow:
+        u, v = flow.grid("u", (8, 8), block=(2, 4)), flow.grid("v", (8, 8), block=(4, 2))
+        with pytest.raises(ValueError, match="cut alike"):
+            u.sweep(pull, u, v)
+        with pytest.raises(TypeError, match="two layers"):
+            u.sweep(both, v)
+        with pytest.raises(TypeError, match="only a sweep"):
+            pull(flow.tile("t", 1), u, u)
+
+
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i8"])
 def test_reductions(dtype):
     values = np.arange(40) % 7 - 2

@@ -10,9 +10,11 @@ use pyo3::types::PyList;
 use smallvec::SmallVec;
 
 use crate::foreign::{Foreign, Passed};
-use crate::tiles::{Family, Tile, Tiles};
+use crate::grid::{Grid, shape_and_strides};
+use crate::tiles::{Tile, Tiles};
 use crate::value::{Each, Value};
 use crate::views::{Axes, Loan, invoke, lend};
+use crate::walker::Walker;
 
 /// What stands for one of a kernel's parameters.
 pub enum Operand {
@@ -21,6 +23,8 @@ pub enum Operand {
     List(Mode, Vec<Tile>),
     /// One tile for each task.
     Tiles(Mode, Tiles),
+    /// A grid that a sweep reads: one block with its halo for each task.
+    Blocks(Py<Grid>),
     /// `None` in place of a tile.
     Absent,
     Value(Value),
@@ -32,16 +36,28 @@ pub type Operands = SmallVec<[Operand; 6]>;
 pub type Accesses = SmallVec<[Access; 8]>;
 
 impl Operand {
-    /// The families of the tiles that it names.
+    /// The flow and the type of each of the tiles that it names.
     #[inline]
-    pub fn families(&self) -> impl Iterator<Item = &Family> {
+    pub fn sources(&self) -> impl Iterator<Item = (&Arc<Walker>, &Py<PyArrayDescr>)> {
         let (tiles, more) = match self {
             Operand::Tile(_, tile) => (std::slice::from_ref(tile), None),
             Operand::List(_, tiles) => (&tiles[..], None),
             Operand::Tiles(_, tiles) => (&[][..], Some(&*tiles.family)),
             _ => (&[][..], None),
         };
-        tiles.iter().map(|tile| &*tile.family).chain(more)
+        let families = tiles.iter().map(|tile| &*tile.family).chain(more);
+        families
+            .map(|family| (&family.walker, &family.dtype))
+            .chain(self.grid().map(|grid| (&grid.walker, &*grid.dtype)))
+    }
+
+    /// The grid that it is, if it is one.
+    #[inline]
+    pub fn grid(&self) -> Option<&Grid> {
+        match self {
+            Operand::Blocks(grid) => Some(grid.get()),
+            _ => None,
+        }
     }
 
     /// How many tasks it is for, if it differs between them.
@@ -63,6 +79,7 @@ pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut A
         match operand {
             Operand::Tile(mode, tile) => access(mode, tile.id()),
             Operand::Tiles(mode, tiles) => access(mode, tiles.family.first + tiles.indices[at]),
+            Operand::Blocks(grid) => access(&Mode::Read, grid.get().tiles[at]),
             Operand::List(mode, tiles) => {
                 tiles.iter().for_each(|tile| access(mode, tile.id()));
                 hash = tiles.len().fold(hash);
@@ -127,14 +144,21 @@ impl Call {
         let cells = cells.map(|Cells { bytes, dtype, shape, strides }| {
             loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))
         });
-        let mut array = |family: &Family, index: usize| {
-            loan.array(views.next().expect("each tile has a view"), &family.dtype, &family.shape(index), None)
+        let mut next = |dtype: &Py<PyArrayDescr>, shape: Axes, strides: Option<&[usize]>| {
+            loan.array(views.next().expect("each tile has a view"), dtype, &shape, strides)
         };
         let operands = self.operands.iter().map(|operand| match operand {
-            Operand::Tile(_, tile) => array(&tile.family, tile.index),
-            Operand::Tiles(_, tiles) => array(&tiles.family, tiles.indices[at] as usize),
+            Operand::Tile(_, tile) => next(&tile.family.dtype, tile.family.shape(tile.index), None),
+            Operand::Tiles(_, Tiles { family, indices }) => {
+                next(&family.dtype, family.shape(indices[at] as usize), None)
+            }
+            Operand::Blocks(grid) => {
+                let (shape, strides) = shape_and_strides(&grid.get().layout.nth(at));
+                next(&grid.get().dtype, shape, Some(&strides))
+            }
             Operand::List(_, tiles) => {
-                let arrays: PyResult<Vec<_>> = tiles.iter().map(|tile| array(&tile.family, tile.index)).collect();
+                let array = |Tile { family, index }: &Tile| next(&family.dtype, family.shape(*index), None);
+                let arrays: PyResult<Vec<_>> = tiles.iter().map(array).collect();
                 Ok(PyList::new(py, arrays?)?.into_any())
             }
             Operand::Absent => Ok(py.None().into_bound(py)),

@@ -1,6 +1,7 @@
 //! Grids with halos.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use ledgerline::grid::{self, Block, Layout};
@@ -8,11 +9,12 @@ use ledgerline::raw::{Access, TileId, View};
 use ledgerline::{Arg, Flow, Placement, Pod, Result};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use smallvec::SmallVec;
 
-use crate::call::{self, Call, Cells, Operands, describe};
+use crate::call::{self, Call, Cells, Operand, Operands, describe};
 use crate::kernel::Kernel;
 use crate::tiles::slices;
 use crate::views::{Axes, invoke, lend};
@@ -33,11 +35,16 @@ impl ledgerline::Accesses for Listed {
     }
 }
 
-/// A block as NumPy sees it: layers, if there are several, then rows and columns with their halos.
-fn cells<'a>(block: &Block, bytes: &'a mut [u8], dtype: &'a Py<PyArrayDescr>) -> Cells<'a> {
+/// A block's shape and strides as NumPy sees it: layers, if there are several, then rows and columns with their halos.
+pub fn shape_and_strides(block: &Block) -> (Axes, Axes) {
     let axes = |all: [usize; 3]| Axes::from_slice(&all[usize::from(block.layers == 1)..]);
     let shape = axes([block.layers, block.rows + 2 * block.halo, block.cols + 2 * block.halo]);
-    Cells { bytes, dtype, shape, strides: axes([block.stride, block.pitch(), 1]) }
+    (shape, axes([block.stride, block.pitch(), 1]))
+}
+
+fn cells<'a>(block: &Block, bytes: &'a mut [u8], dtype: &'a Py<PyArrayDescr>) -> Cells<'a> {
+    let (shape, strides) = shape_and_strides(block);
+    Cells { bytes, dtype, shape, strides }
 }
 
 /// The rows and columns of the whole grid that a block covers, with `margin` more on each side.
@@ -51,6 +58,7 @@ type Dtype = Arc<Py<PyArrayDescr>>;
 /// A grid of items of some size. Halos are only copied, so the size is all that the grid needs to know.
 trait AnyGrid: Send {
     fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype);
+    fn fill_halos(&mut self, flow: &mut Flow);
     fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()>;
     fn tile(&self, block: &Block) -> TileId;
 }
@@ -66,6 +74,10 @@ impl<T: Pod> AnyGrid for grid::Grid<T> {
         grid::Grid::sweep(self, flow, name, arguments, others, move |_, block, items, mut views| {
             shared.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &dtype)), &mut views)
         });
+    }
+
+    fn fill_halos(&mut self, flow: &mut Flow) {
+        grid::Grid::sweep(self, flow, "halo", (), |_| None::<ledgerline::Read<T>>, |(), _, _, _| ());
     }
 
     fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
@@ -111,7 +123,11 @@ pub struct Grid {
     /// The name that it was declared with.
     #[pyo3(get)]
     name: String,
-    dtype: Dtype,
+    pub dtype: Dtype,
+    /// Each block's tile.
+    pub tiles: Vec<TileId>,
+    /// Whether its cells have changed since its halos were filled.
+    halos_are_old: AtomicBool,
     /// Locked only inside the walker's calls, so never contended.
     inner: Mutex<Box<dyn AnyGrid>>,
 }
@@ -127,11 +143,27 @@ impl Grid {
             16 => build::<[u64; 2]>(flow, &plan, &dtype),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
         })?;
-        Ok(Self { walker, layout: plan.layout, name: plan.name.to_owned(), dtype, inner: Mutex::new(inner) })
+        let (name, layout) = (plan.name.to_owned(), plan.layout);
+        let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
+        Ok(Self { walker, layout, name, dtype, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
     }
 
-    pub fn tiles(&self) -> PyResult<Vec<TileId>> {
-        self.walker.quickly(|_| Ok(self.layout.blocks().map(|block| self.inner.lock().tile(&block)).collect()))
+    /// Checks that this grid's blocks cover the same cells as those of `swept`.
+    fn check_matches(&self, swept: &Grid) -> PyResult<()> {
+        let cut = |grid: &Grid| (grid.layout.cells, grid.layout.nth(0).rows, grid.layout.nth(0).cols);
+        let told = |grid: &Grid| {
+            format!("`{}` has {:?} cells in blocks of {:?}", grid.name, grid.layout.cells, grid.layout.block)
+        };
+        (cut(self) == cut(swept)).then_some(()).ok_or_else(|| {
+            PyValueError::new_err(format!("{}, and {}. A sweep's grids must be cut alike", told(swept), told(self)))
+        })
+    }
+
+    /// A sweep leaves each halo as the neighbours were before it, so readers need one more sweep that changes nothing.
+    fn renew_halos(&self, flow: &mut Flow) {
+        if self.halos_are_old.swap(false, Ordering::Relaxed) {
+            self.inner.lock().fill_halos(flow);
+        }
     }
 
     pub fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
@@ -142,15 +174,20 @@ impl Grid {
 #[pymethods]
 impl Grid {
     /// Adds one task for each block. The kernel gets the block with its halo, then the arguments as in `Kernel.map`.
+    ///
+    /// For a grid that is given as a `Read`, it gets the matching block with its halo.
     #[pyo3(signature = (kernel, /, *args, **keywords))]
     fn sweep(&self, kernel: &Kernel, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
         let (py, mut operands) = (args.py(), Operands::new());
         kernel.check_sweeps(self.dtype.bind(py))?;
         kernel.parse(args, keywords, 1, true, &mut operands)?;
         kernel.walker(&operands, Some(&self.walker))?;
+        operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(self))?;
         kernel.count(&operands, Some(self.layout.blocks().len()))?;
         let call = Arc::new(kernel.bound(py, &self.walker, operands)?);
         self.walker.patiently(py, |flow| {
+            call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow));
+            self.halos_are_old.store(true, Ordering::Relaxed);
             self.inner.lock().sweep(flow, kernel.name, call, self.dtype.clone());
             Ok(())
         })
@@ -190,7 +227,7 @@ impl Grid {
     /// The current bytes of a block without its halo, in C's order.
     fn _read<'py>(&self, py: Python<'py>, index: usize) -> PyResult<Bound<'py, PyBytes>> {
         let (block, size) = (self.layout.nth(index), self.dtype.bind(py).itemsize());
-        let tile = self.walker.patiently(py, |flow| flow.read_raw(self.inner.lock().tile(&block)))?;
+        let tile = self.walker.patiently(py, |flow| flow.read_raw(self.tiles[index]))?;
         let starts =
             (0..block.layers).flat_map(|layer| (0..block.rows as isize).map(move |row| block.at(layer, row, 0)));
         let lines: Vec<&[u8]> = starts.map(|start| &tile[start * size..][..block.cols * size]).collect();

@@ -11,6 +11,7 @@ use pyo3::types::{PyDict, PyList, PyTuple};
 
 use crate::call::{Accesses, Body, Call, Operand, Operands, describe};
 use crate::foreign::{Declared, Foreign};
+use crate::grid::Grid;
 use crate::tiles::{Array, Tile, Tiles};
 use crate::value::{Each, Value};
 use crate::walker::Walker;
@@ -96,7 +97,7 @@ impl Kernel {
 }
 
 impl Kernel {
-    /// Checks the arguments against the parameters, of which the first `given` are filled in by the caller.
+    /// Checks the arguments against the parameters, of which a sweep fills in the first `given`.
     #[inline]
     pub fn parse(
         &self,
@@ -112,11 +113,12 @@ impl Kernel {
         }
         for (index, arg) in (given..).zip(args.iter_borrowed()) {
             let operand = match self.parameters[index].1 {
+                Some(Mode::Read) if given > 0 && arg.is_instance_of::<Grid>() => Operand::Blocks(arg.extract()?),
                 Some(mode) => self.tiles(index, mode, &arg, many)?,
                 None => self.value(index, &arg, many)?,
             };
             if matches!(self.body, Body::Compiled(_)) {
-                operand.families().try_for_each(|family| self.check_dtype(index, family.dtype.bind(args.py())))?;
+                operand.sources().try_for_each(|(_, dtype)| self.check_dtype(index, dtype.bind(args.py())))?;
             }
             operands.push(operand);
         }
@@ -136,9 +138,7 @@ impl Kernel {
     pub fn walker<'a>(&self, operands: &'a [Operand], mut found: Option<&'a Arc<Walker>>) -> PyResult<&'a Arc<Walker>> {
         let mut mixed = false;
         for operand in operands {
-            operand
-                .families()
-                .for_each(|family| mixed |= !Arc::ptr_eq(found.get_or_insert(&family.walker), &family.walker));
+            operand.sources().for_each(|(walker, _)| mixed |= !Arc::ptr_eq(found.get_or_insert(walker), walker));
         }
         found.filter(|_| !mixed).ok_or_else(|| {
             PyValueError::new_err(format!("{}: a task needs at least one tile, and all from one flow", self.name))
@@ -175,6 +175,13 @@ impl Kernel {
         if let Ok(tiles) = several.or_else(|_| arg.cast::<Array>().map(|array| array.get().all())) {
             let why = "takes one tile. Use `.map` for one task a tile, or `list(tiles)` for one task on them all";
             return if many { Ok(Operand::Tiles(mode, tiles)) } else { Err(self.wrong(index, why)) };
+        }
+        if arg.is_instance_of::<Grid>() {
+            return Err(self.wrong(
+                index,
+                "is given a grid, which only a sweep takes, as a `Read`. To change two values a cell in one sweep, \
+                                           give one grid two layers",
+            ));
         }
         let is_list = arg.is_instance_of::<PyList>() || arg.is_instance_of::<PyTuple>();
         let tiles = arg.extract::<Vec<Bound<Tile>>>().ok().filter(|_| is_list && matches!(self.body, Body::Python(_)));

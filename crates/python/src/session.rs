@@ -202,7 +202,7 @@ impl Session {
     /// Declares a reduction, and returns its parts.
     fn reduction(&self, name: &str, beside: &Bound<PyAny>, shape: Vec<usize>, dtype: Dtype) -> PyResult<Array> {
         let tiles: Vec<TileId> = match beside.cast::<Grid>() {
-            Ok(grid) => self.own(&grid.get().walker).and_then(|()| grid.get().tiles())?,
+            Ok(grid) => self.own(&grid.get().walker).map(|()| grid.get().tiles.clone())?,
             Err(_) => beside.try_iter()?.map(|tile| self.id(tile?.cast::<Tile>()?.get())).collect::<PyResult<_>>()?,
         };
         let grid: Vec<usize> = beside.getattr_opt("grid")?.map_or(Ok(vec![tiles.len()]), |grid| grid.extract())?;
