@@ -12,6 +12,7 @@ use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
 
 use crate::exit::{self, bad_input};
+use crate::imports::own_modules;
 
 /// The help of the argument that [`prepare`] takes.
 pub const HELP: &str = "`tasks FILE`, `flood SCENARIO`, or your own program and its arguments";
@@ -23,7 +24,7 @@ pub struct Job {
     pub program: PathBuf,
     /// Its arguments.
     pub args: Vec<OsString>,
-    /// The files that it reads. For a user's program, these are the arguments that name files.
+    /// The files that it reads. For a user's program, these are the arguments that name files, and a script's own modules.
     pub inputs: Vec<PathBuf>,
 }
 
@@ -57,8 +58,12 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
             Err(bad_input(format!("`{name}` takes exactly one file, and options go before `{name}`")))
         }
         _ => {
-            let inputs = rest.iter().map(PathBuf::from).filter(|path| path.is_file()).collect();
-            Ok(Job { program: std::path::absolute(find(first)?)?, args: rest.to_vec(), inputs })
+            let program = std::path::absolute(find(first)?)?;
+            let mut inputs: Vec<_> = rest.iter().map(PathBuf::from).filter(|path| path.is_file()).collect();
+            if is_python(&program) {
+                inputs.extend(own_modules(&program).map_err(bad_input)?);
+            }
+            Ok(Job { program, args: rest.to_vec(), inputs })
         }
     }
 }

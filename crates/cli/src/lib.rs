@@ -6,6 +6,7 @@ mod cluster;
 pub mod connect;
 mod credentials;
 pub mod exit;
+mod imports;
 pub mod job;
 mod move_node;
 pub mod options;
@@ -19,6 +20,7 @@ mod verify;
 
 use std::ffi::OsString;
 
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Parser, Subcommand};
 
 /// Runs one sequential list of tasks across many machines.
@@ -54,9 +56,24 @@ enum Command {
     Program(program::Args),
 }
 
+/// Exits on bad usage. An `--out` after the program is the program's own, which "--out is required" doesn't explain.
+fn parse(arguments: Vec<OsString>) -> Command {
+    let mut error = match Cli::try_parse_from(&arguments) {
+        Ok(cli) => return cli.command,
+        Err(error) => error,
+    };
+    let is_out = |word: &OsString| word.as_encoded_bytes().starts_with(b"--out");
+    let lacks_out = error.get(ContextKind::InvalidArg).is_some_and(|names| names.to_string().contains("--out"));
+    if error.kind() == ErrorKind::MissingRequiredArgument && lacks_out && arguments.iter().any(is_out) {
+        let tip = "put options before the program: all that follows it is the program's own";
+        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![tip.into()]));
+    }
+    error.exit()
+}
+
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
-    let result = match Cli::parse_from(arguments).command {
+    let result = match parse(Vec::from_iter(arguments)) {
         Command::Run(args) => run::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Status(args) => status::run(args),

@@ -1,0 +1,86 @@
+//! Finds the modules that a Python script imports from its own folder. They are inputs like any other.
+//!
+//! The script is not run, and needs no Python on this machine. So imports are found by their text: one in a branch that
+//! is never taken counts, and one whose name is computed does not.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use ledgerline_cluster::host::is_python;
+use walkdir::WalkDir;
+
+/// The files in the script's folder that it imports, directly or through each other.
+pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
+    let root = script.parent().context("a script is in a folder")?;
+    let (mut found, mut unread) = (BTreeSet::new(), vec![script.to_owned()]);
+    while let Some(file) = unread.pop() {
+        let text = std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
+        for module in imports(&String::from_utf8_lossy(&text)).iter().flat_map(|name| files_of(root, name)) {
+            if module != script && found.insert(module.clone()) && is_python(&module) {
+                unread.push(module);
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The dotted names in a file's absolute imports. `from a import b` gives `a.b`, since `b` may be a module.
+fn imports(text: &str) -> Vec<String> {
+    let text = text.trim_start_matches('\u{feff}').replace("\\\r\n", " ").replace("\\\n", " ");
+    let statements = text.lines().flat_map(|line| line.split('#').take(1)).flat_map(|code| code.split([';', ':']));
+    let mut names = Vec::new();
+    for statement in statements {
+        let Some((before, list)) = statement.split_once("import ") else { continue };
+        let prefix = match before.split_whitespace().collect::<Vec<_>>()[..] {
+            [] => String::new(),
+            ["from", package] => format!("{package}."),
+            _ => continue,
+        };
+        let first_word = |item: &str| item.trim_start_matches([' ', '(']).split([' ', ')']).take(1).collect::<String>();
+        names.extend(list.split(',').map(|item| format!("{prefix}{}", first_word(item))));
+    }
+    names
+}
+
+/// A module's file, or all the code of the package that holds it. Any other folder is entered only by name.
+fn files_of(root: &Path, name: &str) -> Vec<PathBuf> {
+    let mut path = root.to_owned();
+    for step in name.split('.').take_while(|step| !step.is_empty() && !step.contains('/')) {
+        path.push(step);
+        if path.join("__init__.py").is_file() {
+            let files = WalkDir::new(path).follow_links(true).into_iter().flatten().map(|entry| entry.into_path());
+            return files.filter(|file| is_python(file) && file.is_file()).collect();
+        } else if path.with_extension("py").is_file() {
+            return vec![path.with_extension("py")];
+        }
+    }
+    Vec::new()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_imported_is_found() {
+        let root = tempfile::tempdir().unwrap();
+        let script = "\u{feff}import numpy as np, \\\r\n soil as unused\r\n# import unused\nfrom maps import (\n a)\n\
+                      if True: from loose import one as x; import ledgerline\nprint('import unused')";
+        let wanted = [
+            ("loose/one.py", ""),
+            ("maps/__init__.py", "from . import a"),
+            ("maps/a.py", "def f():\n    import units"),
+            ("soil.py", "import model, soil"),
+            ("units.py", ""),
+        ];
+        let others = [("model.py", script), ("unused.py", ""), ("loose/two.py", ""), ("ledgerline/check.py", "")];
+        for (name, text) in wanted.iter().chain(&others) {
+            let path = root.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        }
+        let found = own_modules(&root.path().join("model.py")).unwrap();
+        assert_eq!(Vec::from_iter(found), wanted.map(|(name, _)| root.path().join(name)));
+    }
+}
