@@ -1,6 +1,7 @@
 """Scripts under the installed command."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -137,8 +138,19 @@ def test_the_command_finds_its_python_and_ends_a_script_with_its_flow(scene, mon
     assert not (scene.folder / "after").exists()
 
 
+def test_a_mistake_that_ends_every_node_is_told_once_and_then_as_the_error(scene):
+    told = scene.command("run", "--nodes", 4, "--out", "out", scene.script("import no_such_module"), code=1)
+    assert told.count("Traceback") == 2 and told.rstrip().endswith("No module named 'no_such_module'")
+
+
+def test_options_after_the_program_are_pointed_out(scene):
+    assert "put options before the program" in scene.command("run", "model.py", "--out", "out", code=2)
+
+
 def test_a_submitted_script_is_fetched_loaded_and_verified(scene, monkeypatch):
-    words = [ROOT / "examples/python/cg.py", "--size", 4000, "--tile", 500]
+    # The script is one line, and its own module has to travel with it.
+    shutil.copy(ROOT / "examples/python/cg.py", "solver.py")
+    words = [scene.script("import solver"), "--size", 4000, "--tile", 500]
     with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 2, "--memory", "1GiB") as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
         monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")

@@ -30,6 +30,8 @@ pub struct Coordinator {
     pub(crate) hosts: BTreeMap<MachineId, Host>,
     pub(crate) nodes: Nodes,
     pub(crate) history: Vec<History>,
+    /// How the node that ended last did so, and its last line of output, if it had any.
+    pub(crate) last_words: Option<(String, String)>,
     pub(crate) recovery: Recovery,
     pub(crate) survey: Survey,
     pub(crate) saves: Saves,
@@ -66,6 +68,7 @@ impl Coordinator {
             hosts: BTreeMap::new(),
             nodes: Nodes::new(config.nodes, config.replay_budget),
             history: (0..config.nodes).map(|_| History::default()).collect(),
+            last_words: None,
             recovery: Recovery::default(),
             survey: Survey::default(),
             saves: Saves::new(now),

@@ -42,7 +42,7 @@ impl Coordinator {
             return;
         }
         let node = instance.node;
-        self.log(format!("{} ended: {how}", self.describe(node)));
+        self.log_exit(node, how);
         let crash = crash.as_deref().and_then(|line| line.trim_end().split_once(' '));
         match crash.and_then(|(task, kernel)| Some((task.parse().ok()?, kernel))) {
             Some((task, kernel)) => {
@@ -51,6 +51,16 @@ impl Coordinator {
             None if signalled => self.strike(node, 1, how),
             None => self.strike(node, STRIKES_FOR_AN_EXIT, how),
         }
+    }
+
+    /// A mistake in a program ends every node with one long message, which is logged once.
+    fn log_exit(&mut self, node: NodeId, how: &str) {
+        let last_words = how.split_once('\n').zip(how.rsplit_once('\n'));
+        let last_words = last_words.map(|((cause, _), (_, last))| (cause.to_owned(), last.to_owned()));
+        let repeated = last_words.as_ref().filter(|_| last_words == self.last_words);
+        let how = repeated.map_or_else(|| format!("ended: {how}"), |(_, line)| format!("ended likewise: {line}"));
+        self.log(format!("{} {how}", self.describe(node)));
+        self.last_words = last_words;
     }
 
     pub(crate) fn report(&mut self, instance: Instance, report: Report) {
@@ -181,9 +191,10 @@ impl Coordinator {
         history.strikes += weight;
         let strikes = history.strikes;
         if strikes >= self.config.restart_limit {
+            // A program that exits by itself has usually said why, and its machine is not to blame.
+            let advice = if weight == STRIKES_FOR_AN_EXIT { "" } else { " Check its machine's memory and disk." };
             self.fail(format!(
-                "{} was restarted again and again, and no task got further. The last time: {why}. \
-                 Check its log, and its machine's memory and disk",
+                "{} was restarted again and again, and no task got further.{advice} The last time: {why}",
                 self.describe(node)
             ));
         }

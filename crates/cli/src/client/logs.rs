@@ -8,7 +8,7 @@ use ledgerline_cluster::protocol::{Line, Reply, Request, RunId, unix_seconds};
 use ledgerline_core::NodeId;
 use serde_json::json;
 
-use super::{printable, printable_lines, say};
+use super::{printable, printable_entry, printable_lines, say};
 use crate::connect::{Connect, call, unexpected};
 
 const POLL: Duration = Duration::from_millis(300);
@@ -42,7 +42,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
                 true => json!({ "at": unix_seconds(*at), "printed": printed, "text": text }).to_string(),
                 false => {
                     let mark = if *printed { '|' } else { '*' };
-                    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable(text))
+                    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(text))
                 }
             })
         });

@@ -84,6 +84,11 @@ fn printable_lines(text: &str) -> String {
     text.lines().map(printable).collect::<Vec<_>>().join("\n")
 }
 
+/// Like [`printable_lines`], but indents all lines after the first, so that none passes for a new entry of a log.
+fn printable_entry(text: &str) -> String {
+    printable_lines(text).replace('\n', "\n    ")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -92,5 +97,6 @@ mod tests {
     fn control_characters_are_shown_and_other_text_is_kept() {
         assert_eq!(printable("Ærø \"1\"\ta\\b"), "Ærø \"1\"\ta\\b");
         assert_eq!(printable("a\x1b[2J\r\n\u{9b}"), r"a\u{1b}[2J\r\n\u{9b}");
+        assert_eq!(printable_entry("ended:\na\x1b\nb"), "ended:\n    a\\u{1b}\n    b");
     }
 }

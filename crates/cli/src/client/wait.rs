@@ -9,7 +9,7 @@ use ledgerline_cluster::protocol::{Request, RunId, RunView};
 use ledgerline_results::Folder;
 
 use super::logs::Tail;
-use super::{fetch, printable, run_view};
+use super::{fetch, printable, printable_entry, run_view};
 use crate::connect::Connect;
 use crate::progress::Progress;
 
@@ -51,7 +51,7 @@ async fn follow(client: &mut Client, id: RunId) -> Result<RunView> {
     let (mut progress, mut tail, mut waiting) = (Progress::default(), Tail::new(id), None);
     loop {
         let run = run_view(client, Request::Wait(id)).await?;
-        tail.next(client).await?.iter().for_each(|line| progress.log(&printable(&line.text)));
+        tail.next(client).await?.iter().for_each(|line| progress.log(&printable_entry(&line.text)));
         if run.outcome.is_some() {
             return Ok(run);
         } else if run.started.is_some() {
