@@ -26,7 +26,10 @@ class Results(Mapping[str, NDArray[Any]]):
         self._files = {str(path.relative_to(folder).with_suffix("")): path for path in sorted(folder.rglob("*.npy"))}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
-        return np.asarray(np.load(self._files[name.removesuffix(".npy")], mmap_mode="r"))
+        file = self._files.get(name.removesuffix(".npy"))
+        if file is None:
+            raise KeyError(f"{name} was not exported; {self.folder} has: {', '.join(self) or 'no arrays'}")
+        return np.asarray(np.load(file, mmap_mode="r"))
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._files)

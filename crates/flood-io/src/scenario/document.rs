@@ -107,7 +107,9 @@ impl Document {
             };
             let line = self.line_at(span.start);
             let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
-            Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{}", error.message(), hint(text)))
+            let misplaced = is_unknown_key(&error) && belongs_at_the_top(text);
+            let fix = if misplaced { ". Move it above the first [table]".to_owned() } else { hint(text) };
+            Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{fix}", error.message()))
         })
     }
 
@@ -157,6 +159,16 @@ impl Document {
 }
 
 const BACKSLASHES: &str = "A backslash between double quotes starts an escape: write paths with /";
+
+fn is_unknown_key(error: &toml::de::Error) -> bool {
+    error.message().starts_with("unknown field")
+}
+
+/// Whether a line alone would be a scenario, but for the other keys.
+fn belongs_at_the_top(line: &str) -> bool {
+    toml::from_str::<Keys>(line)
+        .is_err_and(|error| error.message().starts_with("missing field") && !line.starts_with('['))
+}
 
 /// What to do about a line that TOML refuses, if the cause is a common one.
 fn hint(line: &str) -> String {

@@ -39,6 +39,9 @@ struct Columns {
 
 pub(super) fn read(path: &Path, quantity: &Quantity) -> Result<Vec<Point>> {
     let text = text::read_lossy(path)?;
+    if text.starts_with("PK\u{3}\u{4}") {
+        return Err(Error::in_file(path, "it is a workbook or a ZIP archive. Save the sheet as CSV"));
+    }
     let separator = separator(&text);
     let rows = rows(&text, separator).map_err(|error| Error::in_file(path, error))?;
     let (columns, data) = layout(&rows, quantity).map_err(|(line, what)| Error::on_line(path, line, what))?;

@@ -71,6 +71,7 @@ fn faults_are_named_with_their_line() {
     let gauge = |name: &str, x, y| format!("[[gauge]]\nname = {name:?}\nx = {x}\ny = {y}\n");
     for (keys, words) in [
         ("maning = 0.03", "s.toml: line 3: unknown field `maning`"),
+        ("[solver]\nmanning = 0.03", "`manning = 0.03`. Move it above the first [table]"),
         ("version = 2", "line 3: this Ledgerline reads only `version = 1`"),
         ("edges = “free”", "U+201C"),
         ("manning = 0", "line 3: `manning` is 0, and must be from 0.001 to 10"),

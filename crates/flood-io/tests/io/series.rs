@@ -34,6 +34,7 @@ fn series_as_people_and_spreadsheets_save_them() {
 fn what_is_ambiguous_or_wrong_is_refused_by_line() {
     for (csv, words) in [
         ("", "no rows of numbers"),
+        ("PK\u{3}\u{4}\u{14}", "Save the sheet as CSV"),
         ("time_s,m3_s\n", "no rows of numbers"),
         ("time_s;m3_s\n0;0\n600;1.250\n", "line 3: m3_s: `1.250` could be 1.25 or 1250"),
         ("time_s,m3_s\n0,0\n600,\"1,250\"\n", "line 3: m3_s: `1,250` could be 1250 or 1.25"),
