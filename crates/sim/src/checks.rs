@@ -1,6 +1,6 @@
 //! The judges. They know the sequential run, and can look at every disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_coordinator::{Cause, Outcome, Record};
@@ -30,6 +30,8 @@ pub struct Ledger {
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
     announced: BTreeMap<(u64, u64), Micros>,
+    /// The saves whose numbers an old record has given out again. Only the second one's manifests are remembered.
+    reused: BTreeSet<(u64, u64)>,
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     /// The last save to commit, which an old record doesn't name, and its tasks.
@@ -155,8 +157,11 @@ impl World {
     }
 
     pub fn announced(&mut self, epoch: u64, number: u64) {
-        if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() && !self.ledger.registry_lied {
-            self.violation(format!("save number {number} is used twice"));
+        if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() {
+            self.ledger.reused.insert((epoch, number));
+            if !self.ledger.registry_lied {
+                self.violation(format!("save number {number} is used twice"));
+            }
         }
         self.moment(Moment::Announce);
         // This is as good a time as any for the copies that a fault may later put back.
@@ -175,7 +180,8 @@ impl World {
         }
         let Some(save) = record.save().filter(|_| new_save) else { return };
         let tasks = self.ledger.tasks_of(save);
-        self.check_nothing_redone(tasks);
+        let may_be_the_first = !committed && self.ledger.reused.contains(&(save.epoch, save.number));
+        self.check_nothing_redone(if may_be_the_first { tasks.max(record.tasks_saved()) } else { tasks });
         if committed {
             (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
         }
