@@ -9,6 +9,9 @@ use ledgerline_core::control::Status;
 
 use crate::{MachineId, Process};
 
+/// Keeping less than this for replay costs too little to be worth a save.
+const SWOLLEN_FROM: u64 = 8 << 20;
+
 /// How far an incarnation has come, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Phase {
@@ -75,6 +78,8 @@ pub(crate) struct Tally {
     pub short_of_copies: u64,
     pub idle: u64,
     pub replay_broken: u64,
+    /// Nodes whose memory is mostly versions kept for replay.
+    pub swollen: u64,
     pub near_budget: u64,
     pub tasks_done: u64,
     /// Messages sent less messages received, modulo 2^64.
@@ -96,6 +101,7 @@ impl Tally {
             (&mut self.short_of_copies, life.short_of_copies.into()),
             (&mut self.idle, (status.idle && status.unreachable.is_empty()).into()),
             (&mut self.replay_broken, status.replay_broken.into()),
+            (&mut self.swollen, (status.replay_bytes > SWOLLEN_FROM.max(status.counters.peak_memory_bytes / 2)).into()),
             (&mut self.near_budget, (status.replay_bytes > replay_budget / 2).into()),
             (&mut self.tasks_done, status.counters.tasks_done),
             (&mut self.in_flight, status.sent.wrapping_sub(status.received)),

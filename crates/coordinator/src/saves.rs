@@ -17,6 +17,8 @@ const FIRST_AFTER: Duration = Duration::from_secs(5);
 /// The bounds of the default interval. A long kernel holds a save up, and must not put off the next one for hours.
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
+/// The shortest default interval while a node's memory is mostly versions kept for replay.
+const SWOLLEN_INTERVAL: Duration = Duration::from_millis(200);
 /// The default interval, in durations of the last save. Even a save that stopped all work would cost only 5%.
 const INTERVAL_IN_SAVES: u32 = 20;
 /// The pause after a failed save. It doubles with each further one.
@@ -133,6 +135,10 @@ impl Coordinator {
         };
         // A commit frees what is kept for replay, which is worth an early save but not endless saving.
         let tally = &self.nodes.tally;
+        if self.config.save_every == SaveEvery::Auto && tally.swollen > 0 && tally.replay_broken == 0 {
+            // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
+            return Some(usual.min((cheap.unwrap_or_default() / 2).max(SWOLLEN_INTERVAL)));
+        }
         let pressed = tally.near_budget > 0 && tally.replay_broken == 0;
         Some(if pressed { usual.min(cheap.unwrap_or(usual).max(SHORTEST_INTERVAL) / 2) } else { usual })
     }
