@@ -194,6 +194,18 @@ fn replay_restarts_one_node_and_keeps_its_counters() {
 }
 
 #[test]
+fn by_default_a_save_comes_early_once_kept_versions_are_most_of_a_nodes_memory() {
+    let mut stage = Stage::new(3, 3, |config| (config.save_every, config.replay_budget) = (SaveEvery::Auto, 1 << 30));
+    stage.work(5);
+    stage.set(1, |status| (status.replay_bytes, status.counters.peak_memory_bytes) = (20 << 20, 100 << 20));
+    stage.wait(1);
+    assert_eq!(stage.announced(), None);
+    stage.set(1, |status| status.replay_bytes = 60 << 20);
+    stage.wait(1);
+    assert!(stage.announced().is_some());
+}
+
+#[test]
 fn a_gone_version_or_a_broken_replay_or_the_switch_rolls_all_back() {
     let mut stage = Stage::new(3, 3, |_| {});
     stage.say(0, Report::Gone { owner: 1, tile: 4 });
