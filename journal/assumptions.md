@@ -24,6 +24,9 @@ What came of that, in order:
 | 1 of 1,000,000 | Two failed saves, one on each side of a long stall, counted as 92 s of failing and ended the run | Time in which no save is tried doesn't count |
 | 1 of 1,000,000 | My new check. An old record used a save's number again, the run rightly went on from the larger of the two, and the check looked up the smaller | For such a number it takes the record's count |
 
+After the last of these, seeds 50,000,000 to 50,999,999 passed: 982,456 runs completed, and 17,544 stopped with every copy
+destroyed. Each of the three fresh millions before had at least one failure, so more are likely at about that rate.
+
 The test that the seeds reach "wants withdrawn" 10 times had begun to fail, with 8. The true rate was 5 in 10,000 seeds.
 Tight bounds in a sixth of the seeds gave only 10: a withdrawal needs memory that can't hold two large tiles, and nearly
 every program had a task with two. A shape of program without such tasks gives about 150.
