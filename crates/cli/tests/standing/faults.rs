@@ -106,6 +106,16 @@ fn two_leaders_in_turn_are_destroyed_for_good() {
 }
 
 #[test]
+fn a_run_so_wide_that_its_statuses_are_thinned_outlasts_its_leader() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 4 --cores 20", "--nodes 52");
+    let leader = run.cluster.leader();
+    run.cluster.kill(&[leader]);
+    run.until_going_without(leader);
+    run.finish();
+}
+
+#[test]
 fn all_machines_are_killed_at_once_and_the_founder_comes_back_empty() {
     let scene = Scene::new();
     let mut run = Held::start(&scene, "--machines 3", "--nodes 4");

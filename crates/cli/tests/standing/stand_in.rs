@@ -39,7 +39,8 @@ impl<'a> StandIn<'a> {
     /// Starts a cluster, with credentials for the modelers ana and ben.
     pub fn up(scene: &'a Scene, options: &str) -> Self {
         make_credentials(scene);
-        let up = Run::start(scene, scene.command(&format!("cluster up --dir cluster --cores 2 {options}")));
+        let cores = if options.contains("--cores") { "" } else { "--cores 2" };
+        let up = Run::start(scene, scene.command(&format!("cluster up --dir cluster {cores} {options}")));
         wait_for("the cluster to come up", || scene.path("cluster/env").exists().then_some(()));
         let list: Value = serde_json::from_slice(&fs::read(scene.path("cluster/machines.json")).unwrap()).unwrap();
         Self { scene, machines: Vec::deserialize(&list["machines"]).unwrap(), enter: Vec::new(), processes: vec![up] }
