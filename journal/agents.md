@@ -55,7 +55,21 @@ One run of 240,000 sleeping tasks of 0.1 s in a ring, saving every 2 s, at a loa
 | the second leader's load | 1 commit of 25 KB and 4,500 messages a second |
 
 Nearly all of those messages are nodes' statuses, about one to a frame. We had assumed that they would batch by themselves.
-It is the first thing to thin out for a much larger cluster.
+
+So in a run of over 50 nodes, the agent now keeps only each node's newest status, and sends them together after 2 ms for
+each of the run's nodes, or 1 s at most. A probe's answer, an unreachable peer and a real change in the replay budget go at
+once, and any other report takes its node's status along. Slowing the nodes' own reports would have been one line, but
+would have delayed those too.
+
+One such ring on 30 agents of 20 nodes, both builds at the same time, at a load average of over 100. Both were right.
+
+| | frames a second | messages a second | `run_seconds` | saves |
+| --- | --- | --- | --- | --- |
+| every status sent | 5,143 | 6,228 | 20.84 | 10 |
+| thinned | 394 | 2,019 | 20.81 | 10 |
+
+Messages still grow with nodes: each has a status a second, and its own reports for every save. Many small runs are not
+thinned at all.
 
 ## Mistakes
 
