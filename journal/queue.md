@@ -57,7 +57,7 @@ K from 0 to 16, and of counting overtakers only while nothing wide runs. None av
 worse (80 to 89%). Emptying the cluster without knowing how long that takes costs about what it gains. These variants were
 not committed. What would help is a declared length, or preempting a narrow run at its next save. Neither is built.
 
-## Where it stands
+## Widest first, on the real cluster
 
 `bench/run.py queue --seed N`: 8 stand-in machines of 4 cores, tasks that sleep 0.1 s, and the leader killed for 5 s during
 the submissions. Two or four of these ran at once, on a machine with a load average of 60 to 300. In each, all 200 runs
@@ -76,3 +76,70 @@ So the aim of 85% is met on three seeds of six, counting only time in tasks, and
 worst waits are near the whole batch's length, and in every seed they were those of the one modeler with many wide runs.
 On seed 1, starting and collecting a run took a median of 0.09 s. The old order was measured only on seed 1, where the new
 one gained nothing, so the gain rests on the model.
+
+## Small runs first, and one early drain
+
+Two things were wrong with that order. Small runs waited about a minute. And raising K from 2 to 16 had been let through by
+turning the starvation test's bound of 40 ticks into a formula of K, which came to 144 and could never fail for a larger K.
+The bound is 40 again, and no bound in those tests is computed from the queue's constants.
+
+We searched about 6,900 combinations of order, turns and reservation in a throwaway model of the benchmark's workload. It has
+staggered arrivals, a pause for the election, and runs that take 2% and 0.15 s longer than their tasks, but no machines.
+These finalists then ran on 500 seeds that the search had not seen. Waits are in seconds.
+
+| policy | busy | seeds at 85% | median wait | of small runs | their worst |
+| --- | --- | --- | --- | --- | --- |
+| oldest first, K = 2 | 78.1% | 1% | 63 | 26 | 110 |
+| oldest first, K = 8 | 81.5% | 7% | 41 | 18 | 75 |
+| widest first, K = 16 (the order above) | 85.0% | 53% | 67 | 44 | 113 |
+| widest first, K = 3 | 84.2% | 37% | 88 | 55 | 163 |
+| small first, then widest, K = 16 | 85.1% | 54% | 38 | 10 | 45 |
+| **and the widest reserves after 3 clusterfuls of narrow runs** | 86.7% | 79% | 44 | 10 | 55 |
+| the same, after 1 clusterful | 84.3% | 45% | 55 | 17 | 72 |
+| the same as the bold one, with K = 3 | 84.6% | 47% | 48 | 10 | 59 |
+| wide runs always first and reserving, then exact fits | 90.4% | 100% | 166 | 132 | 269 |
+
+We took the bold one. The last is the only one that is safely over 85%, but there small runs wait behind one person's wide
+ones. Forcing the switch does pay, provided that *any* wide run may take the freed cores: holding them for the widest alone
+gave 81% in the search. A run that is neither small nor the widest still has only the promise of K = 16.
+
+A finished run now also gives up its room while its results are copied. We expected over 1% from that. With runs of 24 nodes
+and 0.32 s back to back, the time from one start to the next went from 0.452 to 0.427 s, which is 0.4% of a typical run.
+
+## Where it stands
+
+The same benchmark and workload. Seeds 11 to 24 ran eight at once at a load average of 60 to 130, and seeds 31 to 34 four at
+once while it swung between 170 and 14. In each, all 200 runs completed once and were right.
+
+| seed | runs an hour | cores busy in a task | wait: median, worst | of runs of up to 4 nodes | longest wait for a modeler's first start |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 1,931 | 79.6% | 31.8, 352 | 4.41, 40.4 | 54.4 |
+| 12 | 2,228 | 84.8% | 35, 314 | 6.67, 51.2 | 17.4 |
+| 13 | 1,687 | 86.0% | 59.7, 407 | 9.37, 54.7 | 57.8 |
+| 14 | 2,401 | 78.6% | 32.6, 268 | 10.7, 59.1 | 39.3 |
+| 21 | 2,615 | 81.8% | 37.9, 258 | 11.9, 57.2 | 43.7 |
+| 22 | 2,073 | 81.1% | 24.4, 324 | 5.15, 44.6 | 68.7 |
+| 23 | 1,768 | 83.5% | 50.1, 380 | 19.5, 54.7 | 130 |
+| 24 | 1,831 | 79.8% | 48.9, 348 | 18, 65.8 | 74.4 |
+| 31 | 1,605 | 87.8% | 70.8, 443 | 14.2, 49.8 | 57 |
+| 32 | 2,299 | 88.7% | 33.8, 300 | 6.63, 60.7 | 149 |
+| 33 | 1,941 | 83.1% | 39.2, 333 | 11.4, 46.5 | 40.1 |
+| 34 | 1,654 | 86.2% | 50.4, 411 | 12.2, 50.6 | 37.6 |
+
+The cores were 83.4% busy on average, so **the aim of 85% is met on only four seeds of twelve**. Widest first, at a load
+average of 60 to 130, gave:
+
+| seed | runs an hour | cores busy in a task | wait: median, worst | of runs of up to 4 nodes | longest wait for a modeler's first start |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 2,005 | 82.6% | 81.4, 345 | 58.8, 134 | 40 |
+| 12 | 2,055 | 78.3% | 60.6, 314 | 49.5, 136 | 168 |
+| 13 | 1,624 | 82.8% | 73.6, 409 | 55.5, 154 | 105 |
+| 14 | 2,418 | 79.2% | 68.3, 280 | 61.3, 92 | 95.6 |
+
+So the small runs' median wait fell from 56 s to 8 s on those four seeds. The gain in busy cores, from 80.7% to 82.3%, is
+what the model says, but within the noise: two seeds gained and two lost. The new order without the early hand-over gave
+78.8% and 76.4% on seeds 11 and 12.
+
+Part of the shortfall is not the order's. In the batch of eight, tasks ran about 3.5% of the cluster's time over their sleep,
+and starting and collecting took about 7%, a third of it in runs that started in the first 15 s, around the leader's death.
+The worst wait is near the batch's length under any order, since all runs arrive at once.
