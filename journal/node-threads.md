@@ -64,3 +64,7 @@ The smaller buffer is no faster beyond the noise, but it uses less memory. The s
 An idle worker now yields between polls. On a busy machine, `ragged` on 8 nodes took 1.51, 1.16 and 1.23 s with it and
 1.65, 1.37 and 1.22 s without. That is within the noise; it stays because a poll that holds a core which the awaited
 thread needs is the worst case, and the call costs under a microsecond.
+
+The pool at first aligned 2 MiB tiles to huge pages, which seemed free. Beside StarPU, `basin` then held 3,953 MiB against
+its 2,374, for 1,647 MiB of tiles. Each 2 KiB rim that was cut between two blocks took a huge page of its own. The node's
+own count of its tiles was right all along, so only the comparison of resident memory showed it.

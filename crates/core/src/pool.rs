@@ -101,11 +101,8 @@ fn fresh(class: usize) -> usize {
     if let Some(address) = FREE[class].0.lock().cold.pop() {
         return address;
     }
-    let align = match size {
-        _ if size.is_multiple_of(HUGE_PAGE) => HUGE_PAGE,
-        WHOLE_PAGES.. => PAGE,
-        _ => ALIGN,
-    };
+    // Large blocks are not aligned to huge pages: a small block between two of them would take a whole one.
+    let align = if size >= WHOLE_PAGES { PAGE } else { ALIGN };
     let mut unused = UNUSED.lock();
     if unused.start.next_multiple_of(align) + size > unused.end {
         *unused = map(size.max(REGION), unused.end == 0);
