@@ -14,8 +14,9 @@ from .lists import Json
 from .oracle import right_results
 
 REFUSED, TILES_MISSING = 2, 3
-# A node that has been given no tile still has a save that can be out of reach.
-NO_TILES = "nodes that own no tile"
+# A node that has written no tile still has a save that can be out of reach. The error says this only of nodes
+# with no task in the save, and something else if names are lacking for another reason.
+NO_TILES = "nodes that had saved no tile"
 
 
 class Run:

@@ -124,6 +124,10 @@ impl Launch {
                 bail!("stopped by {signal}. The same command resumes the run")
             }
             Outcome::Cancelled => bail!("stopped by {signal}. A run with --state DIR could be resumed"),
+            Outcome::Failed { error, missing_tiles, .. } if self.args.state.is_some() && !missing_tiles.is_empty() => {
+                let note = "once they are back, the same command resumes the run. A new --state starts it afresh";
+                Err(exit::with_code(outcome.exit_code(), format!("{error}\nnote: {note}")))
+            }
             Outcome::Failed { error, .. } => Err(exit::with_code(outcome.exit_code(), error)),
         }
     }

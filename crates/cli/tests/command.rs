@@ -142,7 +142,7 @@ fn a_flood_on_nodes_has_the_sequential_bytes() {
 }
 
 #[test]
-fn the_trace_has_every_task_once_and_every_transfer_with_its_writer() {
+fn the_trace_has_every_task_once_on_its_owner_and_every_transfer_with_its_writer() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 50));
     let ended = scene.run("--nodes 3 --trace", scene.tasks(&list)).exact(&list);
     let events: Vec<serde_json::Value> =
@@ -151,6 +151,8 @@ fn the_trace_has_every_task_once_and_every_transfer_with_its_writer() {
     let mut tasks: Vec<_> = named("mix").collect();
     tasks.sort_by_key(|task| task["args"]["task"].as_u64());
     assert!(tasks.iter().map(|task| task["args"]["task"].as_u64().unwrap()).eq(1..=list.tasks()));
+    // The ring's tasks write its three tiles in turn, and each also reads a tile of another node.
+    tasks.iter().zip((0..3).cycle()).for_each(|(task, owner)| assert_eq!(task["pid"], owner));
     assert_eq!(named("arrival").count() as u64, ended.count("transfers"));
     for arrival in named("arrival").filter(|arrival| arrival["flow_in"] == true) {
         let writer = tasks[arrival["bind_id"].as_u64().unwrap() as usize - 1];

@@ -108,7 +108,7 @@ fn losing_an_owner_and_its_backup_names_the_tiles_the_nodes_and_what_to_do() {
     let backup = status.nodes[3].backups[0];
     run.destroy(&[&status.nodes[3], &status.nodes[backup]]);
     scene.release();
-    let ended = run.wait().failed(3, &["t3", "node 3", &format!("node {backup}"), "Bring back"]);
+    let ended = run.wait().failed(3, &["t3", "node 3", &format!("node {backup}"), "Bring back", "A new --state"]);
     assert_eq!(ended.report["missing_tiles"], serde_json::json!(["t3"]));
 }
 

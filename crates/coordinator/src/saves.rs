@@ -251,7 +251,7 @@ impl Coordinator {
             trouble.disk_since = now;
         } else if now >= trouble.since + self.config.stall_timeout.max(self.config.patience * 2) {
             self.fail(format!(
-                "{}. No save has succeeded for {} s. Free some space or mend the disk, and resume the run",
+                "{}. No save has succeeded for {} s. Free some space or mend the disk, and run it again",
                 trouble.error,
                 (now - trouble.since).as_secs()
             ));

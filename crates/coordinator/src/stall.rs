@@ -163,13 +163,17 @@ impl Coordinator {
             [] => format!("node {node} (no backup)"),
             holders => format!("node {node} (backed up by node {})", some_of(holders)),
         }));
-        let missing = match tiles.is_empty() {
-            true => "a place in the list is missing, of nodes that own no tile".into(),
-            false => format!("tiles {tiles} are missing"),
+        // An empty list alone proves nothing: a node's walk may have been cut short before it met its tiles.
+        let missing = if !tiles.is_empty() {
+            format!("tiles {tiles} are missing")
+        } else if self.stall.lacks.keys().all(|&node| self.seat(node).tasks == 0) {
+            "a place in the list is missing, of nodes that had saved no tile".into()
+        } else {
+            "tiles are missing, whose names can't be learnt without the saved values of flow.read".into()
         };
         Some(format!(
             "{missing}: no disk within reach holds the saved copy of {disks}. Bring back one of those \
-             nodes' machines or folders and resume, or run again from the start with a new state"
+             nodes' machines or folders while the run waits, or else run it again from the start"
         ))
     }
 }

@@ -24,6 +24,8 @@ struct Stage {
     nodes: BTreeMap<NodeId, Node>,
     /// The nodes that can't restore.
     doomed: Vec<NodeId>,
+    /// Whether they know the name of none of their tiles.
+    nameless: bool,
     /// The manifests that every disk holds.
     on_disks: Vec<Ack>,
     actions: Vec<Action>,
@@ -35,8 +37,8 @@ impl Stage {
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
         change(&mut config);
         let run = Coordinator::new(config.clone(), None, Time::ZERO);
-        let (nodes, doomed, on_disks, actions) = Default::default();
-        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, on_disks, actions };
+        let (nodes, doomed, nameless, on_disks, actions) = Default::default();
+        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, nameless, on_disks, actions };
         stage.connect(machines);
         stage
     }
@@ -82,7 +84,8 @@ impl Stage {
     fn obey(&mut self, node: NodeId, order: &Order) {
         match order {
             Order::Start(_) if self.doomed.contains(&node) => {
-                self.note(node, Report::Missing { tiles: vec![format!("depth-{node}")], all_answered: true });
+                let tiles = if self.nameless { vec![] } else { vec![format!("depth-{node}")] };
+                self.note(node, Report::Missing { tiles, all_answered: true });
             }
             Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
             Order::Probe(probe) => self.set(node, |status| status.probe = *probe),
@@ -281,6 +284,21 @@ fn a_double_loss_stalls_and_goes_on_if_a_disk_returns_and_otherwise_names_the_ti
         } else {
             stage.assert_failed(3, &["depth-0", "node 0 (backed up by node 2)", "Bring back"]);
         }
+    }
+}
+
+#[test]
+fn a_loss_without_names_passes_for_harmless_only_if_the_node_had_saved_no_task() {
+    for (tasks, said) in [(0, "had saved no tile"), (5, "tiles are missing")] {
+        let mut stage = Stage::new(4, 2, |config| config.stall_timeout = Duration::from_secs(60));
+        // A save is announced only after some work.
+        stage.work(5);
+        stage.wait(1);
+        stage.save(tasks);
+        (stage.doomed, stage.nameless) = (vec![0], true);
+        stage.kill(0, None);
+        stage.wait(61);
+        stage.assert_failed(3, &[said, "node 0"]);
     }
 }
 

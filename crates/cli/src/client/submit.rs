@@ -78,6 +78,11 @@ pub(super) async fn run(args: Args) -> Result<()> {
         signal = stop.heard() => bail!("stopped by {signal}: {}", doubt()),
     };
     drop(scratch);
+    if args.options.plan().nodes == 1 {
+        eprintln!(
+            "one node has no backup: the run stops if its machine is lost. Use --nodes 2 or more to survive that"
+        );
+    }
     say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() });
     if !args.wait && folder.is_none() {
         return Ok(());
