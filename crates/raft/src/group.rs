@@ -71,8 +71,15 @@ impl<M: Machine> Group<M> {
     }
 
     /// Answers another member on a [`Service::Raft`](ledgerline_wire::link::Service::Raft) link, until it closes.
+    ///
+    /// It closes the link when this member stops. Callers keep their links, and would never reach its successor.
     pub async fn serve(&self, link: Link) -> io::Result<()> {
-        self.local.serve(link).await
+        let mut status = self.status();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.stopped.is_some()) => Ok(()),
+            served = self.local.serve(link) => served,
+        }
     }
 
     /// Applies `command` on all members, and returns its reply once a majority has it on disk. Only the leader can.

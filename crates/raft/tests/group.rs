@@ -58,11 +58,12 @@ impl Cluster {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let host = Host { address: listener.local_addr().unwrap(), member: Arc::default() };
         let (member, credentials) = (host.member.clone(), self.credentials.clone());
+        // As in an agent, a link stays with the member that was open when it came.
         let handle = move |_, link| {
-            let mut member = member.subscribe();
+            let member = member.borrow().clone();
             async move {
-                let Some(group) = member.borrow_and_update().clone() else { return Ok(()) };
-                tokio::select! { biased; _ = member.changed() => Ok(()), served = group.serve(link) => served }
+                let Some(group) = member else { return Ok(()) };
+                group.serve(link).await
             }
         };
         tokio::spawn(async move { link::serve(listener, &credentials, handle).await });
@@ -178,6 +179,27 @@ async fn a_follower_points_to_the_leader_and_takes_over_when_it_is_lost() {
     cluster.start(leader).await;
     cluster.holds(leader, 2).await;
     assert_eq!(cluster.list().await, [1, 2]);
+}
+
+/// An agent opens its member again after a failed write, and its process and connections live on.
+#[tokio::test]
+async fn a_leader_reaches_followers_that_were_opened_again() {
+    let cluster = Cluster::new(5, 5).await;
+    cluster.push(1).await;
+    let leader = cluster.leader().await;
+    let followers = [1, 2, 3].map(|step| (leader + step) % 5);
+    for follower in followers {
+        cluster.stop(follower).await;
+    }
+    // They come back lacking an entry, so none of them may stand, and only this leader can get the group going.
+    drop(tokio::time::timeout(Duration::from_millis(500), cluster.group(leader).propose(2)).await);
+    for follower in followers {
+        cluster.start(follower).await;
+    }
+    cluster.push(3).await;
+    for member in 0..5 {
+        cluster.holds(member, 3).await;
+    }
 }
 
 #[tokio::test]
