@@ -143,3 +143,13 @@ what the model says, but within the noise: two seeds gained and two lost. The ne
 Part of the shortfall is not the order's. In the batch of eight, tasks ran about 3.5% of the cluster's time over their sleep,
 and starting and collecting took about 7%, a third of it in runs that started in the first 15 s, around the leader's death.
 The worst wait is near the batch's length under any order, since all runs arrive at once.
+
+To tell the load from the order, four of the worst seeds ran again, four at once, at a load average of 2 to 17. They went
+from 80.3% busy to 85.3% on average, and two of them still miss the aim.
+
+| seed | runs an hour | cores busy in a task | wait: median, worst | of runs of up to 4 nodes | longest wait for a modeler's first start |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 1,973 | 81.3% | 30.7, 352 | 11.8, 41 | 57.1 |
+| 14 | 2,683 | 87.8% | 42.1, 257 | 17.1, 60.8 | 48.9 |
+| 21 | 2,844 | 89.0% | 38.6, 241 | 20.8, 51.3 | 35.7 |
+| 22 | 2,122 | 83.0% | 29, 308 | 13.4, 46.8 | 51.8 |
