@@ -89,6 +89,21 @@ def test_a_machines_disk_fills_for_good(cluster: StandIn, net: Network, victim: 
             run.until_saved()
 
 
+def test_the_registry_comes_back_after_most_followers_disks_were_full(cluster: StandIn, net: Network) -> None:
+    small_disks(cluster, net)
+    cluster.until_whole()
+    leader = cluster.leader()
+    followers = [(leader + step) % 5 for step in (1, 2, 3)]
+    for machine in followers:
+        fill(cluster, net, machine)
+    # Each of these adds to the registry's log, whose last page has some room left.
+    admin = cluster.client("admin", patience=2)
+    assert any(admin.ask("cluster undrain", "m0")["code"] for _ in range(1000))
+    for machine in followers:
+        net.shell(f"mount -o remount,size=50% '{cluster.disk(machine)}'")
+    assert cluster.client("admin", patience=120).ask("cluster undrain", "m0")["code"] == 0
+
+
 def test_all_disks_are_full_for_a_while(cluster: StandIn, net: Network) -> None:
     small_disks(cluster, net)
     with trial(cluster, load=False) as run:

@@ -181,27 +181,6 @@ async fn a_follower_points_to_the_leader_and_takes_over_when_it_is_lost() {
     assert_eq!(cluster.list().await, [1, 2]);
 }
 
-/// An agent opens its member again after a failed write, and its process and connections live on.
-#[tokio::test]
-async fn a_leader_reaches_followers_that_were_opened_again() {
-    let cluster = Cluster::new(5, 5).await;
-    cluster.push(1).await;
-    let leader = cluster.leader().await;
-    let followers = [1, 2, 3].map(|step| (leader + step) % 5);
-    for follower in followers {
-        cluster.stop(follower).await;
-    }
-    // They come back lacking an entry, so none of them may stand, and only this leader can get the group going.
-    drop(tokio::time::timeout(Duration::from_millis(500), cluster.group(leader).propose(2)).await);
-    for follower in followers {
-        cluster.start(follower).await;
-    }
-    cluster.push(3).await;
-    for member in 0..5 {
-        cluster.holds(member, 3).await;
-    }
-}
-
 #[tokio::test]
 async fn a_leader_without_a_majority_neither_writes_nor_reads() {
     let cluster = Cluster::new(3, 3).await;
