@@ -25,7 +25,7 @@ having written any of the product, and drives only the command. [docs/promises.m
 The flood of seed 3 was a small one with rain, which declares its blocks first, so its lost node probably owned no tile
 at all. Such a node's save still holds its place in the list, and the run stalls without it. The message now says so,
 and the judge accepts an empty list of tiles with that message alone. That is the one rule that I made weaker. It would
-be better if such a node rejoined without its save.
+be better if such a node rejoined without its save. [The second check](#the-second-check) found this exception unsound.
 
 No check ever saw a wrong value, a lost or doubled run, or a fall in `tasks_saved`.
 
@@ -54,7 +54,47 @@ is cut off at 60%. Five runs of each. The target is 13 s: 12 s and half the save
 
 The tasks sleep, so this says nothing of how fast a run goes with a machine's cores gone.
 
+## The second check
+
+A second reader, who had written neither the product nor the checker, listed the promises again before reading the table.
+That added twelve rows. One is the brief's first rule, that a task runs on the owner of what it writes, which no test asserted
+directly. The trace's test now does.
+
+**The weakened rule was circular.** The error said "nodes that own no tile" whenever its list of names was empty, and the
+judge accepted an empty list with those words. So the fault of seed 3 would have passed if it had come back, and the words
+were false for a node whose walk was cut short. They now depend on the number of the node's tasks in the save. Any other
+empty list gets a message that the judge refuses.
+
+**The registry could stay leaderless for good after full disks.** `test_all_disks_are_full_for_a_while` hung once: three of
+five voters' logs had happened to need a new page. An agent opens its member again after a failed write, but old links
+stayed with the stopped member, which answered "not yet" for ever, and the leader kept reusing them. The Raft tests' host
+closed such links itself, which hid it. A member now closes its links when it stops.
+
+| test for that | before the fix | after |
+| --- | --- | --- |
+| inside the Raft crate, in three forms | passed after 4 to 86 s, probably when a call happened to dial afresh. Dropped | 1 s |
+| real agents, with three followers' disks filled | no leader in 30 s, in 6 tries of 6. Kept | a leader within 2 s, in 6 of 6 |
+
+The whole check was then repeated on commit `1ae4876`, "Test the registry's return from full disks on real agents", on one
+machine. Rounds used release builds, 6 stand-in machines, `--power` and `--faketime`. In each, one machine was destroyed and
+all lost power at once.
+
+| check | seeds | runs | faults | recoveries | result |
+| --- | --- | --- | --- | --- | --- |
+| `./check faults` | | | | | 35 tests pass |
+| rounds of 180 s, one commit earlier, with the same product code | 41, 42, 43 | 1,583 | 118 | 468 | no promise broken |
+| rounds of 180 s | 51, 52 | 860 | 86 | 270 | no promise broken |
+| a flood of 1,500 by 2,000 cells and 59,684 tasks, on 6 nodes | 61, 62 | 2 | 26 | 20 | the sequential bytes |
+| the simulator | 70,000,000 to 70,999,999 | 1,000,000 | | | **one fails**. 982,253 complete, and 17,746 stop with every copy destroyed |
+
+**Seed 70,070,943 fails, and is not fixed.** Within nine seconds, faults damage all three copies of one node's save: its
+backup loses the manifest, its folder loses one tile, and a folder that it had left on another machine loses a different
+tile. The run tries each folder in turn, and stops naming a tile. No value is wrong, and the brief allows a stop when
+an owner and its backup both fail. But the two folders together hold the whole save, so the simulator demands completion.
+A node can join its folder with its backups' disks, and never with another folder of its own. A fix needs a way to read a
+folder in which no node runs, which was too large a change to make after the last check. The simulator's rule is unchanged.
+
 ## Separate machines
 
-None of the above ran on separate machines. Four requests for them were refused, as none could be started. So how fast a run
+None of the above ran on separate machines. Five requests for them were refused, as none could be started. So how fast a run
 goes after losing a real machine is not measured.
