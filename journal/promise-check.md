@@ -57,7 +57,7 @@ The tasks sleep, so this says nothing of how fast a run goes with a machine's co
 ## The second check
 
 A second reader, who had written neither the product nor the checker, listed the promises again before reading the table.
-That added twelve rows. One is the brief's first rule, that a task runs on the owner of what it writes, which no test asserted
+That added thirteen rows. One is the brief's first rule, that a task runs on the owner of what it writes, which no test asserted
 directly. The trace's test now does.
 
 **The weakened rule was circular.** The error said "nodes that own no tile" whenever its list of names was empty, and the
@@ -82,7 +82,7 @@ all lost power at once.
 | check | seeds | runs | faults | recoveries | result |
 | --- | --- | --- | --- | --- | --- |
 | `./check faults` | | | | | 35 tests pass |
-| rounds of 180 s, one commit earlier, with the same product code | 41, 42, 43 | 1,583 | 118 | 468 | no promise broken |
+| rounds of 180 s at `67f376d`, which has the same product code | 41, 42, 43 | 1,583 | 118 | 468 | no promise broken |
 | rounds of 180 s | 51, 52 | 860 | 86 | 270 | no promise broken |
 | a flood of 1,500 by 2,000 cells and 59,684 tasks, on 6 nodes | 61, 62 | 2 | 26 | 20 | the sequential bytes |
 | the simulator | 70,000,000 to 70,999,999 | 1,000,000 | | | **one fails**. 982,253 complete, and 17,746 stop with every copy destroyed |
