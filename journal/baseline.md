@@ -36,3 +36,20 @@ On a heavily loaded machine, so these times mean little:
   counters that the lost node had last reported.
 - `pair tiles=2000 rounds=3 size=2097152 work=300000` with a 64 MiB receive buffer: the receiver's peak resident
   memory was 58 MiB.
+
+## The main job against it
+
+Missoula on 16 nodes, `run` and then `verify`, in turn on an idle Zen 3 machine, in seconds. Each pair of commits ran five
+times after one warm-up.
+
+| options | `baseline` | `1ae4876` |
+| --- | --- | --- |
+| default | 4.58, 4.81, 4.67, 4.73, 4.65 | 3.17, 3.19, 3.30, 3.26, 3.24 |
+| `--workers 1` | 3.26, 3.09, 3.03, 3.03, 3.04 | 2.72, 2.66, 2.81, 2.63, 2.67 |
+| default, at `2b4adda`, four of them just after a heavy benchmark | 4.59, 4.99, 4.88, 4.61, 5.14 | 3.91, 4.07, 3.30, 4.54, 3.52 |
+
+The default, two workers a node, is 20% slower than one there. The guess was that the idle worker's polling took half of
+the busy one's physical core. Letting a worker poll only when it is the only one awake (`state.awake_workers == 1` in
+`Node::idle`) gave 3.15 to 3.20 against 3.16 to 3.31, so that was at most a small part, and it was not kept. On a Zen 4
+machine there is no gap at all: 1.54 to 1.69 against 1.46 to 1.68. The default always ran second in its pair, so the order
+is not ruled out either. The cause is unknown.
