@@ -22,7 +22,7 @@ What came of that, in order:
 | 6 of 1,000,000 | If no save has all its copies, the number reported is a guess, and it fell | None: the limit is documented, and my new check allows that one fall. Reporting 0 would be a fall too |
 | 5 of 1,000,000 | A deadlock. The owner sent a reader to a relay that had restarted, and now waited for that reader's log | Such a relay answers `Gone` |
 | 1 of 1,000,000 | Two failed saves, one on each side of a long stall, counted as 92 s of failing and ended the run | Time in which no save is tried doesn't count |
-| 1 of 1,000,000 | My new check. An old record used a save's number again, the run rightly went on from the larger of the two, and the check looked up the smaller | For such a number it takes the record's count |
+| 1 of 1,000,000 | My new check. An old record used a save's number again, the run rightly went on from the larger of the two, and the check looked up the smaller | For such a number it takes the record's count, up to the earlier save's true total |
 
 After the last of these, seeds 50,000,000 to 50,999,999 passed: 982,456 runs completed, and 17,544 stopped with every copy
 destroyed. Each of the three fresh millions before had at least one failure, so more are likely at about that rate.

@@ -77,3 +77,19 @@ A 10 m column of water on a flat bed stops the run at over 100 m/s. I suspected 
 The stop comes after 20 s, behind the front. My reading is that cells drain while their faces keep their discharge, as
 nothing carries momentum away. I left it as a stated limit. I had first written the test to demand that this case
 complete; it now demands a physical speed from a 4 m column, and a clean stop from a 10 m one.
+
+A review found that this replacement had also dropped the bound on depth, and had moved n from 0.03 to 0.05 for the calm
+case and to 0.01 for the stop. With n = 0.03 put back, both tests failed, so what the docs said of that roughness was false:
+
+| column, m | the most that a front can reach, m/s | greatest speed at n = 0.03 | at n = 0.05 |
+| --- | --- | --- | --- |
+| 1 | 6.3 | 4.6 | 4.6 |
+| 2 | 8.9 | 6.8 | 6.5 |
+| 3 | 10.8 | 23.4 | 8.2 |
+| 4 | 12.5 | 35.5 | 9.7 |
+| 10 | 19.8 | 51.6 | 56.3 |
+
+Every one of these runs completed, and no depth exceeded the column's. **This is not fixed.** Dam breaks are outside the
+scheme, but such a run should stop, and the test for instability, 100 m/s, is too coarse to see it. A bound from the
+energy at hand, √(2g) times the root of the fall from the highest water, would be the thing to try. The docs now give the
+true limit, and the test has the depth bound again and a 2 m column at n = 0.03. Missoula's greatest speed is 8.7 m/s.

@@ -1,6 +1,6 @@
 //! The judges. They know the sequential run, and can look at every disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_coordinator::{Cause, Outcome, Record};
@@ -30,8 +30,9 @@ pub struct Ledger {
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
     announced: BTreeMap<(u64, u64), Micros>,
-    /// The saves whose numbers an old record has given out again. Only the second one's manifests are remembered.
-    reused: BTreeSet<(u64, u64)>,
+    /// The saves whose numbers an old record has given out again, with the most tasks in an earlier save of that
+    /// number. Only the last one's manifests are remembered.
+    reused: BTreeMap<(u64, u64), u64>,
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     /// The last save to commit, which an old record doesn't name, and its tasks.
@@ -158,7 +159,9 @@ impl World {
 
     pub fn announced(&mut self, epoch: u64, number: u64) {
         if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() {
-            self.ledger.reused.insert((epoch, number));
+            let earlier = self.ledger.tasks_of(SaveId { epoch, number });
+            let most = self.ledger.reused.entry((epoch, number)).or_default();
+            *most = earlier.max(*most);
             if !self.ledger.registry_lied {
                 self.violation(format!("save number {number} is used twice"));
             }
@@ -180,8 +183,8 @@ impl World {
         }
         let Some(save) = record.save().filter(|_| new_save) else { return };
         let tasks = self.ledger.tasks_of(save);
-        let may_be_the_first = !committed && self.ledger.reused.contains(&(save.epoch, save.number));
-        self.check_nothing_redone(if may_be_the_first { tasks.max(record.tasks_saved()) } else { tasks });
+        let earlier = self.ledger.reused.get(&(save.epoch, save.number)).filter(|_| !committed);
+        self.check_nothing_redone(earlier.map_or(tasks, |&earlier| tasks.max(earlier.min(record.tasks_saved()))));
         if committed {
             (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
         }

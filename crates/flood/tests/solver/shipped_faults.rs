@@ -113,8 +113,11 @@ fn column(depth_m: f64, manning: f64) -> Result<Run> {
 
 #[test]
 fn a_front_on_dry_ground_has_a_speed_that_water_can_have() {
-    let speed = greatest(column(4.0, 0.05).unwrap().map("max_speed.tif"));
-    assert!(speed < 2.0 * f64::sqrt(9.81 * 4.0), "{speed} m/s");
+    for (column_m, manning) in [(4.0, 0.05), (2.0, 0.03)] {
+        let run = column(column_m, manning).unwrap();
+        let (speed, depth) = (greatest(run.map("max_speed.tif")), greatest(run.map("max_depth.tif")));
+        assert!(speed < 2.0 * f64::sqrt(9.81 * column_m) && depth < 1.1 * column_m, "{speed} m/s, {depth} m");
+    }
 }
 
 #[test]
