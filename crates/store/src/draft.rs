@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use ledgerline_core::manifest::{Entry, Manifest};
-use ledgerline_core::{Buffer, Digest, Name, Rule, Rules};
+use ledgerline_core::{Buffer, Name, Rule, Rules};
 
 use crate::exchange::Piece;
 use crate::heap::{Blob, CHUNK, Hasher};
@@ -38,8 +38,6 @@ pub enum Content {
     Memory(Arc<Buffer>),
     /// In the spill file.
     Spilled(Arc<Spilled>),
-    /// In an earlier save on the node's own disk.
-    Saved(Digest),
 }
 
 /// A blob that is arriving in pieces.
@@ -88,7 +86,6 @@ impl Draft {
             Content::StampOnly => None,
             Content::Memory(buffer) => Some(buffer.digest()),
             Content::Spilled(spilled) => Some(spilled.digest()),
-            Content::Saved(digest) => Some(*digest),
         };
         let entry = Entry { name: item.name, stamp: item.stamp, bytes: item.bytes, digest };
         let Some(key) = Key::of(&entry).filter(|key| !self.holds(*key)) else { return Ok(entry) };
@@ -101,7 +98,7 @@ impl Draft {
                 self.scratch = scratch;
                 copied
             }
-            Content::StampOnly | Content::Saved(_) => return Err(StoreError::Damaged),
+            Content::StampOnly => return Err(StoreError::Damaged),
         };
         written.map_err(|error| self.fail(error))?;
         self.add(blob);
