@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use ledgerline_core::engine::{self, Content};
 use ledgerline_core::manifest::{Entry, Manifest};
-use ledgerline_core::{Buffer, Name, Rule, Rules};
+use ledgerline_core::{Rule, Rules};
 
 use crate::exchange::Piece;
 use crate::heap::{Blob, CHUNK, Hasher};
@@ -18,27 +19,8 @@ const GATHER_BELOW: usize = 16 << 10;
 /// While bytes arrive from another node, the disk is told to start on them after each this many.
 const WRITE_BACK_EVERY: usize = 8 << 20;
 
-/// A version that goes into a save.
-pub struct Item {
-    /// Which version.
-    pub name: Name,
-    /// Its stamp.
-    pub stamp: u64,
-    /// Its size.
-    pub bytes: u32,
-    /// Where its bytes are.
-    pub content: Content,
-}
-
-/// Where an [`Item`]'s bytes are.
-pub enum Content {
-    /// Nowhere: only the stamp is still needed.
-    StampOnly,
-    /// In memory.
-    Memory(Arc<Buffer>),
-    /// In the spill file.
-    Spilled(Arc<Spilled>),
-}
+/// A version that goes into a save, from memory or from the spill file.
+pub type Item = engine::Item<Arc<Spilled>>;
 
 /// A blob that is arriving in pieces.
 struct Arriving {
@@ -83,7 +65,7 @@ impl Draft {
     /// Writes an item's bytes unless the disk has them, and lets go of them.
     pub fn put(&mut self, item: Item) -> Result<Entry, StoreError> {
         let digest = match &item.content {
-            Content::StampOnly => None,
+            Content::Stamp => None,
             Content::Memory(buffer) => Some(buffer.digest()),
             Content::Spilled(spilled) => Some(spilled.digest()),
         };
@@ -98,7 +80,7 @@ impl Draft {
                 self.scratch = scratch;
                 copied
             }
-            Content::StampOnly => return Err(StoreError::Damaged),
+            Content::Stamp => return Err(StoreError::Damaged),
         };
         written.map_err(|error| self.fail(error))?;
         self.add(blob);

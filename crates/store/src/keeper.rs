@@ -133,8 +133,14 @@ impl Keeper {
     }
 
     /// Writes a save to the own disk and then to the backups', and reports how that went, unless a later save
-    /// supersedes it. `release` is called once with each item's index, in order, after the item has been dropped.
-    pub fn save(&self, number: u64, cut: Cut, items: Vec<Item>, release: impl FnMut(usize) + Send + 'static) {
+    /// supersedes it. Each item's pin goes to `release`, in order, once the item has been dropped.
+    pub fn save<P: Send + 'static>(
+        &self,
+        number: u64,
+        cut: Cut,
+        items: Vec<(Item, P)>,
+        release: impl FnMut(P) + Send + 'static,
+    ) {
         let disks = self.decide(|duties| duties.begin(number));
         let Caller { epoch, node, .. } = self.0.store.me;
         let entries = Vec::with_capacity(items.len());
@@ -142,11 +148,11 @@ impl Keeper {
         self.on(&self.0.writer, move |keeper| keeper.write(manifest, items, release));
     }
 
-    fn write(&self, mut manifest: Manifest, items: Vec<Item>, mut release: impl FnMut(usize)) {
+    fn write<P>(&self, mut manifest: Manifest, items: Vec<(Item, P)>, mut release: impl FnMut(P)) {
         let number = manifest.save.number;
         let mut draft = self.0.store.draft();
         let mut outcome = Ok(());
-        for (index, item) in items.into_iter().enumerate() {
+        for (item, pin) in items {
             match outcome.and_then(|()| self.still_wanted(number)) {
                 Ok(()) => outcome = draft.put(item).map(|entry| manifest.entries.push(entry)),
                 failed => {
@@ -154,7 +160,7 @@ impl Keeper {
                     drop(item);
                 }
             }
-            release(index);
+            release(pin);
         }
         self.on(&self.0.syncer, move |keeper| {
             let manifest = Arc::new(manifest);

@@ -29,7 +29,7 @@ mod spill;
 mod store;
 
 pub use copying::Copying;
-pub use draft::{Content, Draft, Item};
+pub use draft::{Draft, Item};
 pub use duties::{Action, Duties, Job};
 pub use error::{RestoreError, StoreError};
 pub use exchange::{Caller, Exchange, Piece, Request, Response, Step};

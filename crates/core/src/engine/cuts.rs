@@ -18,8 +18,6 @@ pub struct Item<S> {
     pub bytes: u32,
     /// Where its bytes are.
     pub content: Content<S>,
-    /// For bytes in memory. Release it as soon as they are written: a task may be waiting to change them.
-    pub pin: Option<Pin>,
 }
 
 /// Where a saved version's bytes are.
@@ -172,7 +170,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.actions.push_back(Action::Save { number, cut, items });
     }
 
-    fn item(&mut self, key: Key, with_bytes: bool) -> Item<S> {
+    fn item(&mut self, key: Key, with_bytes: bool) -> (Item<S>, Option<Pin>) {
         let version = &self.versions[key];
         let (name, stamp, bytes) = (version.name, version.stamp, version.bytes);
         let content = match (&version.data, &version.backing) {
@@ -182,6 +180,6 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         };
         let pin = matches!(content, Content::Memory(_)).then(|| self.lend(key));
         self.unpin(key);
-        Item { name, stamp, bytes, content, pin }
+        (Item { name, stamp, bytes, content }, pin)
     }
 }

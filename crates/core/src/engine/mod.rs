@@ -74,8 +74,8 @@ pub enum Action<K, S> {
         number: u64,
         /// Its tasks.
         cut: Cut,
-        /// Its versions.
-        items: Vec<Item<S>>,
+        /// Its versions. Release each pin as soon as its bytes are written: a task may be waiting to change them.
+        items: Vec<(Item<S>, Option<Pin>)>,
     },
     /// An owner no longer holds a version that this node needs.
     Gone {

@@ -6,9 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use ledgerline_core::Buffer;
 use ledgerline_core::control::Report;
-use ledgerline_core::engine::{Content, Item, Pin};
+use ledgerline_core::engine::Pin;
 use ledgerline_core::manifest::Cut;
-use ledgerline_store::{self as store, Spill, Spilled};
+use ledgerline_store::{Item, Spill, Spilled};
 
 use super::{Node, SMALL_STACK};
 
@@ -44,18 +44,9 @@ impl Node {
         });
     }
 
-    pub(super) fn save(&'static self, number: u64, cut: Cut, items: Vec<Item<Arc<Spilled>>>) {
-        let split = |Item { name, stamp, bytes, content, pin }| {
-            let content = match content {
-                Content::Stamp => store::Content::StampOnly,
-                Content::Memory(buffer) => store::Content::Memory(buffer),
-                Content::Spilled(spilled) => store::Content::Spilled(spilled),
-            };
-            (store::Item { name, stamp, bytes, content }, pin)
-        };
-        let (items, mut pins): (_, Vec<Option<Pin>>) = items.into_iter().map(split).unzip();
-        self.keeper.save(number, cut, items, move |index| {
-            if let Some(pin) = pins[index].take() {
+    pub(super) fn save(&'static self, number: u64, cut: Cut, items: Vec<(Item, Option<Pin>)>) {
+        self.keeper.save(number, cut, items, move |pin| {
+            if let Some(pin) = pin {
                 self.update(|state| state.engine.release(pin));
             }
         });

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_core::control::{Peer, Report};
+use ledgerline_core::engine::{Content, Item, Pin};
 use ledgerline_core::manifest::{Cut, Manifest};
-use ledgerline_core::{NodeId, SaveId, TileId, engine};
-use ledgerline_store::{Action, Caller, Content, Copying, Draft, Duties, Exchange, Item, Job};
+use ledgerline_core::{NodeId, SaveId, TileId};
+use ledgerline_store::{Action, Caller, Copying, Draft, Duties, Exchange, Job};
 use ledgerline_store::{Request, Response, RestoreError, Restoring, Session, Step, Store, StoreError};
 
 use super::tasks::{Spilled, copy};
@@ -28,7 +29,7 @@ pub enum Chore {
 
 struct Save {
     manifest: Manifest,
-    items: VecDeque<engine::Item<Spilled>>,
+    items: VecDeque<(Item<Spilled>, Option<Pin>)>,
     draft: Option<Draft>,
     outcome: Result<(), StoreError>,
 }
@@ -85,7 +86,7 @@ impl Node {
         }
     }
 
-    pub(super) fn save(&mut self, world: &mut World, number: u64, cut: Cut, items: Vec<engine::Item<Spilled>>) {
+    pub(super) fn save(&mut self, world: &mut World, number: u64, cut: Cut, items: Vec<(Item<Spilled>, Option<Pin>)>) {
         let (save, disks) = (SaveId { epoch: self.me.epoch, number }, self.keeper.duties.begin(number));
         let manifest = Manifest { save, node: self.me.node, disks, cut, entries: Vec::new() };
         self.queue(world, Write::Save(Box::new(Save { manifest, items: items.into(), draft: None, outcome: Ok(()) })));
@@ -131,11 +132,12 @@ impl Node {
 
     fn write_item(&mut self, save: &mut Save) {
         let draft = save.draft.get_or_insert_with(|| self.keeper.store.draft());
-        let Some(engine::Item { name, stamp, bytes, content, pin }) = save.items.pop_front() else { return };
+        let Some((Item { name, stamp, bytes, content }, pin)) = save.items.pop_front() else { return };
+        // The simulator has no spill file, so what is spilled reaches the store as bytes in memory.
         let content = match content {
-            engine::Content::Stamp => Content::StampOnly,
-            engine::Content::Memory(buffer) => Content::Memory(buffer),
-            engine::Content::Spilled(place) => Content::Memory(Arc::new(copy(&place))),
+            Content::Stamp => Content::Stamp,
+            Content::Memory(buffer) => Content::Memory(buffer),
+            Content::Spilled(place) => Content::Memory(Arc::new(copy(&place))),
         };
         let item = Item { name, stamp, bytes, content };
         if save.outcome.is_ok() && self.keeper.duties.is_writing(save.manifest.save.number) {

@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use ledgerline_core::control::{Launch, Peer, Report, Settings, Start};
+use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Buffer, NodeId};
 use ledgerline_store::*;
@@ -72,7 +73,7 @@ impl Node {
             |item: &Item| if let Content::Memory(buffer) = &item.content { Some(Arc::downgrade(buffer)) } else { None };
         let (pins, (release, released)): (Vec<_>, _) = (items.iter().map(pin).collect(), channel());
         let expected: Vec<_> = (0..items.len()).map(|index| (index, None)).collect();
-        self.keeper.save(number, Cut::default(), items, move |index| {
+        self.keeper.save(number, Cut::default(), items.into_iter().zip(0..).collect(), move |index: usize| {
             release.send((index, pins[index].as_ref().and_then(|pin| pin.upgrade()).map(|_| "still held"))).unwrap();
         });
         assert_eq!(std::iter::from_fn(|| released.recv_timeout(PATIENCE).ok()).collect::<Vec<_>>(), expected);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Name, NodeId, Rules, SaveId};
 use ledgerline_store::*;
