@@ -16,7 +16,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::link::{Inbox, Outbox};
+use super::codec::{Inbox, Outbox};
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the engine hears of what has arrived.

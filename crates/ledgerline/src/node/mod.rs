@@ -6,10 +6,10 @@
 //!
 //! Locks are taken in this order: the links, the walk's batch, the state.
 
+mod codec;
 mod control;
 mod crash;
 mod disk;
-mod link;
 mod links;
 mod missing;
 mod pump;
