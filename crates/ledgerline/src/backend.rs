@@ -3,8 +3,8 @@
 use ledgerline_core::TileId;
 use ledgerline_core::walk::{Group, Step, Walk};
 
+use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::outputs::Outputs;
 use crate::{Error, Result};
 
 /// A tile's declaration, less its name and recipe.
@@ -54,7 +54,7 @@ pub(crate) trait Backend: Send {
     }
 
     /// Ends the list, and delivers the results.
-    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()>;
+    fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()>;
 
     /// Ends a run that has failed.
     fn fail(&mut self, walk: &Walk, error: &Error);

@@ -6,8 +6,8 @@ use ledgerline_core::NodeId;
 use ledgerline_core::walk::Walk;
 
 use crate::backend::{Backend, Shape};
+use crate::exports::Exports;
 use crate::kernel::{Kernel, Outcome};
-use crate::outputs::Outputs;
 use crate::raw::{Access, View};
 use crate::sequential::Sequential;
 use crate::{Accesses, Arg, Error, Group, Result, Tile};
@@ -19,7 +19,7 @@ use crate::{Accesses, Arg, Error, Group, Result, Tile};
 pub struct Flow {
     pub(crate) walk: Walk,
     pub(crate) backend: Box<dyn Backend>,
-    pub(crate) outputs: Outputs,
+    pub(crate) exports: Exports,
     pub(crate) planning: bool,
     nodes: usize,
     accesses: Vec<Access>,
@@ -46,7 +46,7 @@ impl Flow {
         Self {
             walk,
             backend,
-            outputs: Outputs::of(node),
+            exports: Exports::of(node),
             planning: false,
             nodes: nodes.into(),
             accesses: Vec::new(),
@@ -58,7 +58,7 @@ impl Flow {
     /// serves the others until the run ends.
     pub fn close(mut self, outcome: Result<()>) -> Result<()> {
         let finished = self.error.take().map_or(outcome, Err);
-        let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.outputs));
+        let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.exports));
         finished.inspect_err(|error| self.backend.fail(&self.walk, error))
     }
 
@@ -149,13 +149,13 @@ impl Flow {
 
     /// Like [`Flow::write_file`], at an offset: a header for exported tiles, say.
     pub fn write_file_at(&mut self, file: &str, offset: u64, bytes: impl Into<Vec<u8>>) {
-        let written = self.outputs.write(&mut self.walk, file, offset, bytes.into());
+        let written = self.exports.write(&mut self.walk, file, offset, bytes.into());
         self.keep(written);
     }
 
     /// Adds a field to `report.json`.
     pub fn report(&mut self, key: &str, value: impl Into<serde_json::Value>) {
-        let added = self.outputs.field(key, value.into());
+        let added = self.exports.field(key, value.into());
         self.keep(added);
     }
 

@@ -9,8 +9,8 @@ use ledgerline_core::{NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::{Backend, Shape};
+use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::outputs::Outputs;
 use crate::sequential::Sequential;
 use crate::{Error, Flow, Result};
 
@@ -258,7 +258,7 @@ impl Backend for Planner {
         self.expected_seconds = seconds;
     }
 
-    fn finish(&mut self, _walk: &Walk, _outputs: &Outputs) -> Result<()> {
+    fn finish(&mut self, _walk: &Walk, _exports: &Exports) -> Result<()> {
         self.stop_at(End::List)
     }
 

@@ -15,8 +15,8 @@ pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;
 pub use crate::backend::{Shape, WaitWrapper};
 pub use crate::error::exit_code;
+pub use crate::exports::Rows;
 pub use crate::kernel::Kernel;
-pub use crate::outputs::Rows;
 pub use crate::reduce::{Op, RawReduction, folding};
 use crate::{Error, Flow, Group, Result};
 
@@ -70,12 +70,12 @@ impl Flow {
 
     /// Puts a tile's final bytes at `offset` of the result file `file`.
     pub fn export_raw(&mut self, tile: TileId, file: &str, offset: u64) -> Result<()> {
-        self.outputs.export(&mut self.walk, tile, None, file, offset)
+        self.exports.export(&mut self.walk, tile, None, file, offset)
     }
 
     /// Like [`Flow::export_raw`], for a tile that holds a rectangle of the file. The first row goes at `offset`.
     pub fn export_rows_raw(&mut self, tile: TileId, rows: Rows, file: &str, offset: u64) -> Result<()> {
-        self.outputs.export(&mut self.walk, tile, Some(rows), file, offset)
+        self.exports.export(&mut self.walk, tile, Some(rows), file, offset)
     }
 
     /// A tile's group.

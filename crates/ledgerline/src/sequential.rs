@@ -13,8 +13,8 @@ use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
 use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
 
 use crate::backend::{Backend, Shape};
+use crate::exports::Exports;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
-use crate::outputs::Outputs;
 use crate::{Error, Result};
 
 /// Names the folder for a sequential run's results.
@@ -189,9 +189,9 @@ impl Backend for Sequential {
         Ok(value.to_vec())
     }
 
-    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+    fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let summary = self.summary(walk);
-        if self.keep_files && outputs.has_files() {
+        if self.keep_files && exports.has_files() {
             self.out.get_or_insert_with(|| DEFAULT_OUT.into());
         }
         self.claim()?;
@@ -205,12 +205,12 @@ impl Backend for Sequential {
                     part.tile(tile, label, name.version, stamps[tile as usize], Digest([0; 16]))?
                 }
                 Values::Computed { tiles, .. } => {
-                    outputs.deliver_tile(&part, name, label, value(tiles, walk, tile), self.dump)?;
+                    exports.deliver_tile(&part, name, label, value(tiles, walk, tile), self.dump)?;
                     tiles[tile as usize] = None;
                 }
             }
         }
-        outputs.deliver_rest(&part, &self.reads)?;
+        exports.deliver_rest(&part, &self.reads)?;
         part.finish()?;
         folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
         Ok(())

@@ -9,8 +9,8 @@ use ledgerline_store::RestoreError;
 
 use super::{Node, Wait};
 use crate::backend::{Backend, Shape};
+use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::outputs::Outputs;
 use crate::{Error, Result};
 
 const RETRY_EVERY: Duration = Duration::from_millis(250);
@@ -103,7 +103,7 @@ impl Backend for RollCall {
         Ok(())
     }
 
-    fn finish(&mut self, _walk: &Walk, _outputs: &Outputs) -> Result<()> {
+    fn finish(&mut self, _walk: &Walk, _exports: &Exports) -> Result<()> {
         self.keep_trying()
     }
 

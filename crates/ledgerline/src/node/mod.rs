@@ -34,8 +34,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 pub(crate) use start::join;
 
 use crate::backend::WaitWrapper;
+use crate::exports::Exports;
 use crate::kernel::{Kernel, panic_message};
-use crate::outputs::Outputs;
 
 type Engine = ledgerline_core::Engine<Kernel, Arc<Spilled>>;
 
@@ -76,7 +76,7 @@ struct Node {
     progress: AtomicU32,
     /// The names of this node's tiles, ascending by number.
     names: RwLock<Vec<(TileId, String)>>,
-    delivery: OnceLock<(Outputs, PartWriter)>,
+    delivery: OnceLock<(Exports, PartWriter)>,
     trace: Option<trace::Trace>,
 }
 

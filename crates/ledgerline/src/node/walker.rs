@@ -13,8 +13,8 @@ use parking_lot::MutexGuard;
 use super::{Node, SAME_CALLS, Wait};
 use crate::backend::{Backend, Shape, WaitWrapper};
 use crate::error::is_bad_input;
+use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::outputs::Outputs;
 use crate::{Error, Result};
 
 /// The engine takes in this many of the walk's findings at a time, which pays for waking the walker.
@@ -76,16 +76,16 @@ impl Walker {
         }
     }
 
-    fn deliver(&self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+    fn deliver(&self, walk: &Walk, exports: &Exports) -> Result<()> {
         let (node, launch) = (self.node, &self.node.launch);
         let part = PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?;
-        let (outputs, part) = node.delivery.get_or_init(|| (outputs.clone(), part));
+        let (exports, part) = node.delivery.get_or_init(|| (exports.clone(), part));
         let own: Vec<TileId> = node.names.read().iter().map(|&(tile, _)| tile).collect();
         let reads = node.update(|state| {
             own.into_iter().for_each(|tile| state.engine.collect(walk.current(tile)));
             state.engine.reads().to_vec()
         });
-        outputs.deliver_rest(part, &reads)?;
+        exports.deliver_rest(part, &reads)?;
         if let Some(trace) = &node.trace {
             part.piece(&trace_share(launch.node), 0, trace.to_json(launch.node).as_bytes())?;
         }
@@ -158,7 +158,7 @@ impl Backend for Walker {
         self.node.progress.store((share.clamp(0.0, 1.0) * 1e6) as u32, Relaxed);
     }
 
-    fn finish(&mut self, walk: &Walk, outputs: &Outputs) -> Result<()> {
+    fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         self.begin();
         let node = self.node;
         let mut batch = node.batch.lock();
@@ -171,7 +171,7 @@ impl Backend for Walker {
         node.agent.report(Report::Walked(end));
         self.hand_over(batch, Some(Wait::Computed));
         node.report_computed();
-        if let Err(error) = self.deliver(walk, outputs) {
+        if let Err(error) = self.deliver(walk, exports) {
             node.disk_failed("write the results", format_args!("{error:#}"));
         }
         node.report_delivered();

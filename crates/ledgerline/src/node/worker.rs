@@ -147,9 +147,9 @@ impl Node {
     }
 
     fn deliver(&self, name: Name, buffer: &Buffer) -> Outputs {
-        let (outputs, part) = self.delivery.get().expect("tiles are collected once the part is open");
+        let (exports, part) = self.delivery.get().expect("tiles are collected once the part is open");
         let label = self.name_of(name.tile).expect("a node knows its own tiles' names");
-        if let Err(error) = outputs.deliver_tile(part, name, &label, buffer, self.launch.settings.dump) {
+        if let Err(error) = exports.deliver_tile(part, name, &label, buffer, self.launch.settings.dump) {
             self.disk_failed("write the results", format_args!("{error:#}"));
         }
         Outputs::new()

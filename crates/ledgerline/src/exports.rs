@@ -43,14 +43,14 @@ impl Rows {
 
 /// The results that this process is to write: its own tiles' exports and, on node 0, what all nodes know.
 #[derive(Clone, Default)]
-pub(crate) struct Outputs {
+pub(crate) struct Exports {
     node: NodeId,
-    exports: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
+    tiles: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
     files: Vec<(String, u64, Vec<u8>)>,
     fields: Vec<(String, Value)>,
 }
 
-impl Outputs {
+impl Exports {
     pub fn of(node: NodeId) -> Self {
         Self { node, ..Self::default() }
     }
@@ -64,7 +64,7 @@ impl Outputs {
             rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))?;
         walk.note((tile, file, offset, rows.start, rows.count, rows.bytes, rows.stride, rows.file_stride).fold(0));
         if walk.owner(tile) == self.node {
-            self.exports.entry(tile).or_default().push((file.into(), offset, rows));
+            self.tiles.entry(tile).or_default().push((file.into(), offset, rows));
         }
         Ok(())
     }
@@ -87,13 +87,13 @@ impl Outputs {
 
     /// Whether the program has asked for any file.
     pub fn has_files(&self) -> bool {
-        !(self.exports.is_empty() && self.files.is_empty())
+        !(self.tiles.is_empty() && self.files.is_empty())
     }
 
     /// Writes one of this process's tiles.
     pub fn deliver_tile(&self, part: &PartWriter, name: Name, label: &str, value: &Buffer, dump: bool) -> Result<()> {
         part.tile(name.tile, label, name.version, value.stamp(), value.digest())?;
-        for (file, offset, rows) in self.exports.get(&name.tile).into_iter().flatten() {
+        for (file, offset, rows) in self.tiles.get(&name.tile).into_iter().flatten() {
             for row in 0..rows.count {
                 let bytes = &value.bytes()[rows.start + row * rows.stride..][..rows.bytes];
                 part.piece(file, offset.saturating_add(row.saturating_mul(rows.file_stride) as u64), bytes)?;
