@@ -14,6 +14,7 @@ mod plan;
 mod program;
 pub mod progress;
 mod run;
+mod scratch;
 pub mod signals;
 pub mod status;
 mod verify;

@@ -14,6 +14,7 @@ use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
 
 use crate::job::{self, Job};
+use crate::scratch::Scratch;
 use crate::{exit, options, progress};
 
 /// How long a program that needs values to go on is rehearsed, unless the command says.
@@ -41,7 +42,7 @@ pub struct Args {
 
 /// Plans the job for each node count.
 pub fn run(args: Args) -> Result<()> {
-    let scratch = tempfile::Builder::new().prefix("ledgerline-plan-").tempdir()?;
+    let scratch = Scratch::new()?;
     let job = job::prepare(&args.words, scratch.path())?;
     let (mut rehearse, mut plans) = (args.rehearse, Vec::new());
     for &nodes in &args.nodes {

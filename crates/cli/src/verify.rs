@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use ledgerline_results::{Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
 
 use crate::job::{self, Job};
+use crate::scratch::Scratch;
 
 /// How many differences are spelt out.
 const SHOWN_MAX: usize = 10;
@@ -30,7 +31,7 @@ pub struct Args {
 /// Verifies the run.
 pub fn run(args: Args) -> Result<()> {
     let dir = &args.dir;
-    let scratch = tempfile::Builder::new().prefix("ledgerline-verify-").tempdir()?;
+    let scratch = Scratch::new()?;
     let job = job::prepare(&args.words, scratch.path())?;
     let found = Results::read(dir)?;
     let reference = scratch.path().join("out");

@@ -20,6 +20,7 @@ use super::pack::{Packed, pack};
 use super::{say, wait};
 use crate::connect::{Connect, call, unexpected};
 use crate::options::Options;
+use crate::scratch::Scratch;
 use crate::signals::Stop;
 use crate::{exit, job};
 
@@ -61,7 +62,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     // Signals are caught so that the compiled list, which may be large, is removed.
     let mut stop = Stop::new()?;
-    let scratch = tempfile::Builder::new().prefix("ledgerline-submit-").tempdir()?;
+    let scratch = Scratch::new()?;
     let packed = tokio::select! {
         packed = pack_aside(&args, scratch.path()) => packed?,
         signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),

@@ -218,3 +218,40 @@ fn an_unanswered_submission_says_how_to_repeat_it() {
     submit.wait().says(1, &["SIGINT", "--token"]);
     scene.ledgerline(&format!("submit {reach} --patience 0.2 {tasks}")).says(1, &["did not answer", "--token"]);
 }
+
+#[test]
+fn killed_submissions_do_not_pile_up_in_the_temporary_space() {
+    let scene = Scene::new();
+    scene.ledgerline("credentials init keys").says(0, &[]);
+    fs::create_dir_all(scene.path("tmp/ledgerline-notes")).unwrap();
+    let lists = || {
+        let folders = fs::read_dir(scene.path("tmp")).unwrap().map(|entry| entry.unwrap().path());
+        folders.filter(|folder| folder.join("tasks.compiled").exists()).collect::<Vec<_>>()
+    };
+    let tasks = scene.tasks(&endless());
+    // Each submission is held up just after it has compiled its list.
+    let begin = || {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let reach = format!("--cluster {} --credentials keys/admin.pem", silent.local_addr().unwrap());
+        let mut command = scene.command(&format!("submit {reach} --patience 300 {tasks}"));
+        command.env("TMPDIR", scene.path("tmp"));
+        let submit = Run::start(&scene, command);
+        silent.set_nonblocking(true).unwrap();
+        (submit, wait_for("a connection", || silent.accept().ok()))
+    };
+    let end = |(submit, _held): (Run, _), how| {
+        signal(submit.pid(), how);
+        submit.wait();
+    };
+    let slow = begin();
+    let in_use = lists();
+    for _ in 0..3 {
+        end(begin(), libc::SIGKILL);
+        assert_eq!(lists().len(), 2, "only the last one that was killed has left its list");
+    }
+    end(begin(), libc::SIGINT);
+    assert_eq!(lists(), in_use);
+    end(slow, libc::SIGTERM);
+    let left: Vec<_> = fs::read_dir(scene.path("tmp")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert_eq!(left, ["ledgerline-notes"]);
+}
