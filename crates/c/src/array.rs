@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use ledgerline::raw::{Kernel, RawArray, status};
 use ledgerline::{Block, Flow, Group, Placement, Tiling};
 
-use crate::convert::{Argument, attempt, items, text, view_of};
+use crate::convert::{Argument, attempt, items, text};
 use crate::{LL_NO_TILE, ll_flow, ll_tile};
 
 /// A vector or a matrix. Tiles are numbered row by row, and so are the items in a tile. Those at the far edges are
@@ -108,8 +108,8 @@ pub unsafe extern "C" fn ll_declare_array(
             move |Block { rows, cols }: Block| {
                 let block = ll_block { row: rows.start, rows: rows.len(), col: cols.start, cols: cols.len() };
                 let arg = arg.clone();
-                Kernel::new("first value", move |views| {
-                    status(unsafe { recipe(view_of(&mut views[0]).data, &block, arg.pointer()) })
+                Kernel::recipe(move |tile: &mut [u8]| {
+                    status(unsafe { recipe(tile.as_mut_ptr().cast(), &block, arg.pointer()) })
                 })
             }
         });

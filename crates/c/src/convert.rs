@@ -42,11 +42,9 @@ impl Argument {
     }
 }
 
-pub fn view_of(view: &mut View) -> ll_view {
-    match view {
-        View::Input(bytes) => ll_view { data: bytes.as_ptr().cast_mut().cast(), bytes: bytes.len() },
-        View::Output(bytes) => ll_view { data: bytes.as_mut_ptr().cast(), bytes: bytes.len() },
-    }
+fn view_of(view: &mut View) -> ll_view {
+    let bytes = view.pointer();
+    ll_view { data: bytes.cast(), bytes: bytes.len() }
 }
 
 type Function = unsafe extern "C" fn(*const ll_view, usize, *const c_void) -> c_int;

@@ -11,7 +11,7 @@ mod results;
 use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use ledgerline::raw::{Access, Mode, Shape, fold_bytes};
+use ledgerline::raw::{Access, Kernel, Mode, Shape, fold_bytes};
 use ledgerline::{Arg, Flow, Group};
 use smallvec::SmallVec;
 
@@ -99,7 +99,7 @@ pub unsafe extern "C" fn ll_declare(
     let declare = |flow: &mut Flow| {
         let (name, arg) = unsafe { (text(name)?, items(arg.cast(), arg_bytes)?) };
         let fingerprint = fold_bytes(name.fold(recipe.is_some().into()), arg);
-        let local = || (name.to_owned(), recipe.map(|recipe| kernel_of("first value", recipe, arg)));
+        let local = || (name.to_owned(), recipe.map(|recipe| kernel_of(Kernel::RECIPE, recipe, arg)));
         flow.declare_raw(Shape { bytes, group: Group::from(group), fingerprint }, local)
     };
     unsafe { attempt(flow, declare) }.unwrap_or(LL_NO_TILE)
@@ -122,7 +122,7 @@ pub unsafe extern "C" fn ll_task(
         let kernel = kernel.with_context(|| format!("the kernel of {name} is null"))?;
         let mut accesses = SmallVec::<[Access; 8]>::new();
         for &ll_access { tile, mode } in given {
-            let known = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill].get(mode as usize).copied();
+            let known = Mode::ALL.get(mode as usize).copied();
             accesses.push(Access { tile, mode: known.with_context(|| format!("{name} has the unknown mode {mode}"))? });
         }
         flow.task_raw(name, fold_bytes(name.fold(0), arg), &accesses, || kernel_of(name, kernel, arg))

@@ -19,6 +19,13 @@ impl Buffer {
         Self { block: Block::new(bytes), stamp, digest: OnceLock::new() }
     }
 
+    /// A buffer of zeros.
+    pub fn zeros(bytes: usize, stamp: u64) -> Self {
+        let mut buffer = Self::scratch(bytes, stamp);
+        buffer.bytes_mut().fill(0);
+        buffer
+    }
+
     /// A buffer with a copy of `bytes`.
     pub fn copy_of(bytes: &[u8], stamp: u64) -> Self {
         let mut buffer = Self::scratch(bytes.len(), stamp);

@@ -16,6 +16,24 @@ pub enum View<'a> {
 }
 
 impl View<'_> {
+    /// Its bytes, to read.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            View::Input(bytes) => bytes,
+            View::Output(bytes) => bytes,
+        }
+    }
+
+    /// Its bytes, for another language. Only an output's may be written through the pointer.
+    #[inline]
+    pub fn pointer(&mut self) -> *mut [u8] {
+        match self {
+            View::Input(bytes) => std::ptr::from_ref(*bytes).cast_mut(),
+            View::Output(bytes) => *bytes,
+        }
+    }
+
     /// The same view, for a shorter time.
     #[inline]
     pub fn reborrow(&mut self) -> View<'_> {

@@ -68,6 +68,9 @@ pub enum Mode {
 }
 
 impl Mode {
+    /// Every mode, by its number.
+    pub const ALL: [Mode; 4] = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill];
+
     /// Whether the task makes a new version of the tile.
     pub fn is_output(self) -> bool {
         self != Mode::Read

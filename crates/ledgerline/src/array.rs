@@ -85,7 +85,7 @@ impl Flow {
         let recipe = Arc::new(recipe);
         let for_block = |block: Block| {
             let recipe = recipe.clone();
-            Self::recipe(move |tile: &mut [T]| recipe(block.clone(), tile))
+            Kernel::recipe(move |tile: &mut [T]| recipe(block.clone(), tile))
         };
         self.typed_array(name, tiling, placement, Some(&for_block))
     }

@@ -87,7 +87,7 @@ impl Flow {
         group: impl Into<Group>,
         recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
     ) -> Tile<T> {
-        self.declare(name.fold(1), len, group.into(), || (name.to_owned(), Some(Self::recipe(recipe))))
+        self.declare(name.fold(1), len, group.into(), || (name.to_owned(), Some(Kernel::recipe(recipe))))
     }
 
     /// Adds a task. It runs on the owner of its outputs, which must all be in one group.
@@ -170,7 +170,7 @@ impl Flow {
     }
 
     /// Declares a typed tile. `local` gives its name and recipe, on the owner alone.
-    pub(crate) fn declare<T: Pod>(
+    fn declare<T: Pod>(
         &mut self,
         fingerprint: u64,
         len: usize,
@@ -184,14 +184,6 @@ impl Flow {
             self.keep(declared.map(drop));
         }
         Tile::from_raw(id, len)
-    }
-
-    /// The kernel for a typed recipe.
-    pub(crate) fn recipe<T: Pod, R: Outcome>(recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static) -> Kernel {
-        Kernel::new("first value", move |views| match views {
-            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
-            _ => unreachable!("a recipe is handed one output"),
-        })
     }
 
     /// The error of an earlier call, if there was one.

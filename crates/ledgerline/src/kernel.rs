@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytemuck::Pod;
 use foldhash::HashMap;
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 
@@ -36,9 +37,20 @@ pub struct Kernel {
 }
 
 impl Kernel {
+    /// The name of every kernel that makes a tile's first value.
+    pub const RECIPE: &str = "first value";
+
     /// A kernel that gets one view for each access, in declared order. The audit may call it twice.
     pub fn new(name: &'static str, run: impl Fn(&mut [View]) -> Result<(), String> + Send + Sync + 'static) -> Self {
         Self { name, function: Arc::new(run) }
+    }
+
+    /// The kernel that has `recipe` write a tile's first value into zeros.
+    pub fn recipe<T: Pod, R: Outcome>(recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static) -> Self {
+        Self::new(Self::RECIPE, move |views| match views {
+            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
+            _ => unreachable!("a recipe is handed one output"),
+        })
     }
 
     /// The job and its kernel, for people.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ledgerline_core::engine::log_read;
-use ledgerline_core::job::{Job, Operand, Writer};
+use ledgerline_core::job::{Job, Operand, Outputs, Writer};
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
 use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
@@ -113,17 +113,13 @@ impl Sequential {
     }
 }
 
-fn run(runner: &mut Runner, kernel: &Kernel, job: Job) -> Result<ledgerline_core::job::Outputs> {
+fn run(runner: &mut Runner, kernel: &Kernel, job: Job) -> Result<Outputs> {
     let audited = runner.audit_is_due(kernel, &job);
     Ok(runner.run(kernel, job, audited)?.0)
 }
 
 fn value<'a>(tiles: &'a mut [Option<Arc<Buffer>>], walk: &Walk, tile: TileId) -> &'a Arc<Buffer> {
-    tiles[tile as usize].get_or_insert_with(|| {
-        let mut zeros = Buffer::scratch(walk.bytes(tile), stamp::first(tile));
-        zeros.bytes_mut().fill(0);
-        Arc::new(zeros)
-    })
+    tiles[tile as usize].get_or_insert_with(|| Arc::new(Buffer::zeros(walk.bytes(tile), stamp::first(tile))))
 }
 
 impl Backend for Sequential {

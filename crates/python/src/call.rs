@@ -118,10 +118,7 @@ impl Call {
         match &self.body {
             Body::Python(function) => lend(|loan| invoke(function, loan.py, &self.arguments(at, cells, views, loan)?)),
             Body::Compiled(function) => {
-                let mut pointers = views.iter_mut().map(|view| match view {
-                    View::Input(bytes) => bytes.as_ptr().cast_mut(),
-                    View::Output(bytes) => bytes.as_mut_ptr(),
-                });
+                let mut pointers = views.iter_mut().map(|view| view.pointer().cast());
                 let passed = self.operands.iter().map(|operand| match operand {
                     Operand::Value(value) => Passed::Number(value.number),
                     Operand::Each(values) => Passed::Number(values.number(at)),

@@ -42,8 +42,7 @@ impl Kernel {
         bind: Py<PyAny>,
         compiled: Option<(usize, Vec<Declared>, bool)>,
     ) -> PyResult<Self> {
-        let modes = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill];
-        let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| modes[mode]))).collect();
+        let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| Mode::ALL[mode]))).collect();
         let body = match compiled {
             Some((address, slots, status)) => Body::Compiled(Arc::new(Foreign::new(function, address, slots, status)?)),
             None => Body::Python(function),

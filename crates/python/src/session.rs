@@ -87,12 +87,16 @@ struct Recipe {
 }
 
 impl Recipe {
+    fn of(function: Option<Py<PyAny>>, dtype: &Dtype) -> Option<Arc<Self>> {
+        function.map(|function| Arc::new(Self { function, dtype: dtype.clone().unbind() }))
+    }
+
     /// The kernel for a tile of `shape`. The function also gets the tile's `block` of an array, if it has one.
     fn kernel(self: &Arc<Self>, shape: Axes, block: Option<Block>) -> raw::Kernel {
         let recipe = self.clone();
-        raw::Kernel::new("first value", move |views| {
+        raw::Kernel::recipe(move |tile| {
             lend(|loan| {
-                let array = loan.array(&mut views[0], &recipe.dtype, &shape, None)?;
+                let array = loan.array(&mut View::Output(tile), &recipe.dtype, &shape, None)?;
                 let key = block.as_ref().map(|block| block_key(loan.py, block, shape.len())).transpose()?;
                 invoke(&recipe.function, loan.py, &[array].into_iter().chain(key).collect::<Vec<_>>())
             })
@@ -101,10 +105,6 @@ impl Recipe {
 }
 
 impl Session {
-    fn recipe(&self, function: Option<Py<PyAny>>, dtype: &Dtype) -> Option<Arc<Recipe>> {
-        function.map(|function| Arc::new(Recipe { function, dtype: dtype.clone().unbind() }))
-    }
-
     fn family(&self, name: &str, dtype: Dtype, first: TileId, grid: &[usize], cut: Cut) -> Family {
         Family { walker: self.0.clone(), name: name.into(), dtype: dtype.unbind(), first, grid: grid.into(), cut }
     }
@@ -154,7 +154,7 @@ impl Session {
             Ok(beside) => self.id(beside.get()).and_then(|id| self.0.quickly(|flow| flow.group_raw(id)))?,
             Err(_) => group.extract::<u64>()?.into(),
         };
-        let (recipe, bytes) = (self.recipe(init, &dtype), bytes_of(&shape, &dtype));
+        let (recipe, bytes) = (Recipe::of(init, &dtype), bytes_of(&shape, &dtype));
         let declared = Shape { bytes, group, fingerprint: name.fold(recipe.is_some().into()) };
         let local = || (name.to_owned(), recipe.map(|recipe| recipe.kernel(shape[..].into(), None)));
         let id = self.0.patiently(dtype.py(), |flow| flow.declare_raw(declared, local))?;
@@ -175,7 +175,7 @@ impl Session {
             (&[rows, cols], &[down, across]) => Tiling::matrix([rows, cols], [down, across]),
             _ => return Err(PyValueError::new_err("an array and its tiles have one axis each, or two each")),
         };
-        let (recipe, size, axes) = (self.recipe(init, &dtype), dtype.itemsize(), shape.len());
+        let (recipe, size, axes) = (Recipe::of(init, &dtype), dtype.itemsize(), shape.len());
         let array = self.0.patiently(dtype.py(), |flow| {
             let kernel = recipe.map(|recipe| {
                 move |block: Block| recipe.kernel([block.rows.len(), block.cols.len()][..axes].into(), Some(block))

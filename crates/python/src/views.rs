@@ -30,12 +30,10 @@ impl<'py> Loan<'py> {
         strides: Option<&[usize]>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, dtype) = (self.py, dtype.bind(self.py).clone());
-        let (data, bytes, flags) = match view {
-            View::Input(bytes) => (bytes.as_ptr().cast_mut(), bytes.len(), 0),
-            View::Output(bytes) => (bytes.as_mut_ptr(), bytes.len(), NPY_ARRAY_WRITEABLE),
-        };
+        let flags = if matches!(view, View::Output(_)) { NPY_ARRAY_WRITEABLE } else { 0 };
+        let data = view.pointer();
         let span = |strides: &[usize]| 1 + shape.iter().zip(strides).map(|(len, by)| (len - 1) * by).sum::<usize>();
-        assert!(strides.map_or(shape.iter().product(), span) * dtype.itemsize() <= bytes, "a view fits its tile");
+        assert!(strides.map_or(shape.iter().product(), span) * dtype.itemsize() <= data.len(), "a view fits its tile");
         let mut shape = Axes::from_slice(shape);
         let mut strides: Option<Axes> = strides.map(|by| by.iter().map(|by| by * dtype.itemsize()).collect());
         // SAFETY: the array lies within the buffer, as just checked. The buffer outlives it: `lend` fails the kernel

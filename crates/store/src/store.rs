@@ -66,9 +66,7 @@ impl Store {
         let absent = || io::Error::other(format!("tile {} is absent from the saved files", entry.name.tile));
         let key = Key::of(entry).ok_or_else(absent)?;
         if key.is_zeros() {
-            let mut zeros = Buffer::scratch(key.bytes as usize, entry.stamp);
-            zeros.bytes_mut().fill(0);
-            return Ok(zeros);
+            return Ok(Buffer::zeros(key.bytes as usize, entry.stamp));
         }
         self.shelf(owner).likeliest(key).ok_or_else(absent)?.load(entry.stamp)
     }

@@ -32,7 +32,6 @@ const TILE: u8 = 0;
 const MANY_ACCESSES: u8 = u8::MAX;
 const NUMBER_WIDTHS: [usize; 4] = [0, 2, 4, 8];
 const NUMBER_MASKS: [u64; 4] = [0, u16::MAX as u64, u32::MAX as u64, u64::MAX];
-const MODES: [Mode; 4] = [Mode::Read, Mode::Update, Mode::Write, Mode::Fill];
 
 /// A tile's declaration, with its defaults filled in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,7 +200,7 @@ impl Entries<'_> {
         let mask = u64::MAX >> (64 - 8 * width);
         for (index, access) in self.accesses[..count].iter_mut().enumerate() {
             let packed = word(rest, index * width)? & mask;
-            *access = Access { tile: (packed >> 2) as TileId, mode: MODES[packed as usize & 3] };
+            *access = Access { tile: (packed >> 2) as TileId, mode: Mode::ALL[packed as usize & 3] };
         }
         Ok(Some(Entry::Task(mix, &self.accesses[..count])))
     }

@@ -42,10 +42,7 @@ impl Mix {
     pub fn run(self, inputs: usize, views: &mut [View]) {
         let mut hash = scramble(self.arg);
         for view in &views[..inputs] {
-            let words: &[u64] = cast_slice(match view {
-                View::Input(bytes) => bytes,
-                View::Output(bytes) => bytes,
-            });
+            let words: &[u64] = cast_slice(view.bytes());
             hash = scramble(scramble(hash ^ u64::from_le(words[0])) ^ fold(words));
         }
         black_box((0..self.work).fold(hash, |scratch, _| scramble(scratch)));

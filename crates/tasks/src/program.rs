@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ledgerline::raw::{Kernel, Shape, View};
+use ledgerline::raw::{Kernel, Shape};
 use ledgerline::{Flow, Result};
 
 use crate::{Entry, List, Tile, mix};
@@ -32,10 +32,6 @@ pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
 fn declare(flow: &mut Flow, tile: Tile) -> Result<()> {
     let Tile { name, bytes, group, seed } = tile;
     let shape = Shape { bytes: bytes as usize, group: group.into(), fingerprint: tile.fingerprint() };
-    let recipe = move |views: &mut [View]| {
-        let [View::Output(bytes)] = views else { unreachable!("a recipe is handed one output") };
-        mix::start(bytemuck::cast_slice_mut(bytes), seed);
-        Ok(())
-    };
-    flow.declare_raw(shape, || (name.to_owned(), Some(Kernel::new("first value", recipe)))).map(drop)
+    let recipe = move |words: &mut [u64]| mix::start(words, seed);
+    flow.declare_raw(shape, || (name.to_owned(), Some(Kernel::recipe(recipe)))).map(drop)
 }
