@@ -50,6 +50,9 @@ impl Placement {
 
     /// The group of each tile of a `grid` of tiles, row by row. Only the groups' nodes depend on `nodes`.
     pub fn groups(&self, grid: [usize; 2], nodes: usize) -> Result<Vec<Group>> {
+        if grid.contains(&0) {
+            return Ok(Vec::new());
+        }
         let places = (0..grid[0]).flat_map(|i| (0..grid[1]).map(move |j| (i, j)));
         let (kind, owners) = match &self.0 {
             Rule::ByHand(group) => return Ok(places.map(|(i, j)| group(i, j)).collect()),
@@ -182,5 +185,12 @@ mod tests {
         assert!(refusal(Placement::weighted([1.0, f64::NAN])).contains("cost 1"));
         assert!(refusal(Placement::weighted([0.0, 0.0])).contains("add up to 0"));
         assert!(refusal(Placement::block_cyclic(0)).contains("at least 1"));
+    }
+
+    #[test]
+    fn a_grid_without_tiles_has_no_groups() {
+        for grid in [[0, 0], [0, 3], [3, 0]] {
+            assert_eq!(Placement::blocks().groups(grid, 4).unwrap(), []);
+        }
     }
 }

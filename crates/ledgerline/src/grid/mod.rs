@@ -64,9 +64,8 @@ impl<T: Pod> Grid<T> {
         value: impl Fn(isize, isize) -> T + Clone + Send + Sync + 'static,
     ) -> Self {
         let mut grid = Self::empty(flow, name, layout);
-        if grid.places.is_empty() {
-            return grid;
-        }
+        // A layout that is refused leaves an empty one in its place.
+        let layout = grid.layout;
         let groups = layout.groups(&Placement::blocks(), flow.nodes()).expect("this placement suits every grid");
         for (block, group) in layout.blocks().zip(groups) {
             let (value, halo) = (value.clone(), block.halo as isize);
