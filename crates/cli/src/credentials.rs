@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use ledgerline_wire::credentials::{Credentials, Role};
 
 use crate::exit::bad_input;
+use crate::text::say;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -49,11 +50,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
             let path = out.unwrap_or_else(|| credentials.with_file_name(format!("{name}.pem")));
             refuse_existing(&path)?;
             modeler.save(&path)?;
-            println!("{}: give this to {name}, and to nobody else", path.display());
+            say(format_args!("{}: give this to {name}, and to nobody else", path.display()))?;
             Ok(())
         }
         Action::Show { file } => {
-            println!("{}", Credentials::load(&file).map_err(bad_input)?.role());
+            say(Credentials::load(&file).map_err(bad_input)?.role())?;
             Ok(())
         }
     }
@@ -67,8 +68,11 @@ fn init(dir: &Path) -> Result<()> {
     let admin = Credentials::new_cluster()?;
     admin.save(&admin_file)?;
     admin.issue(Role::Machine)?.save(&machine_file)?;
-    println!("{}: keep this safe. It manages the cluster, and makes modelers' credentials", admin_file.display());
-    println!("{}: copy this to every machine, for its agent", machine_file.display());
+    say(format_args!(
+        "{}: keep this safe. It manages the cluster, and makes modelers' credentials",
+        admin_file.display()
+    ))?;
+    say(format_args!("{}: copy this to every machine, for its agent", machine_file.display()))?;
     Ok(())
 }
 

@@ -1,30 +1,22 @@
 //! Exit codes. A subcommand returns an [`anyhow::Result`], and marks the errors that don't mean 1.
 
 use std::fmt;
+use std::process::ExitStatus;
 
 /// Any failure without a code of its own.
 pub const FAILED: u8 = 1;
 /// Bad input or usage.
 pub const BAD_INPUT: u8 = 2;
-/// Tiles are missing.
-pub const MISSING_TILES: u8 = 3;
 
 pub(crate) const HELP: &str = "Exit codes: 0 complete, 2 bad input or usage, 3 tiles are missing, 1 any other failure.";
 
 /// An error that sets the exit code.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
 struct Coded {
     code: u8,
     message: String,
 }
-
-impl fmt::Display for Coded {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for Coded {}
 
 /// An error that ends the command with `code`. With an empty message nothing is printed.
 pub fn with_code(code: u8, message: impl fmt::Display) -> anyhow::Error {
@@ -34,6 +26,11 @@ pub fn with_code(code: u8, message: impl fmt::Display) -> anyhow::Error {
 /// An error in the user's input or usage: `.map_err(exit::bad_input)?`.
 pub fn bad_input(message: impl fmt::Display) -> anyhow::Error {
     with_code(BAD_INPUT, message)
+}
+
+/// The error for a program that has ended with `status`. If it blames its input, so does the command.
+pub fn like_program(status: ExitStatus, message: impl fmt::Display) -> anyhow::Error {
+    with_code(if status.code() == Some(BAD_INPUT.into()) { BAD_INPUT } else { FAILED }, message)
 }
 
 /// The exit code that `error` stands for.

@@ -40,8 +40,7 @@ impl Job {
     pub fn run_alone(&self, command: &mut Command, upshot: &str) -> Result<()> {
         let status = command.status().with_context(|| format!("can't start {}", self.program.display()))?;
         if !status.success() {
-            let code = if status.code() == Some(exit::BAD_INPUT.into()) { exit::BAD_INPUT } else { exit::FAILED };
-            return Err(exit::with_code(code, format!("{upshot}: the sequential run failed ({status})")));
+            return Err(exit::like_program(status, format!("{upshot}: the sequential run failed ({status})")));
         }
         Ok(())
     }

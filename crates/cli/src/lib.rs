@@ -1,22 +1,26 @@
 //! The `ledgerline` command. Each subcommand has one file, with its `Args` and a `run` function.
 
+// `println!` panics when its reader has left, so `text::say` is used instead.
+#![warn(clippy::print_stdout)]
+
 mod agent;
 mod client;
 mod cluster;
-pub mod connect;
+mod connect;
 mod credentials;
-pub mod exit;
+mod exit;
 mod imports;
-pub mod job;
+mod job;
 mod move_node;
 pub mod options;
 mod plan;
 mod program;
-pub mod progress;
+mod progress;
 mod run;
 mod scratch;
-pub mod signals;
-pub mod status;
+mod signals;
+mod status;
+mod text;
 mod verify;
 
 use std::ffi::OsString;

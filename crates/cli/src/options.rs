@@ -41,7 +41,7 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = seconds)]
     pub stall_timeout: Duration,
     /// The share of kernel time spent rerunning tasks to check that they are deterministic, 0 to 1
-    #[arg(long, value_name = "SHARE", default_value_t = 0.005, value_parser = share)]
+    #[arg(long, value_name = "SHARE", default_value_t = ledgerline::DEFAULT_AUDIT, value_parser = share)]
     pub audit: f64,
     /// Also write each final tile's bytes to data/<tile number>.bin
     #[arg(long)]

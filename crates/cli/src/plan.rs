@@ -15,7 +15,8 @@ use ledgerline_core::names::MAX_NODES;
 
 use crate::job::{self, Job};
 use crate::scratch::Scratch;
-use crate::{exit, options, progress};
+use crate::text::{count, say, table};
+use crate::{exit, options};
 
 /// How long a program that needs values to go on is rehearsed, unless the command says.
 const REHEARSAL: Duration = Duration::from_secs(5);
@@ -54,9 +55,9 @@ pub fn run(args: Args) -> Result<()> {
         plans.push(plan);
     }
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&plans)?);
+        say(serde_json::to_string_pretty(&plans)?)?;
     } else {
-        println!("{}", plans.iter().map(|plan| describe(plan, args.each)).collect::<Vec<_>>().join("\n\n"));
+        say(plans.iter().map(|plan| describe(plan, args.each)).collect::<Vec<_>>().join("\n\n"))?;
     }
     Ok(())
 }
@@ -103,9 +104,9 @@ fn describe(plan: &Plan, each: bool) -> String {
     let row = |label: String, pick: &dyn Fn(fn(&Load) -> f64) -> f64| {
         [label].into_iter().chain(COLUMNS.map(|(_, value, show)| show(pick(value)))).collect::<Vec<_>>()
     };
-    let nodes = progress::count(plan.nodes.len() as u64, "node");
+    let nodes = count(plan.nodes.len() as u64, "node");
+    let header = Vec::from_iter([nodes.as_str()].into_iter().chain(COLUMNS.map(|(name, ..)| name)));
     let mut rows = vec![
-        [nodes].into_iter().chain(COLUMNS.map(|(name, ..)| name.to_owned())).collect(),
         row("all".into(), &all),
         row("mean".into(), &|value| all(value) / plan.nodes.len() as f64),
         row("most".into(), &most),
@@ -128,10 +129,10 @@ fn describe(plan: &Plan, each: bool) -> String {
     };
     format!(
         "{}\ncritical path: {} over {}, changing node {}\nat least {} with one worker a node, set by {bound}\n{times}{extent}",
-        progress::table(&rows),
+        table(&header, rows),
         time(path.seconds),
-        progress::count(path.tasks, "task"),
-        progress::count(path.hops, "time"),
+        count(path.tasks, "task"),
+        count(path.hops, "time"),
         time(least),
     )
 }

@@ -8,6 +8,8 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use ledgerline_coordinator::{State, View};
 use ledgerline_results::Report;
 
+use crate::text::count;
+
 /// The time between plain lines.
 const LINE_EVERY: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
@@ -103,24 +105,4 @@ pub fn summary(report: &Report) -> String {
         count(report.saves, "save"),
         count(report.recoveries, "recovery"),
     )
-}
-
-/// A number and its noun: `1 task`, `1,000 tasks`.
-pub fn count(number: u64, noun: &str) -> String {
-    match (number, noun.strip_suffix('y')) {
-        (1, _) => format!("1 {noun}"),
-        (_, Some(stem)) => format!("{} {stem}ies", HumanCount(number)),
-        (_, None) => format!("{} {noun}s", HumanCount(number)),
-    }
-}
-
-/// Rows as lines, in columns as wide as their widest cell.
-pub fn table(rows: &[Vec<String>]) -> String {
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..rows.first().map_or(0, Vec::len)).map(width).collect();
-    let line = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned()
-    };
-    rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::panic::AssertUnwindSafe;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -155,18 +155,17 @@ impl Launch {
             self.report = Report::read(out)?;
             return Ok(());
         }
-        let code = if status.code() == Some(exit::BAD_INPUT.into()) { exit::BAD_INPUT } else { exit::FAILED };
         match (signal, Report::read(out)) {
             (Some(signal), _) => bail!("stopped by {signal}"),
             // The program has printed its own error.
             (_, Ok(report)) => {
                 self.report = report;
-                Err(exit::with_code(code, ""))
+                Err(exit::like_program(status, ""))
             }
             _ if status.success() => {
                 Err(exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?")))
             }
-            _ => Err(exit::with_code(code, format!("{name} ended with {status}"))),
+            _ => Err(exit::like_program(status, format!("{name} ended with {status}"))),
         }
     }
 
@@ -183,10 +182,9 @@ impl Launch {
         if let Err(error) = self.report_failure(&error) {
             eprintln!("could not write the report: {error:#}");
         }
-        logs.iter()
-            .map(PathBuf::as_path)
-            .map(Path::display)
-            .for_each(|logs| eprintln!("the nodes' logs are in {logs}"));
+        if let Some(logs) = logs {
+            eprintln!("the nodes' logs are in {}", logs.display());
+        }
         Err(error)
     }
 

@@ -12,6 +12,7 @@ use ledgerline_results::{Report, Status, TILES_FILE, TileLine, published_files, 
 
 use crate::job::{self, Job};
 use crate::scratch::Scratch;
+use crate::text::say;
 
 /// How many differences are spelt out.
 const SHOWN_MAX: usize = 10;
@@ -55,7 +56,7 @@ pub fn run(args: Args) -> Result<()> {
         true => "the list hash, versions, stamps, digests and files are those of a sequential run",
         false => "the list hash, versions and stamps are right. --recompute checks the bytes too",
     };
-    println!("verified {} tiles after {} tasks: {checked}", found.tiles.len(), found.report.tasks);
+    say(format_args!("verified {} tiles after {} tasks: {checked}", found.tiles.len(), found.report.tasks))?;
     Ok(())
 }
 

@@ -160,3 +160,21 @@ fn the_trace_has_every_task_once_on_its_owner_and_every_transfer_with_its_writer
     }
     assert!(!scene.path("out/trace.shares").exists());
 }
+
+#[test]
+fn a_reader_that_leaves_early_is_no_failure_and_a_full_disk_is() {
+    let scene = Scene::new();
+    fs::write(scene.path("list.jsonl"), r#"{"tile": "a", "bytes": 8}"#).unwrap();
+    scene.run("--nodes 1 --state state", "tasks list.jsonl").complete();
+    let lines = ["plan --nodes 2 tasks list.jsonl", "verify out tasks list.jsonl", "status --state state"];
+    for line in lines.into_iter().chain(["credentials init keys", "credentials show keys/admin.pem"]) {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let ended = scene.command(line).stdout(writer).output().unwrap();
+        assert!(ended.status.success(), "{line}: {}", String::from_utf8_lossy(&ended.stderr));
+    }
+    for line in lines {
+        let ended = scene.command(line).stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        assert_eq!(ended.status.code(), Some(1), "{line}: {}", String::from_utf8_lossy(&ended.stderr));
+    }
+}

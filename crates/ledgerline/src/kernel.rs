@@ -73,7 +73,7 @@ pub(crate) enum Failure {
 }
 
 /// The share of kernel time that the audit takes, unless the run says otherwise.
-pub(crate) const DEFAULT_AUDIT: f64 = 0.005;
+pub const DEFAULT_AUDIT: f64 = 0.005;
 
 /// The audit's head start, so that short runs of quick kernels are checked too.
 const FIRST_CREDIT: Duration = Duration::from_micros(100);

@@ -45,7 +45,7 @@ pub use array::Array;
 pub use bytemuck::{Pod, Zeroable};
 pub use error::{Error, Result, bad_input};
 pub use flow::Flow;
-pub use kernel::Outcome;
+pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use ledgerline_core::walk::Group;
 pub use placement::Placement;
 pub use reduce::Reduction;

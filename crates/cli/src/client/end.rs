@@ -4,9 +4,9 @@ use anyhow::Result;
 use ledgerline_cluster::protocol::{Reply, Request, RunId};
 use serde_json::json;
 
-use super::say;
 use crate::connect::{Connect, call, unexpected};
 use crate::exit;
+use crate::text::say;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -43,7 +43,7 @@ async fn for_each(args: Args, request: fn(RunId) -> Request) -> Result<()> {
             }
             Err(error) => return Err(error),
         };
-        say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") });
+        say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     }
     result
 }

@@ -11,10 +11,11 @@ use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Report};
 
-use super::{printable_lines, run_view, say};
+use super::run_view;
 use crate::connect::{Connect, call, unexpected};
 use crate::exit;
 use crate::progress::summary;
+use crate::text::{printable_lines, say};
 
 /// One stream is often slower than the client's link, and neighbouring parts are on different machines.
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -69,7 +70,7 @@ pub(super) async fn conclude(
         (None, _) => {}
     }
     if json {
-        say(run.to_json());
+        say(run.to_json())?;
     }
     let why = match outcome {
         Outcome::Complete => {

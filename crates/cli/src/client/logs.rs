@@ -8,8 +8,8 @@ use ledgerline_cluster::protocol::{Line, Reply, Request, RunId, unix_seconds};
 use ledgerline_core::NodeId;
 use serde_json::json;
 
-use super::{printable, printable_entry, printable_lines, say};
 use crate::connect::{Connect, call, unexpected};
+use crate::text::{printable, printable_entry, printable_lines, say};
 
 const POLL: Duration = Duration::from_millis(300);
 
@@ -37,20 +37,24 @@ pub(super) async fn run(args: Args) -> Result<()> {
     }
     let mut tail = Tail::new(args.run);
     loop {
-        let read = tail.next(&mut client).await?.iter().all(|Line { at, printed, text }| {
-            say(match args.json {
-                true => json!({ "at": unix_seconds(*at), "printed": printed, "text": text }).to_string(),
-                false => {
-                    let mark = if *printed { '|' } else { '*' };
-                    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(text))
-                }
-            })
-        });
-        if !read || tail.ended || !args.follow {
+        for line in tail.next(&mut client).await? {
+            if !say(describe(&line, args.json))? {
+                return Ok(());
+            }
+        }
+        if tail.ended || !args.follow {
             return Ok(());
         }
         tokio::time::sleep(POLL).await;
     }
+}
+
+fn describe(Line { at, printed, text }: &Line, json: bool) -> String {
+    if json {
+        return json!({ "at": unix_seconds(*at), "printed": printed, "text": text }).to_string();
+    }
+    let mark = if *printed { '|' } else { '*' };
+    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(text))
 }
 
 async fn show_node(client: &mut Client, id: RunId, node: NodeId, json: bool) -> Result<()> {
@@ -65,7 +69,7 @@ async fn show_node(client: &mut Client, id: RunId, node: NodeId, json: bool) -> 
         say(match json {
             true => json!({ "machine": machine, "text": text }).to_string(),
             false => format!("--- node {node} on {}\n{}", printable(&machine), printable_lines(&text)),
-        });
+        })?;
     }
     Ok(())
 }

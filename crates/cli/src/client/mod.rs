@@ -9,8 +9,6 @@ mod submit;
 mod wait;
 mod web;
 
-use std::io::Write;
-
 use anyhow::Result;
 use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{Reply, Request, RunView};
@@ -58,45 +56,5 @@ async fn run_view(client: &mut Client, request: Request) -> Result<RunView> {
     match call(client, &request).await? {
         Reply::Run(run) => Ok(*run),
         other => Err(unexpected(&other)),
-    }
-}
-
-/// Prints a line, and says whether anyone still reads: `head` may have left.
-fn say(line: impl std::fmt::Display) -> bool {
-    writeln!(std::io::stdout(), "{line}").is_ok()
-}
-
-/// Escapes control characters, so that another user's text can't steer the reader's terminal or forge a line.
-fn printable(text: &str) -> String {
-    let mut safe = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control() && character != '\t' {
-            safe.extend(character.escape_default());
-        } else {
-            safe.push(character);
-        }
-    }
-    safe
-}
-
-/// Like [`printable`], but keeps line ends.
-fn printable_lines(text: &str) -> String {
-    text.lines().map(printable).collect::<Vec<_>>().join("\n")
-}
-
-/// Like [`printable_lines`], but indents all lines after the first, so that none passes for a new entry of a log.
-fn printable_entry(text: &str) -> String {
-    printable_lines(text).replace('\n', "\n    ")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn control_characters_are_shown_and_other_text_is_kept() {
-        assert_eq!(printable("Ærø \"1\"\ta\\b"), "Ærø \"1\"\ta\\b");
-        assert_eq!(printable("a\x1b[2J\r\n\u{9b}"), r"a\u{1b}[2J\r\n\u{9b}");
-        assert_eq!(printable_entry("ended:\na\x1b\nb"), "ended:\n    a\\u{1b}\n    b");
     }
 }

@@ -7,9 +7,10 @@ use indicatif::FormattedDuration;
 use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use serde_json::Value;
 
-use super::{printable, printable_lines, run_view, say};
+use super::run_view;
 use crate::connect::{Connect, call, unexpected};
-use crate::{progress, status};
+use crate::status;
+use crate::text::{self, printable, printable_lines, say};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -29,7 +30,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     if let Some(id) = args.run {
         let run = run_view(&mut client, Request::Run(id)).await?;
-        say(if args.json { run.to_json().to_string() } else { describe(run) });
+        say(if args.json { run.to_json().to_string() } else { describe(run) })?;
         return Ok(());
     }
     let mut runs = match call(&mut client, &Request::Runs).await? {
@@ -37,7 +38,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
         other => return Err(unexpected(&other)),
     };
     runs.retain(|run| args.owner.as_ref().is_none_or(|owner| *owner == run.owner));
-    say(if args.json { Value::from_iter(runs.iter().map(RunView::to_json)).to_string() } else { table(&runs) });
+    say(if args.json { Value::from_iter(runs.iter().map(RunView::to_json)).to_string() } else { table(&runs) })?;
     Ok(())
 }
 
@@ -55,6 +56,5 @@ fn table(runs: &[RunView]) -> String {
         let name = printable(&run.waiting.as_ref().map_or(run.name.clone(), |why| format!("{} ({why})", run.name)));
         vec![run.id.to_string(), run.owner.clone(), run.state(), run.nodes.to_string(), done, time, name]
     });
-    let header = ["run", "owner", "state", "nodes", "done", "time", "name"].map(String::from).to_vec();
-    progress::table(&[header].into_iter().chain(rows).collect::<Vec<_>>())
+    text::table(&["run", "owner", "state", "nodes", "done", "time", "name"], rows)
 }

@@ -17,11 +17,12 @@ use ledgerline_wire::link::Dialer;
 use serde_json::json;
 
 use super::pack::{Packed, pack};
-use super::{say, wait};
+use super::wait;
 use crate::connect::{Connect, call, unexpected};
 use crate::options::Options;
 use crate::scratch::Scratch;
 use crate::signals::Stop;
+use crate::text::say;
 use crate::{exit, job};
 
 const UPLOADS_AT_ONCE: usize = 4;
@@ -84,7 +85,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
             "one node has no backup: the run stops if its machine is lost. Use --nodes 2 or more to survive that"
         );
     }
-    say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() });
+    say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() })?;
     if !args.wait && folder.is_none() {
         return Ok(());
     }

@@ -9,9 +9,10 @@ use ledgerline_cluster::protocol::{Request, RunId, RunView};
 use ledgerline_results::Folder;
 
 use super::logs::Tail;
-use super::{fetch, printable, printable_entry, run_view};
+use super::{fetch, run_view};
 use crate::connect::Connect;
 use crate::progress::Progress;
+use crate::text::{printable, printable_entry};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

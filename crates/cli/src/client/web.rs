@@ -8,8 +8,8 @@ use ledgerline_cluster::protocol::{Request, RunId};
 use ledgerline_cluster::web::{PATIENCE, Site};
 use tokio::net::TcpListener;
 
-use super::say;
 use crate::connect::{Connect, call};
+use crate::text::say;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -31,7 +31,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let (site, path) = Site::new(Connect { patience: PATIENCE, ..args.connect }.client()?).hidden();
     let run = args.run.map(|run| format!("#{run}")).unwrap_or_default();
     eprintln!("Open this address in a browser on this machine. It works until you press Ctrl-C.");
-    say(format_args!("http://{}{path}{run}", listener.local_addr()?));
+    say(format_args!("http://{}{path}{run}", listener.local_addr()?))?;
     loop {
         match listener.accept().await {
             Ok((socket, _)) => drop(tokio::spawn(site.clone().serve(socket))),

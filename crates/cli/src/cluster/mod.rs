@@ -3,7 +3,6 @@
 mod up;
 
 use std::fmt::Write as _;
-use std::io::Write as _;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,8 +11,8 @@ use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{ClusterView, MachineView, Reply, Request, Standing};
 
 use crate::connect::{Connect, call, unexpected};
-use crate::progress::count;
 use crate::signals::block_on;
+use crate::text::{count, say, table};
 
 /// How often a command that waits for the cluster looks at it again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
@@ -52,9 +51,7 @@ pub fn run(command: Command) -> Result<()> {
             Command::Up(args) => up::run(args).await,
             Command::Status { json, connect } => {
                 let view = look(&mut connect.client()?).await?;
-                let text = if json { serde_json::to_string(&view)? + "\n" } else { describe(&view) };
-                let _ = std::io::stdout().write_all(text.as_bytes());
-                Ok(())
+                say(if json { serde_json::to_string(&view)? } else { describe(&view) }).map(drop)
             }
             Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
             Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
@@ -98,25 +95,20 @@ fn state(machine: &MachineView) -> &'static str {
     }
 }
 
-fn describe(view: &ClusterView) -> String {
-    let width = view.machines.iter().map(|machine| machine.name.len()).max().unwrap_or(0).max(7);
-    let row = |cells: [&str; 6]| {
-        let [name, address, state, role, cores, memory] = cells;
-        format!("{name:<width$}  {address:<21}  {state:<8}  {role:<8}  {cores:>7}  {memory}\n")
+fn row(machine: &MachineView) -> Vec<String> {
+    let role = match (machine.leader, machine.voter) {
+        (true, _) => "leader",
+        (false, true) => "voter",
+        (false, false) => "",
     };
-    let mut text = row(["machine", "address", "state", "registry", "cores", "memory"]);
-    for machine in &view.machines {
-        let role = if machine.leader {
-            "leader"
-        } else if machine.voter {
-            "voter"
-        } else {
-            ""
-        };
-        let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
-        let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
-        text += &row([&machine.name, &machine.address.to_string(), state(machine), role, &cores, &memory]);
-    }
+    let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
+    let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
+    vec![machine.name.clone(), machine.address.to_string(), state(machine).into(), role.into(), cores, memory]
+}
+
+fn describe(view: &ClusterView) -> String {
+    let header = ["machine", "address", "state", "registry", "cores", "memory"];
+    let mut text = table(&header, view.machines.iter().map(row)) + "\n";
     if view.machines.iter().filter(|machine| machine.voter && machine.up).count() < 3 {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
     }
@@ -124,7 +116,7 @@ fn describe(view: &ClusterView) -> String {
         let _ = writeln!(text, "short of a second copy: {}", count(view.short_of_copies, "file"));
     }
     let load = view.load;
-    let _ = writeln!(
+    let _ = write!(
         text,
         "in this leader's {:.0} s: {} ({}), {} from agents and {} to them, {}",
         load.seconds,

@@ -18,6 +18,7 @@ use crate::connect::Connect;
 use crate::exit::bad_input;
 use crate::options::positive_bytes;
 use crate::signals::Stop;
+use crate::text::say;
 
 const LIST: &str = "machines.json";
 const FORMAT: u32 = 1;
@@ -173,7 +174,7 @@ fn announce(dir: &Path, connect: &Connect) -> Result<()> {
     let exports = format!("export LEDGERLINE_CLUSTER={cluster}\nexport LEDGERLINE_CREDENTIALS={credentials}\n");
     publish(&dir.join("env"), &exports)?;
     eprintln!("the cluster is up. To use it from another shell: . {}", quoted(dir.join("env"))?);
-    print!("{exports}");
+    say(exports.trim_end())?;
     Ok(())
 }
 
