@@ -27,7 +27,6 @@ mod shelf;
 mod space;
 mod spill;
 mod store;
-mod writer;
 
 pub use copying::Copying;
 pub use draft::{Draft, Item};
