@@ -6,12 +6,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use ledgerline_files::about;
 use ledgerline_wire::link::{Dialer, Link, Service, within};
 use tokio::sync::watch;
 
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request, disk_timeout};
 use crate::stream::{self, Fault};
-use crate::{Blob, blocking, context};
+use crate::{Blob, blocking};
 
 /// The pause before asking again when every way to a blob was busy.
 const RETRY: Duration = Duration::from_millis(30);
@@ -22,13 +23,13 @@ const REFERRALS_MAX: usize = 32;
 ///
 /// [`ErrorKind::InvalidData`] means that the file is not `blob`, so no other agent would take it either.
 pub async fn put(dialer: &Dialer, address: SocketAddr, path: &Path, blob: Blob) -> io::Result<()> {
-    let file = File::open(path).map_err(|error| context(path.display(), error))?;
+    let file = File::open(path).map_err(about(path))?;
     let mut link = dialer.dial(address, Service::Blobs).await.map_err(io::Error::other)?;
     let remote = |error| io::Error::other(format!("{address}: {error}"));
     let mut reply = link.call(&Request::Put(blob), FRAME_LIMIT, disk_timeout(blob)).await.map_err(remote)?;
     if let Reply::Go = reply {
         stream::send(&mut link, file, blob, None).await.map_err(|fault| match fault {
-            Fault::Disk(error) => context(path.display(), error),
+            Fault::Disk(error) => about(path)(error),
             Fault::Peer(error) => remote(error),
         })?;
         reply = within(disk_timeout(blob), link.recv(FRAME_LIMIT)).await.map_err(remote)?;
@@ -73,14 +74,14 @@ pub(crate) async fn download<F: Future<Output = Result<(), Fault>>>(
                     Ok((Reply::Go, link)) => match receive(link).await {
                         Ok(()) => return Ok(()),
                         Err(Fault::Disk(error)) => return Err(error),
-                        Err(Fault::Peer(error)) => context(address, error),
+                        Err(Fault::Peer(error)) => from(address, error),
                     },
                     Ok((Reply::Busy(receivers), _)) => {
                         busy = true;
                         address = fastrand::choice(receivers).unwrap_or(source);
                         continue;
                     }
-                    Ok((other, _)) => context(address, unexpected(other)),
+                    Ok((other, _)) => from(address, unexpected(other)),
                     Err(error) => error,
                 };
                 failures.push(error);
@@ -101,8 +102,12 @@ pub(crate) async fn download<F: Future<Output = Result<(), Fault>>>(
 
 async fn ask(dialer: &Dialer, address: SocketAddr, request: Request) -> io::Result<(Reply, Link)> {
     let mut link = dialer.dial(address, Service::Blobs).await?;
-    let reply = link.call(&request, FRAME_LIMIT, IDLE_TIMEOUT).await.map_err(|error| context(address, error))?;
+    let reply = link.call(&request, FRAME_LIMIT, IDLE_TIMEOUT).await.map_err(|error| from(address, error))?;
     Ok((reply, link))
+}
+
+fn from(address: SocketAddr, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{address}: {error}"))
 }
 
 fn unexpected(reply: Reply) -> io::Error {

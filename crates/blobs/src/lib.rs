@@ -13,6 +13,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use ledgerline_files::about;
 use serde::{Deserialize, Serialize};
 
 pub use client::{get, put};
@@ -31,7 +32,7 @@ impl Blob {
     /// Reads a file through, on the calling thread.
     pub fn of_file(path: &Path) -> io::Result<Self> {
         let hash = || io::Result::Ok(Self::hashed(blake3::Hasher::new().update_reader(File::open(path)?)?));
-        hash().map_err(|error| context(path.display(), error))
+        hash().map_err(about(path))
     }
 
     fn hashed(hasher: &blake3::Hasher) -> Self {
@@ -44,10 +45,6 @@ impl fmt::Display for Blob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         blake3::Hash::from(self.hash).fmt(f)
     }
-}
-
-fn context(place: impl fmt::Display, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{place}: {error}"))
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+use ledgerline_files::{about, create_durably, if_present, sync};
 use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
-use crate::{Blob, blocking, client, context};
+use crate::{Blob, blocking, client};
 
 const FAN_OUT: usize = 2;
 /// Below this size a referral costs more than the blob.
@@ -68,14 +69,13 @@ impl Store {
         let dir = std::path::absolute(dir)?;
         let (whole, drafts) = (dir.join("v1"), dir.join("drafts"));
         let prepare = || {
-            let new_folders = whole.ancestors().take_while(|folder| !folder.exists()).count();
-            fs::create_dir_all(&whole)?;
+            create_durably(&whole)?;
             // The last process may have died between naming a blob and syncing that name.
-            whole.ancestors().take(new_folders + 1).try_for_each(|folder| File::open(folder)?.sync_all())?;
-            absent_is_fine(fs::remove_dir_all(&drafts))?;
+            sync(&whole)?;
+            if_present(fs::remove_dir_all(&drafts))?;
             fs::create_dir(&drafts)
         };
-        prepare().map_err(|error| context(dir.display(), error))?;
+        prepare().map_err(about(&dir))?;
         let activities = Default::default();
         Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities })))
     }
@@ -95,10 +95,10 @@ impl Store {
         let store = self.clone();
         blocking(move || {
             let path = store.path(blob);
-            match Blob::of_file(&path) {
-                Ok(held) if held.hash == blob.hash => Ok(held == blob),
-                Ok(_) => store.remove(blob).map(|()| false),
-                Err(error) => absent_is_fine(Err(error)).map(|()| false),
+            match if_present(Blob::of_file(&path))? {
+                Some(held) if held.hash == blob.hash => Ok(held == blob),
+                Some(_) => store.remove(blob).map(|()| false),
+                None => Ok(false),
             }
         })
         .await
@@ -130,7 +130,7 @@ impl Store {
             let blob = Blob::of_file(&draft)?;
             stream::publish(draft, &store.path(blob)).map(|()| blob)
         };
-        blocking(work).await.map_err(|error| context(original.display(), error))
+        blocking(work).await.map_err(about(original))
     }
 
     /// Makes `blob` whole and synced here, from any of `sources` or from machines that are fetching it from them.
@@ -157,7 +157,7 @@ impl Store {
 
     /// Deletes `blob`, if it is held.
     pub fn remove(&self, blob: Blob) -> io::Result<()> {
-        absent_is_fine(fs::remove_file(self.path(blob)))
+        if_present(fs::remove_file(self.path(blob))).map(drop)
     }
 
     /// The blobs that are held. It blocks.
@@ -232,8 +232,4 @@ impl Store {
             activity
         })
     }
-}
-
-fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

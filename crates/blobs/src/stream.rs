@@ -5,13 +5,14 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
+use ledgerline_files::{about, sync, sync_parent};
 use ledgerline_wire::link::{Link, within};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
 use crate::protocol::IDLE_TIMEOUT;
-use crate::{Blob, blocking, context};
+use crate::{Blob, blocking};
 
 const CHUNK_BYTES: u64 = 512 << 10;
 
@@ -75,7 +76,7 @@ pub(crate) fn draft(dir: &Path, blob: Blob) -> io::Result<NamedTempFile> {
         }
         NamedTempFile::new_in(dir)
     };
-    make().map_err(|error| context(dir.display(), error))
+    make().map_err(about(dir))
 }
 
 /// Fills `draft` from `link` and checks it, telling `written` how far it has got.
@@ -111,9 +112,9 @@ pub(crate) async fn receive(
 /// Syncs a finished file and gives it its name. It is read-only and executable, so a hard link to it can be run.
 pub(crate) fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
     fs::set_permissions(&draft, Permissions::from_mode(0o555))?;
-    File::open(&draft)?.sync_all()?;
+    sync(&draft)?;
     fs::rename(&draft, path)?;
-    File::open(std::path::absolute(path)?.parent().ok_or(ErrorKind::IsADirectory)?)?.sync_all()
+    sync_parent(path)
 }
 
 fn mismatch() -> io::Error {

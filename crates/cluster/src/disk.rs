@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::time::Duration;
 
+use ledgerline_files::{about, if_present, sync_parent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -29,24 +30,11 @@ pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// Reads a file of [`store`], if there is one.
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes.map_err(about(path))?,
-    };
+    let Some(bytes) = if_present(fs::read(path)).map_err(about(path))? else { return Ok(None) };
     let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
     let value = whole.and_then(|(body, _)| postcard::from_bytes(body.strip_prefix(HEADER)?).ok());
     let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another release of Ledgerline");
     value.map(Some).ok_or_else(damaged).map_err(about(path))
-}
-
-/// Makes `dir` and the folders above it, so that a power loss can't unlink what is later synced inside.
-pub fn create_durably(dir: &Path) -> io::Result<()> {
-    let missing: Vec<&Path> = dir.ancestors().take_while(|dir| !dir.exists()).collect();
-    fs::create_dir_all(dir).and_then(|()| missing.into_iter().try_for_each(sync_parent)).map_err(about(dir))
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
 }
 
 /// Makes `dir` and locks it. `None` means that another process still held it after `patience`.
@@ -69,11 +57,6 @@ pub fn numbered<N: std::str::FromStr + Ord>(dir: &Path, prefix: &str) -> Vec<N> 
     let mut numbers: Vec<N> = names.filter_map(|name| name.to_str()?.strip_prefix(prefix)?.parse().ok()).collect();
     numbers.sort_unstable();
     numbers
-}
-
-/// Puts `path` in front of an error's message.
-pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// Runs file work off the threads that relay messages.

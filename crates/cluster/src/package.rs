@@ -10,9 +10,9 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
+use ledgerline_files::about;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::about;
 use crate::host::{self, Exec, Pin, Unready};
 
 /// The most files that a package may have.

@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 
 use anyhow::anyhow;
 pub use ledgerline_core::job::View;
+pub use ledgerline_core::names::MAX_TILE_BYTES;
+pub use ledgerline_core::stamp::{GOLDEN, scramble};
 use ledgerline_core::walk::{Step, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
 use parking_lot::Mutex;

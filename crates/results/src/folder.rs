@@ -6,12 +6,13 @@ use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use ledgerline_files::{create_durably, if_present, in_parallel};
+
 use crate::error::At;
 use crate::gather::{Gathered, gather};
-use crate::names::check_piece_name;
-use crate::names::{TRACE_FILE, TRACE_SHARES};
+use crate::names::{TRACE_FILE, TRACE_SHARES, check_piece_name};
 use crate::part::Span;
-use crate::{Error, REPORT_FILE, Report, Result, Status, TILES_FILE, in_parallel};
+use crate::{Error, REPORT_FILE, Report, Result, Status, TILES_FILE};
 
 /// Where files are built. It is inside the output folder, so that publishing one is a rename.
 const STAGING: &str = ".ledgerline-staging";
@@ -26,21 +27,19 @@ pub struct Folder {
     staging: PathBuf,
     /// The folder itself, locked.
     handle: File,
-    /// How many folders were made for it, whose names are not durable yet.
-    new_folders: usize,
 }
 
 /// Makes the folder `out` if need be, locks it against other runs, and clears an earlier run's results from it.
 pub fn prepare(out: &Path) -> Result<Folder> {
-    let new_folders = std::path::absolute(out).at(out)?.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(out).at(out)?;
+    // The saves are deleted once the results are published, so a power loss must not unlink the folder itself.
+    create_durably(out).at(out)?;
     let out = out.canonicalize().at(out)?;
     let handle = File::open(&out).at(&out)?;
     // Some network file systems can't lock a folder, which is no reason to refuse them.
     if let Err(TryLockError::WouldBlock) = handle.try_lock() {
         return Err(Error::Busy(out));
     }
-    let folder = Folder { staging: out.join(STAGING), out, handle, new_folders };
+    let folder = Folder { staging: out.join(STAGING), out, handle };
     folder.clear()?;
     if_present(fs::remove_dir_all(&folder.staging)).at(&folder.staging)?;
     fs::create_dir(&folder.staging).at(&folder.staging)?;
@@ -89,8 +88,6 @@ impl Folder {
         report.extra.extend(fields);
         report.total_seconds += began.elapsed().as_secs_f64();
         self.publish_text(REPORT_FILE, &report.to_json())?;
-        // The saves are deleted once this returns, so a power loss must not unlink the folder itself.
-        self.out.ancestors().skip(1).take(self.new_folders).try_for_each(sync)?;
         self.publish(TILES_FILE)?;
         self.sync()?;
         Ok(report)
@@ -186,12 +183,5 @@ fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
 }
 
 fn sync(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).at(path)
-}
-
-fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
+    ledgerline_files::sync(path).at(path)
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use ledgerline_core::{NodeId, TileId};
+use ledgerline_files::in_parallel;
 use serde_json::{Map, Value};
 
 use crate::part::{PartReader, Record, Span};
-use crate::{Error, Report, Result, TileLine, check_field_name, in_parallel};
+use crate::{Error, Report, Result, TileLine, check_field_name};
 
 /// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
 #[derive(Default)]

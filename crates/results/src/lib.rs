@@ -21,13 +21,11 @@ mod error;
 mod folder;
 mod gather;
 mod names;
-mod parallel;
 mod part;
 mod report;
 
 pub use error::{Error, Result};
 pub use folder::{Folder, prepare, published_files};
 pub use names::{READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file, trace_share};
-pub use parallel::in_parallel;
 pub use part::{PartWriter, check_part};
 pub use report::{Report, Status, TileLine, check_field_name, read_tiles};

@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use foldhash::HashMap;
-use ledgerline_core::{Access, Mode, TileId};
-use ledgerline_results::in_parallel;
+use ledgerline::raw::{Access, Mode, TileId};
+use ledgerline_files::in_parallel;
 use memchr::{memchr, memchr_iter, memmem};
 use memmap2::Mmap;
 

@@ -16,7 +16,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use ledgerline::Arg;
-use ledgerline_core::{Access, Mode, TileId};
+use ledgerline::raw::{Access, Mode, TileId};
 use memmap2::Mmap;
 use twox_hash::XxHash3_64;
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use ledgerline_core::names::MAX_TILE_BYTES;
+use ledgerline::raw::MAX_TILE_BYTES;
 use serde::Deserialize;
 use serde::de::{DeserializeSeed, Deserializer, Error as _, MapAccess, Visitor};
 

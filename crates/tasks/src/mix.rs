@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use ledgerline::Arg;
-use ledgerline::raw::View;
-use ledgerline_core::stamp::{GOLDEN, scramble};
+use ledgerline::raw::{GOLDEN, View, scramble};
 use multiversion::multiversion;
 
 /// The kernel's name in a task list.

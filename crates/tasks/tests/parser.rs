@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledgerline_core::Mode;
+use ledgerline::raw::Mode;
 use ledgerline_tasks::{Entry, Error, List, compile};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_files::{about, sync_parent};
 use pem::Pem;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, SanType};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime};
@@ -157,20 +158,20 @@ impl Credentials {
             }
             Ok(credentials)
         };
-        load().map_err(|error| at(path, error))
+        load().map_err(about(path))
     }
 
     /// Writes a new file with mode 600, whole or not at all. It never replaces one, which may hold a cluster's only key.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let save = || {
             let folder = std::path::absolute(path)?.parent().ok_or(ErrorKind::IsADirectory)?.to_owned();
-            let mut file = tempfile::NamedTempFile::new_in(&folder)?;
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
             file.write_all(self.to_pem().as_bytes())?;
             file.as_file().sync_all()?;
             file.persist_noclobber(path)?;
-            std::fs::File::open(folder)?.sync_all()
+            sync_parent(path)
         };
-        save().map_err(|error| at(path, error))
+        save().map_err(about(path))
     }
 
     pub(crate) fn client_config(&self) -> io::Result<ClientConfig> {
@@ -243,10 +244,6 @@ impl Trust for SignedBy {
 
 fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, why.to_string())
-}
-
-fn at(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 #[cfg(test)]

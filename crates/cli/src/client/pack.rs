@@ -9,8 +9,8 @@ use anyhow::Result;
 use ledgerline_blobs::Blob;
 use ledgerline_cluster::host::settled_environment;
 use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
+use ledgerline_files::in_parallel;
 use ledgerline_flood_io::Scenario;
-use ledgerline_results::in_parallel;
 use walkdir::WalkDir;
 
 use crate::exit::bad_input;

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_blobs::Store;
+use ledgerline_files::{about, create_durably};
 use ledgerline_raft::Group;
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
@@ -108,7 +109,7 @@ pub struct Agent {
 pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> {
     crate::host::raise_descriptor_limit()?;
     let dir = std::path::absolute(&config.dir)?;
-    disk::create_durably(&dir)?;
+    create_durably(&dir).map_err(about(&dir))?;
     let lock = disk::lock(&dir, Duration::from_secs(2)).await?;
     let _lock = lock.with_context(|| format!("another agent is using {}", dir.display()))?;
     let listener =

@@ -13,6 +13,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::PART_FILE;
+use ledgerline_files::{about, create_durably};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -221,7 +222,7 @@ impl Runs {
                 }
             }
             blocking(move || {
-                disk::create_durably(&dir)?;
+                create_durably(&dir).map_err(about(&dir))?;
                 let (exec, pins) = spec.package.lay_out(&dir.join("files"), &agent.store)?;
                 // An agent that offers other than its machine's cores shares them with something.
                 let spin = agent.config.size.cores == Size::of_this_machine().cores;

@@ -12,6 +12,7 @@ use futures_util::FutureExt;
 use ledgerline_coordinator::{Instance, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{CRASH_FILE, Launch, PART_FILE, Report};
+use ledgerline_files::about;
 use ledgerline_wire::frame;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -23,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use super::process::{Inherited, Machine, kill_group};
 use super::silence::Pulse;
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
-use crate::disk::{self, about};
+use crate::disk;
 
 /// A report can name every tile of a node.
 const REPORT_BYTES: usize = 1 << 30;

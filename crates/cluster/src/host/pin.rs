@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::disk::about;
+use ledgerline_files::about;
 
 /// A file as it was when a run began.
 #[derive(Clone, Debug)]

@@ -12,6 +12,7 @@ use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
 use ledgerline_core::control::PART_FILE;
+use ledgerline_files::{about, create_durably};
 use ledgerline_results::{self as results, Folder, Report};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
@@ -144,7 +145,7 @@ impl Launcher {
         for index in 0..machines {
             let (id, dir, sender) = (index.into(), state::machine_dir(&disks, index), sender.clone());
             if state.is_lasting() {
-                disk::create_durably(&dir)?;
+                create_durably(&dir).map_err(about(&dir))?;
             }
             let (name, share) = (state::machine_name(index), u32::from(index < request.machines));
             let folders = host::folders(&dir);

@@ -12,10 +12,11 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use ledgerline_coordinator::View;
 use ledgerline_core::NodeId;
+use ledgerline_files::{about, create_durably};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixListener;
 
-use crate::disk::{self, about};
+use crate::disk;
 use crate::host::{Exec, Pin};
 
 /// All of the state is in a folder of its own, so that the user may name one that holds other things.
@@ -62,7 +63,7 @@ impl Identity {
             nodes,
             program: program.hash()?,
             args: exec.args.iter().map(|arg| argument(arg)).collect(),
-            inputs: ledgerline_results::in_parallel(inputs, Pin::hash)?,
+            inputs: ledgerline_files::in_parallel(inputs, Pin::hash)?,
         })
     }
 
@@ -84,7 +85,7 @@ impl State {
     pub async fn open(parent: &Path, lasting: bool) -> anyhow::Result<Self> {
         let dir = &parent.join(if lasting { LASTING } else { PASSING });
         if lasting {
-            disk::create_durably(dir)?;
+            create_durably(dir).map_err(about(dir))?;
         }
         let Some(lock) = disk::lock(dir, PATIENCE).await? else {
             bail!("another run is using {}: wait for it, or choose another --state", parent.display());
@@ -149,7 +150,7 @@ impl State {
         for disks in self.disks() {
             let machines = machines(&disks).into_iter().map(|machine| machine_dir(&disks, machine));
             let nodes: Vec<_> = machines.flat_map(fs::read_dir).flatten().flatten().map(|it| it.path()).collect();
-            let _ = ledgerline_results::in_parallel(&nodes, |node| fs::remove_dir_all(node));
+            let _ = ledgerline_files::in_parallel(&nodes, |node| fs::remove_dir_all(node));
             let _ = fs::remove_dir_all(disks);
         }
     }

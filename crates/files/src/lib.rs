@@ -1,0 +1,70 @@
+//! Small steps that several crates take with files. It knows nothing of what is in them.
+//!
+//! A file's bytes survive a power loss only after [`sync`], and its name only after [`sync_parent`].
+
+mod parallel;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+pub use parallel::in_parallel;
+
+/// Puts `path` in front of an error's message, and keeps its kind.
+pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// Turns the error for a file that is not there into `None`.
+pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Makes a file's bytes, or the names in a folder, durable.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Makes the name of `path` durable, after it was made, changed or removed.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    sync(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))
+}
+
+/// Makes `dir` and the folders above it, so that a power loss can't unlink what is later synced inside.
+pub fn create_durably(dir: &Path) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let missing: Vec<&Path> = dir.ancestors().take_while(|dir| !dir.exists()).collect();
+    fs::create_dir_all(&dir)?;
+    missing.into_iter().try_for_each(sync_parent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folders_are_made_at_any_depth_and_a_file_in_the_way_is_named() {
+        let root = tempfile::tempdir().unwrap();
+        let deep = root.path().join("a/b/c");
+        for _ in 0..2 {
+            create_durably(&deep).unwrap();
+        }
+        fs::write(deep.join("file"), "").unwrap();
+
+        let blocked = deep.join("file/d");
+        let error = if_present(create_durably(&blocked).map_err(about(&blocked))).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::NotADirectory);
+        assert!(error.to_string().starts_with(blocked.to_str().unwrap()), "{error}");
+        assert!(if_present(sync(&deep.join("absent"))).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_parallel_map_keeps_its_order_and_gives_the_earliest_error() {
+        let items = Vec::from_iter(0..1000);
+        assert_eq!(in_parallel(&items, |&item| Ok::<_, ()>(item)), Ok(items.clone()));
+        assert_eq!(in_parallel(&items, |&item| if item < 700 { Ok(()) } else { Err(item) }), Err(700));
+    }
+}
