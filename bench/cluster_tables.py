@@ -1,9 +1,10 @@
-"""A thousand nodes on one machine, and a standing cluster's queue under forty modelers."""
+"""A thousand nodes on one machine, a standing cluster's queue under forty modelers, and its leader's load."""
 
 import contextlib
 import json
 import os
 import random
+import re
 import signal
 import statistics
 import subprocess
@@ -124,7 +125,7 @@ def uneven_jobs(draw: random.Random) -> list[Job]:
 class Cluster:
     """A stand-in cluster with credentials for every modeler."""
 
-    def __init__(self, bench: Bench, stack: contextlib.ExitStack) -> None:
+    def __init__(self, bench: Bench, stack: contextlib.ExitStack, machines: int = MACHINES) -> None:
         self.bench, self.stack, self.dir = bench, stack, bench.scratch / f"cluster-{bench.seed()}"
         words: Words = [
             bench.command,
@@ -133,7 +134,7 @@ class Cluster:
             "--dir",
             self.dir,
             "--machines",
-            MACHINES,
+            machines,
             "--cores",
             CORES_EACH,
         ]
@@ -152,10 +153,14 @@ class Cluster:
     def status(self) -> Any:
         return json.loads(self.call("admin", "cluster status", "--json"))
 
-    def kill_leader(self, seconds_down: float) -> None:
+    def agents(self) -> list[Any]:
+        """The entries of `machines.json`, the leader's first."""
         name = next(machine["name"] for machine in self.status()["machines"] if machine["leader"])
         machines = json.loads((self.dir / "machines.json").read_text(encoding="utf-8"))["machines"]
-        leader = next(machine for machine in machines if machine["name"] == name)
+        return sorted(machines, key=lambda machine: machine["name"] != name)
+
+    def kill_leader(self, seconds_down: float) -> None:
+        leader = self.agents()[0]
         os.kill(leader["pid"], signal.SIGKILL)
         time.sleep(seconds_down)
         self.stack.enter_context(background(self.bench, leader["command"]))
@@ -205,6 +210,22 @@ def queue(bench: Bench) -> None:
     report_queue(runs, confirmed, status["load"])
 
 
+def idle_shares(runs: list[Any], needed: float, capacity: float) -> dict[str, float]:
+    """Where the rest of the cores' time went. A collection that overlaps the next run is counted as if it did not."""
+    last_start, end = max(run["started"] for run in runs), max(run["ended"] for run in runs)
+    computing = sum(run["node_count"] * run["run_seconds"] for run in runs)
+    held = sum(run["node_count"] * (run["ended"] - run["started"]) for run in runs)
+    held_late = sum(run["node_count"] * max(0, run["ended"] - last_start) for run in runs)
+    tail = MACHINES * CORES_EACH * (end - last_start) - held_late
+    core_seconds = {
+        "between a run's first task and its last": computing - needed,
+        "while a run starts or is collected": held - computing,
+        "free while runs wait": capacity - held - tail,
+        "free after the last run has started": tail,
+    }
+    return {name: seconds / capacity for name, seconds in core_seconds.items()}
+
+
 def report_queue(runs: list[Any], jobs: dict[int, Job], load: dict[str, float]) -> None:
     seconds = max(run["ended"] for run in runs) - min(run["submitted"] for run in runs)
     capacity = MACHINES * CORES_EACH * seconds
@@ -215,6 +236,8 @@ def report_queue(runs: list[Any], jobs: dict[int, Job], load: dict[str, float]) 
     row("runs an hour", figure(len(runs) * 3600 / seconds))
     needed = sum(job.nodes * job.steps for job in jobs.values()) * TASK_MICROS / 1e6
     row("cores busy in a task, redone ones not counted", f"{needed / capacity:.1%}")
+    for name, share in idle_shares(runs, needed, capacity).items():
+        row(f"cores not in a task, {name}", f"{share:.1%}")
     groups: dict[str, Callable[[Job], bool]] = {
         "all runs": lambda _: True,
         "runs of up to 4 nodes": lambda job: job.nodes <= 4,
@@ -231,4 +254,49 @@ def report_queue(runs: list[Any], jobs: dict[int, Job], load: dict[str, float]) 
     row("the last leader's commits, agents' messages and requests a second", ", ".join(rates))
 
 
-TABLES: dict[str, Callable[[Bench], None]] = {"thousand": thousand, "queue": queue}
+def gauges(cluster: Cluster, agents: list[Any]) -> dict[str, float]:
+    """The running totals of the leader, and the CPU time of the median agent."""
+    port = agents[0]["address"].rpartition(":")[2]
+    sockets = cluster.bench.call(["ss", "--tcp", "--info", "--numeric", "sport", "=", port])
+    cpu = [cpu_seconds([str(agent["pid"])]) for agent in agents]
+    received = sum(map(int, re.findall(r"bytes_received:(\d+)", sockets)))
+    return dict(cluster.status()["load"], bytes_in=received, cpu=cpu[0], median_cpu=statistics.median(cpu))
+
+
+def leader_load(bench: Bench, nodes: int) -> list[str]:
+    """Runs a ring for 30 s, and measures 15 s of that, and all that comes before and after."""
+    seed, steps = bench.seed(), 300
+    reference = bench.run("--sequential", ring(bench.scratch / "quick.jsonl", seed, nodes, steps))
+    what = ring(bench.scratch / "ring.jsonl", seed, nodes, steps, 0, TASK_MICROS)
+    with contextlib.ExitStack() as stack:
+        cluster = Cluster(bench, stack, nodes // CORES_EACH)
+        agents = cluster.agents()
+        first = gauges(cluster, agents)
+        run = cluster.call("admin", "submit", "--nodes", nodes, "--save-every", 2, *what).strip()
+        while json.loads(cluster.call("admin", "ps", run, "--json"))["state"] in ("queued", "starting"):
+            time.sleep(0.5)
+        time.sleep(3)
+        before = gauges(cluster, agents)
+        time.sleep(15)
+        after = gauges(cluster, agents)
+        cluster.call("admin", "wait", run)
+        last = gauges(cluster, agents)
+        cluster.call("admin", "fetch", run, "--out", bench.out)
+    Result(*bench.results(), resident_bytes=0).checked(reference)
+    rate = {name: (after[name] - before[name]) / (after["seconds"] - before["seconds"]) for name in after}
+    steady = [rate["frames_in"], rate["messages_in"], rate["messages_out"], rate["bytes_in"] / 1e3]
+    steady += [rate["commit_bytes"] / 1e3, rate["cpu"], rate["median_cpu"]]
+    return list(map(figure, [*steady, last["cpu"] - first["cpu"], last["seconds"] - first["seconds"]]))
+
+
+def leader(bench: Bench) -> None:
+    title = f"The leader under one ring of 0.1 s `sleep_us` tasks that saves every 2 s, {CORES_EACH} nodes a machine"
+    rates = ["frames in", "messages in", "messages out", "kB in", "kB committed"]
+    totals = ["its cores", "another agent's", "its CPU seconds from submission to end", "which took"]
+    header(title, "nodes", *(f"{name} a second" for name in rates), *totals)
+    for nodes in (100, 600, 1000):
+        if bench.only in str(nodes):
+            row(nodes, *leader_load(bench, nodes))
+
+
+TABLES: dict[str, Callable[[Bench], None]] = {"thousand": thousand, "queue": queue, "leader": leader}

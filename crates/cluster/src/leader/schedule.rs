@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use ledgerline_coordinator::MachineId;
+use ledgerline_coordinator::{MachineId, View};
 
 use super::files::COPIES;
 use super::{Leader, Live, runner};
+use crate::plan::LONGEST;
 use crate::protocol::RunId;
-use crate::queue::{Demand, Room, Situation};
+use crate::queue::{Demand, Pace, Room, Situation};
 use crate::registry::{Edit, Registry, Run, Stage};
 use crate::session::Down;
 
@@ -18,6 +19,12 @@ const RECONSIDER: Duration = Duration::from_secs(1);
 pub fn demand(id: RunId, run: &Run) -> Demand {
     let (plan, node_size) = (&run.spec.plan, run.spec.node_size());
     Demand { run: id, owner: run.owner.clone(), nodes: plan.nodes.into(), node_size, spread: plan.copies.into() }
+}
+
+fn pace(view: &View) -> Option<Pace> {
+    // A run that has barely begun can look endless.
+    let span = |seconds| Duration::try_from_secs_f64(seconds).ok().filter(|&span| span <= LONGEST);
+    Some(Pace { ran: span(view.run_seconds)?, left: span(view.seconds_left()?)? })
 }
 
 impl Live {
@@ -43,7 +50,7 @@ impl Live {
 
     /// Why a queued run has not started.
     pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
-        match self.queue.reserved_for() {
+        match self.queue.kept_for() {
             _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
             Some(head) if head == id => "cores are being kept free for it".into(),
             Some(head) => format!("cores are being kept free for run {head}"),
@@ -66,6 +73,7 @@ impl Leader {
                     waiting: queued.map(|(&id, run)| demand(id, run)).collect(),
                     capacity: live.capacity(registry),
                     running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
+                    paces: live.occupants().filter_map(|run| Some((run.demand.run, pace(&run.view)?))).collect(),
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };

@@ -2,19 +2,25 @@
 //!
 //! Owners take turns, those who hold the fewest cores first. Small runs go first, since they cost the others little.
 //! Then the widest goes first, because narrow runs can fill the gaps that wide ones leave, and not the other way round.
+//! For that reason a run that is not small also lets a wider one go first, if the [`forecast`] is that it will soon fit.
 //!
 //! That alone could leave a run waiting for ever, so a run may *reserve*: later runs may take only what it won't need,
 //! and it starts at the latest when the runs that were under way at that moment have ended. Two runs can come to it:
 //! - The *head*, which is the oldest of the owner who has gone longest unserved, once it has been overtaken enough.
-//! - The widest, once the cluster has been in small pieces for a while. A wide run that ends leaves room for the next,
-//!   so emptying the cluster once gets them all going while there are still narrow runs to put beside them.
+//! - The widest, once later runs have kept the cluster in small pieces for a while. A wide run that ends leaves room
+//!   for the next, so emptying the cluster once gets them all going.
 
+mod forecast;
+
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_coordinator::MachineId;
 
+pub use self::forecast::Pace;
+use self::forecast::{Forecast, Prospect};
 use crate::plan::Size;
 use crate::protocol::RunId;
 
@@ -23,8 +29,8 @@ use crate::protocol::RunId;
 const OVERTAKING: u64 = 16;
 /// Or once it has waited this long, on a cluster where few runs start.
 const PATIENCE: Duration = Duration::from_secs(1800);
-/// The widest run reserves once this many times the cluster's cores have gone to narrow runs, with no wide one under
-/// way. A run is narrow if it has at most half of the widest waiting run's cores.
+/// The widest run reserves once this many times the cluster's cores have gone to narrow runs that were submitted
+/// after it, with no wide one under way. A run is narrow if it has at most half of the widest waiting run's cores.
 const NARROW_STREAK: u64 = 3;
 /// A run is small if this many like it fit the cluster's cores.
 const SMALL: u64 = 8;
@@ -82,6 +88,16 @@ impl Demand {
             }
         }
     }
+
+    /// Gives that share back.
+    fn vacate(&self, allotment: &Allotment, room: &mut Room) {
+        for (id, &nodes) in allotment {
+            if let Some(size) = room.get_mut(id) {
+                size.cores = size.cores.saturating_add(self.node_size.cores.saturating_mul(nodes));
+                size.memory = size.memory.saturating_add(self.node_size.memory.saturating_mul(nodes.into()));
+            }
+        }
+    }
 }
 
 /// The cluster at one moment.
@@ -89,6 +105,8 @@ pub struct Situation {
     /// The machines that take work.
     pub capacity: Room,
     pub running: Vec<(Demand, Allotment)>,
+    /// For those of them that show one.
+    pub paces: HashMap<RunId, Pace>,
     /// Oldest first.
     pub waiting: Vec<Demand>,
     /// Higher for an owner who was served more recently.
@@ -100,9 +118,12 @@ pub struct Situation {
 #[derive(Default)]
 pub struct Queue {
     head: Option<Head>,
-    /// The cores of the narrow runs that have started since a wide one was last under way.
+    /// The cores of the narrow runs that have overtaken the widest since a wide one was last under way.
     narrow_streak: u64,
     reservation: Option<Reservation>,
+    forecast: Forecast,
+    /// The run that the last decision waited for, although another could have started.
+    awaited: Option<RunId>,
 }
 
 struct Head {
@@ -119,7 +140,11 @@ struct Reservation {
 
 impl Queue {
     /// The run for which cores are being kept free.
-    pub fn reserved_for(&self) -> Option<RunId> {
+    pub fn kept_for(&self) -> Option<RunId> {
+        self.reserved_for().or(self.awaited)
+    }
+
+    fn reserved_for(&self) -> Option<RunId> {
         self.reservation.as_ref().map(|reservation| reservation.demand.run)
     }
 
@@ -129,6 +154,8 @@ impl Queue {
         self.head.take_if(|head| {
             waiting.iter().all(|demand| demand.run != head.demand.run) || head.demand.place(capacity).is_none()
         });
+        self.forecast.update(situation);
+        self.awaited = None;
         let mut round = Round::new(situation);
         self.review_reservation(&round);
         let reserved = self.reservation.as_ref().map(|reservation| reservation.demand.clone());
@@ -163,11 +190,17 @@ impl Queue {
         if !self.may_start(demand, &allotment, round) {
             return false;
         }
+        if let Some(wider) = self.better_prospect(demand, round) {
+            self.awaited = Some(wider.run);
+            return false;
+        }
         round.start(demand, allotment);
         self.head.take_if(|head| head.demand.run == demand.run);
         self.head.iter_mut().for_each(|head| head.overtaken_by_cores += demand.cores());
         self.reservation.iter_mut().for_each(|reservation| _ = reservation.latecomers.insert(demand.run));
-        self.narrow_streak += demand.cores();
+        if round.widest.is_some_and(|widest| demand.run > widest.run) {
+            self.narrow_streak += demand.cores();
+        }
         self.review_reservation(round);
         true
     }
@@ -182,6 +215,15 @@ impl Queue {
         let late = round.under_way().filter(|(other, _)| latecomers.contains(&other.run));
         late.chain([(demand, allotment)]).for_each(|(other, allotment)| other.occupy(allotment, &mut left));
         reserved.place(&left).is_some()
+    }
+
+    /// The wider run for which `demand` should leave its cores free. A reservation has the last word.
+    fn better_prospect(&self, demand: &Demand, round: &Round) -> Option<Prospect> {
+        if self.reservation.is_some() || round.is_small(demand) {
+            return None;
+        }
+        let prospect = round.prospect.get_or_init(|| self.forecast.prospect(round));
+        prospect.filter(|prospect| prospect.beats_cores > demand.cores() as f64)
     }
 
     fn overdue_head(&self, round: &Round) -> Option<&Demand> {
@@ -214,12 +256,16 @@ struct Round<'a> {
     cores: u64,
     free: Room,
     free_cores: u64,
+    /// The runs that still wait, widest first.
+    by_width: Vec<&'a Demand>,
     /// The oldest of the widest waiting runs that the cluster could hold.
     widest: Option<&'a Demand>,
     wide_under_way: bool,
     /// Cores, by owner.
     held: HashMap<String, u64>,
     started: Vec<(Demand, Allotment)>,
+    /// Worked out when it is first needed, and again after each start.
+    prospect: OnceCell<Option<Prospect>>,
 }
 
 impl<'a> Round<'a> {
@@ -227,10 +273,21 @@ impl<'a> Round<'a> {
         let Situation { capacity, running, waiting, .. } = situation;
         let mut by_width: Vec<&Demand> = waiting.iter().collect();
         by_width.sort_by_key(|demand| Reverse(demand.cores()));
-        let widest = by_width.into_iter().find(|demand| demand.place(capacity).is_some());
+        let widest = by_width.iter().copied().find(|demand| demand.place(capacity).is_some());
         let (cores, free) = (cores(capacity), capacity.clone());
-        let (wide_under_way, held, started) = Default::default();
-        let mut round = Self { situation, cores, free, free_cores: cores, widest, wide_under_way, held, started };
+        let (wide_under_way, held, started, prospect) = Default::default();
+        let mut round = Self {
+            situation,
+            cores,
+            free,
+            free_cores: cores,
+            by_width,
+            widest,
+            wide_under_way,
+            held,
+            started,
+            prospect,
+        };
         running.iter().for_each(|(demand, allotment)| round.count(demand, allotment));
         round
     }
@@ -239,9 +296,17 @@ impl<'a> Round<'a> {
         self.widest.is_some_and(|widest| demand.cores() * 2 > widest.cores())
     }
 
+    fn is_small(&self, demand: &Demand) -> bool {
+        demand.cores() * SMALL <= self.cores
+    }
+
+    fn widest_within(&self, cores: u64) -> Option<&'a Demand> {
+        self.by_width.get(self.by_width.partition_point(|demand| demand.cores() > cores)).copied()
+    }
+
     /// Sorts small runs first, narrowest first, and then the others, widest first.
     fn rank(&self, demand: &Demand) -> u64 {
-        if demand.cores() * SMALL <= self.cores { demand.cores() } else { u64::MAX - demand.cores() }
+        if self.is_small(demand) { demand.cores() } else { u64::MAX - demand.cores() }
     }
 
     fn under_way(&self) -> impl Iterator<Item = (&Demand, &Allotment)> {
@@ -272,6 +337,8 @@ impl<'a> Round<'a> {
     fn start(&mut self, demand: &Demand, allotment: Allotment) {
         self.count(demand, &allotment);
         self.started.push((demand.clone(), allotment));
+        self.by_width.retain(|other| other.run != demand.run);
+        self.prospect.take();
     }
 }
 

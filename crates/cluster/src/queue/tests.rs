@@ -22,15 +22,36 @@ fn machines(count: u64, cores: u32) -> Room {
     (0..count).map(|id| (id, Size { cores, memory: cores.into() })).collect()
 }
 
-/// The tick at which each job starts. It checks that no machine is ever overfull.
+/// The tick at which each job starts, when runs go at an even pace. A tick is a second.
 fn simulate(capacity: &Room, jobs: &[Job]) -> Vec<u64> {
+    simulate_paced(capacity, jobs, |job, ran| Some(job.takes - ran))
+}
+
+/// `left` gives the ticks that a job seems to have left after some.
+fn simulate_paced(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Option<u64>) -> Vec<u64> {
+    // The registry numbers runs as they arrive.
+    let mut order: Vec<usize> = (0..jobs.len()).collect();
+    order.sort_by_key(|&job| jobs[job].arrives);
+    let numbered: Vec<Job> = order.iter().map(|&job| jobs[job].clone()).collect();
+    let starts: BTreeMap<usize, u64> = order.into_iter().zip(play(capacity, &numbered, left)).collect();
+    starts.into_values().collect()
+}
+
+/// It checks that no machine is ever overfull.
+fn play(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Option<u64>) -> Vec<u64> {
     let (mut queue, mut starts) = (Queue::default(), vec![None; jobs.len()]);
-    let (running, waiting, last_served, now) = Default::default();
-    let mut world = Situation { capacity: capacity.clone(), running, waiting, last_served, now };
+    let (running, paces, waiting, last_served, now) = Default::default();
+    let mut world = Situation { capacity: capacity.clone(), running, paces, waiting, last_served, now };
     let mut served = 0;
     for tick in 0.. {
         let ends = |run: RunId| starts[run as usize].unwrap_or(0) + jobs[run as usize].takes;
         world.running.retain(|(demand, _)| ends(demand.run) > tick);
+        let pace = |(Demand { run, .. }, _): &(Demand, Allotment)| {
+            let ran = tick - starts[*run as usize].unwrap_or(0);
+            let left = Duration::from_secs(left(&jobs[*run as usize], ran)?);
+            Some((*run, Pace { ran: Duration::from_secs(ran), left }))
+        };
+        (world.paces, world.now) = (world.running.iter().filter_map(pace).collect(), Duration::from_secs(tick));
         let arrivals = jobs.iter().enumerate().filter(|(_, job)| job.arrives == tick);
         world.waiting.extend(arrivals.map(|(run, job)| demand(run, job)));
         for (run, allotment) in queue.decide(&world) {
@@ -101,12 +122,42 @@ fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     assert!(simulate(&machines(4, 4), &jobs)[1000] <= 40);
 }
 
+/// A run of 8 nodes, and then from tick `arrives` a wide run, a middling one and a small one.
+fn behind_a_run_that_takes(takes: u64, arrives: u64) -> Vec<Job> {
+    let later = [(1, 14), (2, 4), (3, 2)].map(|(owner, nodes)| Job { owner, nodes, arrives, takes: 1 });
+    [Job { owner: 0, nodes: 8, arrives: 0, takes }].into_iter().chain(later).collect()
+}
+
+#[test]
+fn cores_are_kept_for_a_wider_run_that_is_about_to_fit_but_not_from_a_small_one() {
+    let jobs = behind_a_run_that_takes(80, 75);
+    assert_eq!(simulate(&machines(4, 4), &jobs), [0, 80, 81, 75]);
+    assert_eq!(simulate_paced(&machines(4, 4), &jobs, |_, _| None), [0, 80, 75, 75]);
+    assert_eq!(simulate(&machines(4, 4), &behind_a_run_that_takes(80, 40)), [0, 80, 40, 40]);
+}
+
+#[test]
+fn a_run_that_sticks_near_its_end_is_not_waited_for_long() {
+    let stuck = |job: &Job, ran| Some(80_u64.min(job.takes).saturating_sub(ran).max(1));
+    let starts = simulate_paced(&machines(4, 4), &behind_a_run_that_takes(1000, 75), stuck);
+    assert!((80..=95).contains(&starts[2]), "{starts:?}");
+}
+
+#[test]
+fn a_backlog_of_narrow_runs_does_not_starve_a_wide_one() {
+    // They arrive faster than they end. The two dozen that are older than the wide one go first.
+    let mut jobs: Vec<Job> =
+        (0..400).map(|run| Job { owner: 1 + run % 9, nodes: 2, arrives: run / 4, takes: 3 + run % 5 }).collect();
+    jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
+    assert!(simulate(&machines(4, 4), &jobs)[400] <= 50);
+}
+
 #[test]
 fn a_run_that_no_longer_fits_the_cluster_blocks_nobody() {
     let jobs = [17, 16].map(|nodes| Job { owner: 0, nodes, arrives: 0, takes: 1 });
     let waiting = vec![demand(0, &jobs[0]), demand(1, &jobs[1])];
-    let (running, last_served) = Default::default();
-    let world = Situation { capacity: machines(4, 4), running, waiting, last_served, now: PATIENCE };
+    let (running, paces, last_served) = Default::default();
+    let world = Situation { capacity: machines(4, 4), running, paces, waiting, last_served, now: PATIENCE };
     assert_eq!(Queue::default().decide(&world).iter().map(|(run, _)| *run).collect::<Vec<_>>(), [1]);
 }
 
