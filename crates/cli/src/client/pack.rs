@@ -10,7 +10,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_cluster::host::settled_environment;
 use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
 use ledgerline_files::in_parallel;
-use ledgerline_flood_io::Scenario;
+use ledgerline_flood::io::Scenario;
 use walkdir::WalkDir;
 
 use crate::exit::bad_input;
