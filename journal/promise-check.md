@@ -87,12 +87,11 @@ all lost power at once.
 | a flood of 1,500 by 2,000 cells and 59,684 tasks, on 6 nodes | 61, 62 | 2 | 26 | 20 | the sequential bytes |
 | the simulator | 70,000,000 to 70,999,999 | 1,000,000 | | | **one fails**. 982,253 complete, and 17,746 stop with every copy destroyed |
 
-**Seed 70,070,943 fails, and is not fixed.** Within nine seconds, faults damage all three copies of one node's save: its
+**Seed 70,070,943 failed.** Within nine seconds, faults damage all three copies of one node's save: its
 backup loses the manifest, its folder loses one tile, and a folder that it had left on another machine loses a different
 tile. The run tries each folder in turn, and stops naming a tile. No value is wrong, and the brief allows a stop when
 an owner and its backup both fail. But the two folders together hold the whole save, so the simulator demands completion.
-A node can join its folder with its backups' disks, and never with another folder of its own. A fix needs a way to read a
-folder in which no node runs, which was too large a change to make after the last check. The simulator's rule is unchanged.
+It was fixed after this check: see [the simulator's journal](simulator.md#joining-damaged-folders).
 
 ## Separate machines
 

@@ -52,6 +52,25 @@ Four long runs in a row, of 1, 1, 3 and 2 million seeds, each had exactly one fa
 983,011 runs completed and 16,989 stopped with every copy destroyed, in 895 million steps and 20 minutes of CPU. All four late
 failures needed a lost or old registry record, and at that rate there are probably more of the kind.
 
+## Joining damaged folders
+
+In seed 70,070,943 a backup lost its manifest, and two folders of the owner each lost a different tile. A restore that
+failed threw away what it had found, so trying the folders in turn never added up.
+
+| option | verdict |
+| --- | --- |
+| start a second, read-only process of the node in its old folder | dropped on paper: agents, fencing and the record all assume one process for each node |
+| **a failed restore files its finds, and copies them to the holders** | built. One new request. Disks could already hold a manifest with places missing, so no file format changed |
+
+The finds travel with whichever disk stays put. So the coordinator now moves only one disk of each missing save at a time.
+
+The seed passed at once, but for a wrong reason: the new messages shifted its last fault, and it became an excused stop.
+With the sharing held back by hand until after that fault, the original history completes. A single seed is a poor
+regression test, hence `--focus disks`, which damages every copy of one node's tiles while nodes move. Of 100,000 such
+seeds, 26 failed without the sharing and 1 with it. In that one a second flip undid the first, like a read error that
+passes. The offer had made the backup check its bytes, and it then refused for good to serve the ones that failed. It now
+serves them as a last resort, and the receiver checks them.
+
 ## Each rule switched off
 
 | rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |

@@ -91,25 +91,31 @@ impl Coordinator {
     }
 
     /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether there was one.
+    ///
+    /// Only one disk of each such save moves at a time. The others carry what has been found so far.
     fn try_other_folders(&mut self) -> bool {
-        let mut moves = BTreeMap::new();
         let mut lacks = std::mem::take(&mut self.stall.lacks);
+        let disks_of = |node: NodeId| self.seat(node).holders.iter().copied().chain([node]);
+        let mut saves_on = BTreeMap::<NodeId, Vec<NodeId>>::new();
         for (&node, lack) in &mut lacks {
-            for &disk in self.seat(node).holders.iter().chain([&node]) {
-                lack.tried.extend(self.seat(disk).machine.map(|machine| (disk, machine)));
-                let mut folders = self.history[usize::from(disk)].folders.iter().copied();
-                let untried =
-                    folders.find(|&machine| self.is_connected(machine) && !lack.tried.contains(&(disk, machine)));
-                if let Some(machine) = untried {
-                    moves.entry(disk).or_insert(machine);
-                    // It has to ask the disk again before that counts as tried.
-                    moves.entry(node).or_insert(self.seat(node).machine.unwrap_or(machine));
-                    break;
-                }
+            lack.tried.extend(disks_of(node).filter_map(|disk| Some((disk, self.seat(disk).machine?))));
+            disks_of(node).for_each(|disk| saves_on.entry(disk).or_default().push(node));
+        }
+        let (mut moves, mut askers) = (Vec::new(), BTreeSet::new());
+        for (disk, owners) in saves_on {
+            let is_untried =
+                |machine: MachineId| owners.iter().any(|node| !lacks[node].tried.contains(&(disk, machine)));
+            let mut folders = self.history[usize::from(disk)].folders.iter().copied();
+            let untried = folders.find(|&machine| self.is_connected(machine) && is_untried(machine));
+            if let Some(machine) = untried.filter(|_| owners.iter().all(|node| !askers.contains(node))) {
+                moves.push((disk, machine));
+                askers.extend(owners);
             }
         }
         self.stall.lacks = lacks;
-        moves.iter().for_each(|(&node, &machine)| self.restart(node, Destination::At(machine)));
+        // They have to ask the disk again before it counts as tried.
+        askers.into_iter().for_each(|node| self.restart(node, Destination::Here));
+        moves.iter().for_each(|&(disk, machine)| self.restart(disk, Destination::At(machine)));
         !moves.is_empty()
     }
 

@@ -24,13 +24,12 @@ pub enum Moment {
 }
 
 /// A fault comes this many steps after its moment, or else after the fault before it.
-#[derive(Debug)]
 pub struct Planned {
     moment: Option<Moment>,
     /// How many steps to wait for the moment. One that never comes must not take the later faults with it.
     patience: u64,
     steps: u64,
-    kind: usize,
+    kind: Fault,
 }
 
 /// The end of a fault.
@@ -83,11 +82,35 @@ const FAULTS: [Fault; 26] = [
     ("fault: machine drained", World::drain),
 ];
 
+/// Faults that are hard on one part of recovery. A seed with a focus has many of them, and few of any other kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Focus {
+    /// Damaged disks, while nodes move from folder to folder.
+    Disks,
+    /// Lost and old records, while processes and machines come and go.
+    Registry,
+}
+
+impl Focus {
+    fn faults(self) -> Vec<Fault> {
+        let named = |name: &str| FAULTS.into_iter().find(|(known, _)| known.ends_with(name)).expect("it is listed");
+        match self {
+            Focus::Disks => vec![("fault: rot in every copy", World::rot_all_copies), named("moved"), named("moved")],
+            Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
+        }
+    }
+}
+
 /// Each seed uses only a few kinds of fault, so that each kind gets to meet itself and every other.
-pub fn plan(dice: &mut Dice, program: &Program) -> VecDeque<Planned> {
+pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDeque<Planned> {
     use Moment::*;
-    let kinds: Vec<usize> = (0..dice.between(1, 5)).map(|_| dice.index(FAULTS.len())).collect();
-    let count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
+    let mut kinds: Vec<Fault> = (0..dice.between(1, 5)).map(|_| FAULTS[dice.index(FAULTS.len())]).collect();
+    let mut count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
+    if let Some(focus) = focus {
+        kinds.truncate(2);
+        kinds.extend(focus.faults());
+        count = 4 + 2 * count;
+    }
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
         let moment = dice
@@ -120,7 +143,7 @@ impl World {
         if next.moment.is_some() || next.steps > 0 {
             return;
         }
-        let (name, inject) = FAULTS[next.kind];
+        let (name, inject) = next.kind;
         let live: Vec<_> = self.nodes.iter().flatten().map(|node| (node.machine, node.pid, node.me.node)).collect();
         if live.is_empty() {
             return;
@@ -187,6 +210,19 @@ impl World {
         if self.dice.one_in(2) {
             self.crash(target);
         }
+    }
+
+    /// Damages each folder's copy of a node's tiles, each in its own place, and crashes the node.
+    fn rot_all_copies(&mut self, target: Target) {
+        let file = format!("{}.tiles", target.node);
+        for machine in 0..self.machines.len() {
+            for node in self.machines[machine].folders.keys().copied().collect::<Vec<_>>() {
+                if self.machines[machine].folders[&node].fs.rot_in(&file, self.dice.any()) {
+                    self.harm(Target { machine, node, ..target }, Micros::MAX);
+                }
+            }
+        }
+        self.crash(target);
     }
 
     fn fill_disk(&mut self, target: Target) {

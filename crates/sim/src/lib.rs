@@ -4,10 +4,10 @@
 //! then complete. `docs/simulator.md` lists the faults and the checks.
 //!
 //! ```
-//! use ledgerline_core::Rules;
+//! use ledgerline_sim::{Setup, simulate};
 //!
-//! let first = ledgerline_sim::simulate(7, Rules::ALL, false).unwrap();
-//! assert_eq!(Ok(first), ledgerline_sim::simulate(7, Rules::ALL, false));
+//! let first = simulate(7, Setup::default()).unwrap();
+//! assert_eq!(Ok(first), simulate(7, Setup::default()));
 //! ```
 
 mod agent;
@@ -26,6 +26,7 @@ mod world;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
+pub use faults::Focus;
 use ledgerline_core::{Rule, Rules};
 use rayon::prelude::*;
 pub use tally::Tally;
@@ -47,17 +48,28 @@ pub const RULES: [Rule; 13] = [
     Rule::Fencing,
 ];
 
-/// Runs one seed, and says what happened in it or what went wrong. With `trace`, it prints every event.
-pub fn simulate(seed: u64, rules: Rules, trace: bool) -> Result<Tally, String> {
-    catch_unwind(|| world::World::new(seed, rules, trace).run()).unwrap_or_else(|panic| {
+/// What is not drawn from the seed.
+#[derive(Clone, Copy, Default)]
+pub struct Setup {
+    /// The rules in force.
+    pub rules: Rules,
+    /// The faults to favour.
+    pub focus: Option<Focus>,
+    /// Whether to print every event.
+    pub trace: bool,
+}
+
+/// Runs one seed, and says what happened in it or what went wrong.
+pub fn simulate(seed: u64, setup: Setup) -> Result<Tally, String> {
+    catch_unwind(|| world::World::new(seed, setup).run()).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
     })
 }
 
 /// Runs seeds in parallel. Returns what happened in those that passed, and the others with their failures.
-pub fn simulate_all(seeds: Range<u64>, rules: Rules) -> (Tally, Vec<(u64, String)>) {
-    let one = |seed| match simulate(seed, rules, false) {
+pub fn simulate_all(seeds: Range<u64>, setup: Setup) -> (Tally, Vec<(u64, String)>) {
+    let one = |seed| match simulate(seed, setup) {
         Ok(tally) => (tally, Vec::new()),
         Err(failure) => (Tally::default(), vec![(seed, failure)]),
     };

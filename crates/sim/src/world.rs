@@ -7,7 +7,6 @@ use ledgerline_coordinator::{self as coordinator, Outcome};
 use ledgerline_core::Rules;
 use ledgerline_core::stamp::scramble;
 
-use crate::Tally;
 use crate::agent::Machine;
 use crate::checks::Ledger;
 use crate::clock::{Clock, Due};
@@ -18,6 +17,7 @@ use crate::node::{Input, Node};
 use crate::plan::{self, Plan};
 use crate::program::Program;
 use crate::registry::Registry;
+use crate::{Setup, Tally};
 
 /// A run that takes longer than either of these is taken to hang. Healthy ones need under a hundredth of each.
 const TIME_LIMIT: Micros = 1800 * SECOND;
@@ -75,13 +75,13 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, rules: Rules, trace: bool) -> Self {
+    pub fn new(seed: u64, Setup { rules, focus, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
         let program = Program::new(dice.any(), plan::node_count(&mut dice));
         let plan = Plan::new(&mut dice, &program, rules);
-        let faults = crate::faults::plan(&mut dice, &program);
+        let faults = crate::faults::plan(&mut dice, &program, focus);
         if trace {
-            println!("{plan:?}\n{faults:?}\n{program}");
+            println!("{plan:?}\n{program}");
         }
         let machines = plan.machines + plan.spares;
         Self {

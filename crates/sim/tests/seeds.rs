@@ -1,11 +1,11 @@
 //! The fixed seeds that every change must pass, and the proof that they would notice a broken rule.
 
 use ledgerline_core::Rules;
-use ledgerline_sim::{RULES, simulate, simulate_all};
+use ledgerline_sim::{Focus, RULES, Setup, simulate, simulate_all};
 
 #[test]
 fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
-    let (tally, failures) = simulate_all(0..10_000, Rules::ALL);
+    let (tally, failures) = simulate_all(0..10_000, Setup::default());
     assert!(failures.is_empty(), "replay one with `cargo run -p ledgerline-sim -- --trace SEED`: {failures:#?}");
     for path in [
         "runs without a fault",
@@ -25,9 +25,24 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() {
+    // Every copy of a save is damaged, and two folders of one node hold it between them.
+    simulate(70_070_943, Setup::default()).unwrap();
+}
+
+/// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.
+#[test]
+fn seeds_with_a_focus_pass() {
+    for focus in [Focus::Disks, Focus::Registry] {
+        let (_, failures) = simulate_all(0..10_000, Setup { focus: Some(focus), ..Setup::default() });
+        assert!(failures.is_empty(), "with {focus:?}: {failures:#?}");
+    }
+}
+
+#[test]
 fn each_rule_is_needed() {
     for rule in RULES {
-        let fails = |seed| simulate(seed, Rules::without(rule), false).is_err();
+        let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), ..Setup::default() }).is_err();
         assert!((0..3000).any(fails), "no seed fails without {rule:?}");
     }
 }
@@ -35,5 +50,5 @@ fn each_rule_is_needed() {
 #[test]
 fn a_seed_replays_exactly() {
     // The tally includes a hash of the time of every step.
-    assert_eq!(simulate_all(0..1000, Rules::ALL), simulate_all(0..1000, Rules::ALL));
+    assert_eq!(simulate_all(0..1000, Setup::default()), simulate_all(0..1000, Setup::default()));
 }

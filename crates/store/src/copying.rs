@@ -25,13 +25,20 @@ pub struct Copying {
     /// Keeps the bytes in place while they are read, even if the save is deleted.
     kept: Option<Arc<Kept>>,
     phase: Phase,
+    /// The request that ends it.
+    last: Request,
     open_requests: usize,
 }
 
 impl Copying {
     /// A copy of the node's own part of `save` to the disk of `to`.
     pub fn new(save: SaveId, to: NodeId) -> Self {
-        Self { save, to, kept: None, phase: Phase::Begin, open_requests: 0 }
+        Self { save, to, kept: None, phase: Phase::Begin, last: Request::Seal, open_requests: 0 }
+    }
+
+    /// A copy of as much as the node has of a save that is not whole.
+    pub(crate) fn of_remains(save: SaveId, to: NodeId) -> Self {
+        Self { last: Request::Keep, ..Self::new(save, to) }
     }
 
     fn next_request(&mut self, store: &Store) -> Result<Option<Request>, StoreError> {
@@ -45,7 +52,7 @@ impl Copying {
             Phase::Sending(chunks) if self.open_requests < WINDOW => {
                 let Some(mut pieces) = chunks.next() else {
                     self.phase = Phase::Sealing;
-                    return Ok(Some(Request::Seal));
+                    return Ok(Some(self.last.clone()));
                 };
                 let data = read_chunk(&shelf, &mut pieces)?;
                 Ok(Some(Request::Put(pieces, data)))

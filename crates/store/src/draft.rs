@@ -149,19 +149,21 @@ impl Draft {
     }
 
     /// Syncs the bytes, if they are all that `manifest` names.
-    pub(crate) fn finish(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
+    pub(crate) fn finish(self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
+        let (strict, keys) = (self.rules.on(Rule::DiskHoldsAll), stored_keys(&manifest));
+        let whole = self.blobs.len() == keys.len() && keys.iter().all(|key| self.blobs.contains_key(key));
+        if strict && !whole { Err(self.failure.unwrap_or(StoreError::Damaged)) } else { self.sync(manifest) }
+    }
+
+    /// Syncs the bytes, however few of those that `manifest` names they are.
+    pub(crate) fn sync(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
         self.failure.take().map_or(Ok(()), Err)?;
         self.flush()?;
-        let (keys, blobs) = (stored_keys(&manifest), self.blobs);
-        let strict = self.rules.on(Rule::DiskHoldsAll);
-        if strict && !(blobs.len() == keys.len() && keys.iter().all(|key| blobs.contains_key(key))) {
-            return Err(StoreError::Damaged);
-        }
         // Even with nothing written, the sync shows that the file that was read back is still there.
-        if !blobs.is_empty() {
+        if !self.blobs.is_empty() {
             self.shelf.sync_tiles(self.failed_syncs)?;
         }
-        Ok(Kept { manifest, blobs, fresh: if strict { BTreeSet::new() } else { self.written } })
+        Ok(Kept { manifest, blobs: self.blobs, fresh: self.written })
     }
 
     fn add(&mut self, blob: Blob) {

@@ -65,6 +65,8 @@ pub enum Request {
     Read(Vec<Piece>),
     /// The answering node's own part of this save. The answer is [`Response::Manifest`].
     OwnManifest(SaveId),
+    /// In place of `Seal`: make durable whatever it has of the save, whole or not. The answer is [`Response::Done`].
+    Keep,
 }
 
 /// The answer to a [`Request`].

@@ -8,11 +8,14 @@ use ledgerline_core::{NodeId, SaveId};
 
 use crate::exchange::{Chunks, WINDOW};
 use crate::record::is_plausible;
-use crate::{Draft, Exchange, Key, Request, Response, RestoreError, Step, Store, StoreError};
+use crate::{Copying, Draft, Exchange, Key, Request, Response, RestoreError, Step, Store, StoreError};
 
 type Outcome = Result<Arc<Manifest>, RestoreError>;
 
 /// One round of tries: the own disk, then each holder in turn for the manifest, and again for what is still lacking.
+///
+/// A round that fails leaves what it found on the own disk and on every holder's. So the remains of a save add up as
+/// the coordinator moves these nodes, one by one, through the folders that they have left behind.
 pub struct Restoring {
     save: SaveId,
     holders: Vec<NodeId>,
@@ -26,6 +29,8 @@ pub struct Restoring {
     chunks: Chunks,
     open_requests: usize,
     failure: Option<StoreError>,
+    /// Once the search has failed: the copies of its finds that are still to be made. The last is under way.
+    sharing: Option<Vec<Copying>>,
 }
 
 impl Restoring {
@@ -43,6 +48,7 @@ impl Restoring {
             chunks: Chunks::default(),
             open_requests: 0,
             failure: None,
+            sharing: None,
         };
         if let Some(manifest) = store.manifest(store.me.node, save) {
             restoring.seek_bytes(manifest);
@@ -67,6 +73,16 @@ impl Restoring {
             self.chunks = Chunks::new(self.lacking.clone());
             self.to_ask.retain(|_| !self.lacking.is_empty());
         }
+    }
+
+    /// Files the finds of a search that has failed, and returns the copies to make of them.
+    fn keep_remains(&mut self, store: &Store) -> Vec<Copying> {
+        let failed = !self.lacking.is_empty() && self.failure.is_none();
+        let Some(manifest) = self.manifest.clone().filter(|_| failed) else { return Vec::new() };
+        // If they can't be filed or copied, the save is missing all the same, and the next round tries again.
+        let _ = store.keep_for(store.me, std::mem::replace(&mut self.draft, store.draft()), manifest);
+        let answering = self.holders.iter().filter(|holder| !self.silent.contains(holder));
+        answering.map(|&holder| Copying::of_remains(self.save, holder)).collect()
     }
 
     fn finish(&mut self, store: &Store) -> Outcome {
@@ -108,10 +124,23 @@ impl Exchange for Restoring {
                 None => self.next_holder(),
             }
         }
-        Step::Done(self.finish(store))
+        let mut copies = self.sharing.take().unwrap_or_else(|| self.keep_remains(store));
+        let step = loop {
+            match copies.last_mut().map(|copying| copying.poll(store)) {
+                Some(Step::Send(holder, request)) => break Step::Send(holder, request),
+                Some(Step::Wait(holder)) => break Step::Wait(holder),
+                Some(Step::Done(_)) => drop(copies.pop()),
+                None => break Step::Done(self.finish(store)),
+            }
+        };
+        self.sharing = Some(copies);
+        step
     }
 
     fn answer(&mut self, store: &Store, response: Option<Response>) {
+        if let Some(copying) = self.sharing.iter_mut().flatten().next_back() {
+            return copying.answer(store, response);
+        }
         self.open_requests = self.open_requests.saturating_sub(1);
         let sought =
             |found: &Arc<Manifest>| found.save == self.save && found.node == store.me.node && is_plausible(found);

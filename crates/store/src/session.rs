@@ -63,6 +63,11 @@ impl Store {
                 self.seal_for(caller, draft, manifest)?;
                 Response::Done
             }
+            Request::Keep => {
+                let (manifest, draft) = session.offered.take().ok_or(StoreError::OutOfPlace)?;
+                self.keep_for(caller, draft, manifest)?;
+                Response::Done
+            }
         })
     }
 }

@@ -116,10 +116,12 @@ impl Shelf {
         self.copies(key).into_iter().find(|blob| blob.verify(scratch))
     }
 
-    /// A blob for `key` to send to someone who will check it.
+    /// A blob for `key` to send to someone who will check it. As a last resort it is one that has failed before,
+    /// since a disk's error can pass.
     pub fn likeliest(&self, key: Key) -> Option<Arc<Blob>> {
         let mut copies = self.copies(key);
-        if copies.len() > 1 { self.verified(key, &mut Vec::new()) } else { copies.pop() }
+        let sound = if copies.len() > 1 { self.verified(key, &mut Vec::new()) } else { copies.pop() };
+        sound.or_else(|| self.kept.lock().iter().find_map(|kept| kept.blobs.get(&key).cloned()))
     }
 
     pub fn failed_syncs(&self) -> u64 {
@@ -139,9 +141,13 @@ impl Shelf {
     }
 
     /// Writes a manifest whose blobs are synced, if `allowed` agrees. It replaces one of the same save.
-    pub fn file(&self, kept: Kept, allowed: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+    pub fn file(&self, mut kept: Kept, allowed: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
         let mut filing = self.filing.lock();
         allowed()?;
+        // Part of a save only ever adds to what is on file, since a read that failed once may yet succeed.
+        if let Some(old) = self.get(kept.manifest.save).filter(|old| old.manifest == kept.manifest) {
+            old.blobs.iter().for_each(|(key, blob)| _ = kept.blobs.entry(*key).or_insert_with(|| blob.clone()));
+        }
         filing.serial += 1;
         let places = kept.blobs.values().map(|blob| (blob.key, blob.extents.clone())).collect();
         let file = Record { serial: filing.serial, manifest: kept.manifest.clone(), places }.encode();

@@ -127,6 +127,16 @@ impl Store {
         shelf.file(draft.finish(manifest)?, || self.admit(writer, save))
     }
 
+    /// Files part of a save, unless the disk has that much already. [`Store::acks`] lists no such part.
+    pub(crate) fn keep_for(&self, writer: Caller, draft: Draft, manifest: Arc<Manifest>) -> Result<(), StoreError> {
+        let (shelf, save) = (draft.shelf.clone(), manifest.save);
+        if draft.is_on_file(&manifest) {
+            Ok(())
+        } else {
+            shelf.file(draft.sync(manifest)?, || self.admit(writer, save))
+        }
+    }
+
     pub(crate) fn sync_folder(&self) -> io::Result<()> {
         self.fs.sync_folder()
     }

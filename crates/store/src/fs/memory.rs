@@ -147,9 +147,15 @@ impl MemFs {
 
     /// Flips one bit of one file. Returns whether there was one to flip.
     pub fn rot(&self, seed: u64) -> bool {
+        let mut dice = Dice(seed);
+        let name = self.0.lock().pick(&mut dice);
+        name.is_some_and(|name| self.rot_in(&name, dice.0))
+    }
+
+    /// Flips one bit of this file. Returns whether there was one to flip.
+    pub fn rot_in(&self, name: &str, seed: u64) -> bool {
         let (mut state, mut dice) = (self.0.lock(), Dice(seed));
-        let file = state.pick(&mut dice).and_then(|name| state.file(&name).ok());
-        let Some(file) = file.filter(|file| !file.cached.is_empty()) else { return false };
+        let Some(file) = state.file(name).ok().filter(|file| !file.cached.is_empty()) else { return false };
         let (at, bit) = (dice.below(file.cached.len()), 1 << dice.below(8));
         for byte in [file.cached.get_mut(at), file.durable.get_mut(at)].into_iter().flatten() {
             *byte ^= bit;

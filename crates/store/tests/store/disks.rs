@@ -95,6 +95,53 @@ fn a_restore_joins_two_damaged_copies_and_names_what_neither_has() {
 }
 
 #[test]
+fn two_damaged_folders_of_the_owner_are_joined_through_an_empty_backup() {
+    let mut pair = Pair::new();
+    pair.save(1, &three()).unwrap();
+    let other_folder = pair.owner.fs.snapshot();
+    pair.backup.restart_on(MemFs::new());
+    pair.owner.damage(10);
+    assert!(matches!(pair.restore(id(1)), Err(RestoreError::Missing { tiles: Some(tiles), .. }) if tiles == [0]));
+    pair.take_sent();
+    pair.restore(id(1)).unwrap_err();
+    assert_eq!(pair.take_sent(), 1000, "a second round tries only the bad tile");
+
+    pair.backup.power_loss(0);
+    assert_eq!(pair.backup.saves(), [], "part of a save must not pass for a copy");
+    pair.owner.restart_on(other_folder);
+    pair.owner.damage(2500);
+    assert_eq!(pair.restore(id(1)).unwrap(), three());
+    pair.copy(id(1)).unwrap();
+    assert_eq!((pair.backup.saves(), pair.backup.tiles(id(1))), (vec![1], Some(three())));
+}
+
+#[test]
+fn two_damaged_folders_of_the_backup_are_joined_on_an_empty_owner() {
+    let mut pair = Pair::new();
+    pair.save(1, &three()).unwrap();
+    let other_folder = pair.backup.fs.snapshot();
+    pair.owner.restart_on(MemFs::new());
+    pair.backup.damage(10);
+    pair.restore(id(1)).unwrap_err();
+
+    pair.owner.power_loss(0);
+    pair.backup.restart_on(other_folder);
+    pair.backup.damage(2500);
+    assert_eq!(pair.restore(id(1)).unwrap(), three());
+}
+
+#[test]
+fn a_backups_read_error_that_passes_does_not_cost_the_save() {
+    let mut pair = Pair::new();
+    pair.save(1, &three()).unwrap();
+    pair.owner.restart_on(MemFs::new());
+    pair.backup.damage(10);
+    pair.restore(id(1)).unwrap_err();
+    pair.backup.damage(10);
+    assert_eq!(pair.restore(id(1)).unwrap(), three());
+}
+
+#[test]
 fn a_whole_save_is_restored_alone_even_on_a_full_disk() {
     let mut pair = Pair::new();
     pair.save(1, &three()).unwrap();
