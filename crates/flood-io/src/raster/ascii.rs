@@ -44,7 +44,7 @@ pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
     let grid = grid(&keys, crs.unit_m).map_err(|what| Error::in_file(path, what))?;
     let nodata = keys.get("nodata_value").copied();
     let reader = AsciiGrid { path: path.to_owned(), file, grid, nodata, header_bytes, index: OnceLock::new() };
-    Ok((Header { grid, crs }, Arc::new(reader)))
+    Ok((Header { grid, crs, nodata }, Arc::new(reader)))
 }
 
 /// Spreadsheets part values with tabs or semicolons, and DOS ends a file with a control character.

@@ -10,13 +10,14 @@ use std::sync::{Arc, LazyLock};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Crs, Raster, ascii, geotiff};
+use super::{Crs, Raster, ascii, geotiff, sidecar};
 use crate::{Error, Grid, Result, Window};
 
 /// What a raster file says before its cells.
 pub(super) struct Header {
     pub grid: Grid,
     pub crs: Crs,
+    pub nodata: Option<f64>,
 }
 
 /// An open raster file.
@@ -36,7 +37,9 @@ impl Raster {
     pub fn open(path: &Path) -> Result<Raster> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let (Header { grid, crs }, reader) = open(path)?;
+        let (header, reader) = open(path)?;
+        sidecar::check(path, &header)?;
+        let Header { grid, crs, .. } = header;
         OPEN_FILES.lock().put(id, reader);
         let path = path.to_owned();
         let reopen = move || match open(&path)? {

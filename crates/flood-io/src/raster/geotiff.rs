@@ -47,7 +47,6 @@ pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
         geotiff_reader::Error::NotGeoTiff => unplaced(path),
         error => damaged(path, error),
     })?;
-    refuse_sidecars(path, &file)?;
     let image = &file.tiff().ifds()[file.base_ifd_index()];
     let layout = image.raster_layout().map_err(|error| damaged(path, error))?;
     let block = match (image.tile_height(), image.tile_width()) {
@@ -63,14 +62,14 @@ pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
         return Err(Error::with_command(path, what, RETILE));
     }
     let crs = Crs::from_keys(file.geokeys(), image, gdal_item(image, "unittype"));
-    let header = Header { grid: grid(path, &file, crs.unit_m)?, crs };
     let number =
         |text: Option<&str>| text.map(|text| text.trim().parse::<f64>().map_err(|e| damaged(path, e))).transpose();
+    let header = Header { grid: grid(path, &file, crs.unit_m)?, crs, nodata: number(file.nodata())? };
     let reader = GeoTiff {
         path: path.to_owned(),
         offsets: block_offsets(image, &layout, block).ok_or_else(|| damaged(path, "its table of blocks is wrong"))?,
         mask: mask(path, &file, image)?,
-        nodata: number(file.nodata())?,
+        nodata: header.nodata,
         scale: number(gdal_item(image, "scale"))?.unwrap_or(1.0),
         offset: number(gdal_item(image, "offset"))?.unwrap_or(0.0),
         layout,
@@ -92,17 +91,6 @@ fn damaged(path: &Path, cause: impl std::fmt::Display) -> Error {
 fn unplaced(path: &Path) -> Error {
     let what = "this TIFF doesn't say where its cells are, and a .tfw or .aux.xml beside it is not read";
     Error::with_command(path, what, "gdal_translate")
-}
-
-/// GDAL may keep a mask, nodata or a scale in a file beside the TIFF. To ignore it would give wrong heights.
-fn refuse_sidecars(path: &Path, file: &GeoTiffFile) -> Result<()> {
-    let notes = std::fs::read_to_string(path.with_added_extension("aux.xml")).unwrap_or_default();
-    let adds_nodata = notes.contains("<NoDataValue") && file.nodata().is_none();
-    if adds_nodata || notes.contains("<Scale>") || path.with_added_extension("msk").exists() {
-        let what = "its mask, nodata value or scale is in a .msk or .aux.xml file beside it, which is not read";
-        return Err(Error::with_command(path, what, "gdal_translate --config GDAL_TIFF_INTERNAL_MASK YES"));
-    }
-    Ok(())
 }
 
 fn grid(path: &Path, file: &GeoTiffFile, unit_m: f64) -> Result<Grid> {

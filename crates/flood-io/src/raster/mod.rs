@@ -5,6 +5,7 @@ mod crs;
 mod file;
 mod geotiff;
 mod resample;
+mod sidecar;
 
 use std::sync::Arc;
 

@@ -104,6 +104,30 @@ fn unusable_geotiffs_are_refused_with_the_command_that_mends_them() {
 }
 
 #[test]
+fn notes_beside_a_raster_are_refused_if_they_change_what_its_cells_mean() {
+    let on = |raster: &str, notes: &str| {
+        let folder = Folder::new().with("t.tif", std::fs::read(fixture("strips.tif")).unwrap());
+        folder.with(&format!("{raster}.aux.xml"), format!("<PAMDataset>{notes}</PAMDataset>")).scenario_on(raster, "")
+    };
+    let band = |item: &str| format!("<PAMRasterBand band=\"1\">{item}</PAMRasterBand>");
+    for raster in ["t.asc", "t.tif"] {
+        let Grid { west, north, cell_width, .. } = *on(raster, "").unwrap().terrain.grid();
+        let placed =
+            |side: f64| format!("<GeoTransform> {west:e}, {side:e}, 0, {north:e}, 0, {:e}</GeoTransform>", -side);
+        let changes = ["<Scale>0.1</Scale>", "<Offset>100</Offset>", "<NoDataValue>3.0E+00</NoDataValue>"].map(band);
+        for notes in changes.into_iter().chain([placed(cell_width / 2.0)]) {
+            assert_refused(on(raster, &notes), ".aux.xml file beside it");
+        }
+        let statistics = r#"<Metadata><MDI key="STATISTICS_MEAN">25</MDI></Metadata>"#;
+        let least_float = r#"<NoDataValue le_hex_equiv="000000E0FFFFEFC7">-3.40282346638529E+38</NoDataValue>"#;
+        for notes in [band(statistics), band(least_float), placed(cell_width)] {
+            on(raster, &notes).unwrap();
+        }
+    }
+    on("t.asc", &band("<NoDataValue>-9.99900000000000E+03</NoDataValue>")).unwrap();
+}
+
+#[test]
 fn a_path_in_a_command_stays_one_word() {
     let folder = Folder::new().with("it's $(x).asc", "not a grid");
     assert_refused(folder.scenario_on("it's $(x).asc", ""), r"/it'\''s $(x).asc' fixed.tif");
