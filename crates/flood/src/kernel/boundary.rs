@@ -63,6 +63,8 @@ pub struct Opening {
     manning: f32,
     /// If the cell has a source, where the discharge through its opposite face is. Then no water leaves here.
     fed_through: Option<usize>,
+    /// Whether that source is an inflow, and not a level.
+    is_inlet: bool,
 }
 
 impl Opening {
@@ -81,7 +83,7 @@ impl Opening {
             return;
         }
         let depth = water[self.depth];
-        let uniform = |slope: f32| depth * libm::cbrtf(depth * depth) * slope.sqrt() / self.manning;
+        let uniform = |slope: f32| depth * self.uniform_m_s(depth, slope);
         let surface = self.slope + (water[self.inner_depth] - depth) / cell_m;
         let outflow = if depth < FILM_M {
             0.0
@@ -93,6 +95,17 @@ impl Opening {
             0.0
         };
         water[self.face] = if self.backward { 0.0 - outflow } else { outflow };
+    }
+
+    /// The squared speed with which an inflow comes in: that of uniform flow, if the bed falls away from the edge.
+    pub fn entry_speed2(&self, water: &[f32]) -> f32 {
+        let speed = if self.slope < 0.0 { self.uniform_m_s(water[self.depth], -self.slope) } else { 0.0 };
+        speed * speed
+    }
+
+    /// Manning's speed.
+    fn uniform_m_s(&self, depth: f32, slope: f32) -> f32 {
+        libm::cbrtf(depth * depth) * slope.sqrt() / self.manning
     }
 }
 
@@ -136,6 +149,12 @@ impl<'a> Boundary<'a> {
         self.openings.row(row).filter(|opening| opening.fed_through.is_none())
     }
 
+    /// A row's openings beside an inflow.
+    #[inline]
+    pub fn inlets(&self, row: usize) -> impl Iterator<Item = &Opening> {
+        self.openings.row(row).filter(|opening| opening.is_inlet)
+    }
+
     /// The row and column of each source.
     pub fn source_cells(&self) -> impl Iterator<Item = (usize, usize)> {
         self.inflows.0.iter().chain(&self.levels.0).map(|(row, source)| (*row, source.col))
@@ -169,7 +188,8 @@ impl<'a> Boundary<'a> {
         if ground.bed[at] >= OUTSIDE {
             return;
         }
-        let is_fed = self.inflows.row(row).chain(self.levels.row(row)).any(|source| source.col == col);
+        let is_inlet = self.inflows.row(row).any(|source| source.col == col);
+        let is_fed = is_inlet || self.levels.row(row).any(|source| source.col == col);
         let in_water = |layer: usize| row * block.pitch() + layer * block.stride + col;
         for (layer, in_ground, apart) in [(QX, 1, 1), (QY, block.stride as isize, block.pitch() as isize)] {
             for outward in [-1, 1] {
@@ -187,6 +207,7 @@ impl<'a> Boundary<'a> {
                     inner_depth: in_water(DEPTH).wrapping_add_signed(inward * apart),
                     slope: (bed(inward) - bed(0)) / model.cell_m() as f32,
                     fed_through: is_fed.then(|| in_water(layer).wrapping_add_signed(inward.min(0) * apart)),
+                    is_inlet,
                     manning: ground.n2.get(at).copied().unwrap_or(model.uniform_n2()).sqrt(),
                 };
                 self.openings.0.push((row, opening));

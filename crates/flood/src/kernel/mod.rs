@@ -4,6 +4,7 @@
 //! alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its own by the last step.
 
 mod boundary;
+mod limiter;
 mod momentum;
 pub mod records;
 mod rows;

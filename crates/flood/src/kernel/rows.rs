@@ -1,4 +1,4 @@
-//! The limiter, the mass balance and the records: each function is one pass over part of a row, a vector of cells at a time.
+//! The mass balance and the records: each function is one pass over part of a row, a vector of cells at a time.
 //!
 //! Every operation is one that IEEE 754 rounds exactly, and no sum runs across lanes, so every vector width gives the
 //! same bits. A cell holds the discharge through its east face (`qx`) and its south face (`qy`). Slices that are named
@@ -22,6 +22,10 @@ pub struct Constants {
     pub friction: f32,
     /// Δt / Δx, which turns a discharge per unit width into a change of depth.
     pub spread: f32,
+    /// The square of a speed just under Δx / Δt, at which a cell would empty in one step.
+    pub emptying2: f32,
+    /// See [`slow2`](super::limiter::slow2).
+    pub slow2: f32,
     /// The weight of a face's own discharge against its neighbours'.
     pub theta: f32,
     /// The greatest depth whose waves this step can carry. Deeper water's are slowed until the step catches up.
@@ -61,7 +65,7 @@ pub fn smaller<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
 
 /// Where each vector starts in a row of `len` cells.
 #[inline(always)]
-fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
+pub fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
     (0..len / S::f32s::LEN).map(|vector| vector * S::f32s::LEN)
 }
 
@@ -79,50 +83,8 @@ pub struct Faces<'a> {
 impl<'a> Faces<'a> {
     /// West, east, north and south, each of `len` cells.
     #[inline(always)]
-    fn rows(self, len: usize) -> [&'a [f32]; 4] {
+    pub fn rows(self, len: usize) -> [&'a [f32]; 4] {
         [&self.qx_wide[..len], &self.qx_wide[1..][..len], &self.north[..len], &self.south[..len]]
-    }
-}
-
-/// The depth that would leave each cell of a vector, given the west, east, north and south discharges.
-#[inline(always)]
-fn leaving<S: Simd>(simd: S, constants: Constants, [west, east, north, south]: [&[f32]; 4], at: usize) -> S::f32s {
-    let zero = S::f32s::splat(simd, 0.0);
-    let along = larger::<S>(load(simd, east, at), zero) - smaller::<S>(load(simd, west, at), zero);
-    let down = larger::<S>(load(simd, south, at), zero) - smaller::<S>(load(simd, north, at), zero);
-    (along + down) * constants.spread
-}
-
-/// Whether the outflows of any cell exceed its water, which is rare.
-#[inline(always)]
-pub fn overdrawn<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &[f32]) -> bool {
-    let faces = faces.rows(depth.len());
-    let mut most = S::f32s::splat(simd, 0.0);
-    for at in vectors::<S>(depth.len()) {
-        most = larger::<S>(most, leaving(simd, constants, faces, at) - load(simd, depth, at));
-    }
-    most.simd_gt(0.0).any_true()
-}
-
-/// For each cell, the share of its outflows that its water can cover.
-#[inline(always)]
-pub fn shares<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &[f32], shares: &mut [f32]) {
-    let len = shares.len();
-    let (faces, depth) = (faces.rows(len), &depth[..len]);
-    for at in vectors::<S>(len) {
-        let (leaving, depth) = (leaving(simd, constants, faces, at), load(simd, depth, at));
-        store::<S>(leaving.simd_gt(depth).select(depth / leaving, S::f32s::splat(simd, 1.0)), shares, at);
-    }
-}
-
-/// Scales each discharge by the share of the cell that it leaves, so that both neighbours see the same water pass.
-#[inline(always)]
-pub fn limit<S: Simd>(simd: S, discharges: &mut [f32], own: &[f32], beyond: &[f32]) {
-    let len = discharges.len();
-    let (own, beyond) = (&own[..len], &beyond[..len]);
-    for at in vectors::<S>(len) {
-        let q = load(simd, discharges, at);
-        store::<S>(q * q.simd_gt(0.0).select(load(simd, own, at), load(simd, beyond, at)), discharges, at);
     }
 }
 
@@ -203,11 +165,17 @@ pub fn update<S: Simd>(simd: S, constants: Constants, cells: Cells<'_>, recordin
 ///
 /// Inflows don't count: over the depth of a cell that they have just wetted, they would give Δx / Δt whatever the flow.
 #[inline(always)]
-fn speed2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4], depth: S::f32s) -> S::f32s {
+fn speed2<S: Simd>(simd: S, faces: [S::f32s; 4], depth: S::f32s) -> S::f32s {
+    depth.simd_ge(SPEED_DEPTH_M).select(outflow2(simd, faces) / (depth * depth), S::f32s::splat(simd, 0.0))
+}
+
+/// The squared length of the vector sum of the discharges that leave a cell.
+#[inline(always)]
+pub fn outflow2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4]) -> S::f32s {
     let zero = S::f32s::splat(simd, 0.0);
     let x = larger::<S>(east, zero) + smaller::<S>(west, zero);
     let y = larger::<S>(south, zero) + smaller::<S>(north, zero);
-    depth.simd_ge(SPEED_DEPTH_M).select(x.mul_add_precise(x, y * y) / (depth * depth), zero)
+    x.mul_add_precise(x, y * y)
 }
 
 impl<S: Simd> Recording<'_, S> {

@@ -11,6 +11,7 @@ use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
 use super::boundary::Boundary;
+use super::limiter::{self, Neighbours};
 use super::momentum::{self, Around, Roughness};
 use super::rows::{self, Cells, Constants, Faces, Recording};
 use super::spans::overlap;
@@ -88,6 +89,8 @@ pub struct Wavefront<'a, 't, S: Simd> {
     batch: Batch,
     constants: Constants,
     uniform_rain: Line,
+    /// See [`limiter::Row::granted2`].
+    granted2: Line,
     /// What soaked away in the current row.
     soaked: Line,
     /// What has soaked away in each of the block's own columns.
@@ -116,6 +119,8 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             gravity: (GRAVITY * dt_s / cell_m) as f32,
             friction: (GRAVITY * dt_s) as f32,
             spread: (dt_s / cell_m) as f32,
+            emptying2: (0.98 * cell_m * cell_m / (dt_s * dt_s)) as f32,
+            slow2: limiter::slow2(cell_m),
             theta: theta as f32,
             depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
             dt: dt_s as f32,
@@ -132,6 +137,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             batch,
             constants,
             uniform_rain: Line::new(block, uniform_rain_m_s),
+            granted2: Line::new(block, constants.slow2),
             soaked: Line::new(block, 0.0),
             soaked_m: vec![0.0; records::stride(block)],
             top: [S::f32s::splat(simd, 0.0); 2],
@@ -263,12 +269,32 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             };
             line.part(col..col + 1)[0] = water[outlet.face];
         }
+        let faces = draft.faces(above.qy.from(span.start, false), span.start);
+        if limiter::suspect(self.simd, self.constants, faces, &water[at(DEPTH, row)..][..span.len()]) {
+            self.share(row, draft, above);
+        }
+    }
+
+    /// Finds the shares of a drafted row's cells.
+    #[inline(always)]
+    fn share(&mut self, row: usize, draft: &mut Draft, above: &Draft) {
+        let (water, bed, span) = (&*self.tiles.water, self.tiles.ground.bed, draft.span.clone());
+        let (pitch, stride) = (self.block.pitch(), self.block.stride);
+        let at = |layer: usize| row * pitch + layer * stride + span.start;
+        for inlet in self.boundary.inlets(row) {
+            self.granted2.part(inlet.col..inlet.col + 1)[0] += inlet.entry_speed2(water);
+        }
         let (north, south) = (above.qy.from(span.start, false), draft.qy.from(span.start, false));
-        let faces = Faces { qx_wide: draft.qx.from(span.start, true), north, south };
-        let depths = &water[at(DEPTH, row)..][..span.len()];
-        if rows::overdrawn(self.simd, self.constants, faces, depths) {
-            rows::shares(self.simd, self.constants, faces, depths, draft.shares.part(span.clone()));
-            draft.overdrawn = true;
+        let cells = limiter::Row {
+            drafted: Faces { qx_wide: draft.qx.from(span.start, true), north, south },
+            before: Faces { qx_wide: &water[at(QX) - 1..], north: &water[at(QY) - pitch..], south: &water[at(QY)..] },
+            bed: Neighbours::of(bed, row * stride + span.start, stride),
+            depth: Neighbours::of(water, at(DEPTH), pitch),
+            granted2: self.granted2.from(span.start, false),
+        };
+        draft.overdrawn = limiter::shares(self.simd, self.constants, cells, draft.shares.part(span.clone()));
+        for inlet in self.boundary.inlets(row) {
+            self.granted2.part(inlet.col..inlet.col + 1)[0] = self.constants.slow2;
         }
     }
 
@@ -276,8 +302,8 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     fn limit(&self, draft: &mut Draft, below: &Draft) {
         let own = draft.shares.from(draft.span.start, false);
-        rows::limit(self.simd, draft.qx.part(draft.span.clone()), own, &own[1..]);
-        rows::limit(self.simd, draft.qy.part(draft.span.clone()), own, below.shares.from(draft.span.start, false));
+        limiter::limit(self.simd, draft.qx.part(draft.span.clone()), own, &own[1..]);
+        limiter::limit(self.simd, draft.qy.part(draft.span.clone()), own, below.shares.from(draft.span.start, false));
     }
 
     /// Brings a row up to date from its final discharges and its sources.
