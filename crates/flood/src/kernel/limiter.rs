@@ -2,151 +2,133 @@
 //!
 //! The scheme has no advection, so a face keeps its discharge while the cell behind it drains, and the speed, which is
 //! discharge over depth, grows with nothing to pay for it. So above the critical speed, water may leave a cell only as
-//! fast as Bernoulli's equation lets it: with the speed that it came in with, plus that of its fall on the way in.
+//! fast as Bernoulli's equation lets it: with the speed that it had upstream, plus that of its fall since.
+//!
+//! A cell's share depends on its own outflows and on the state before the step, and it scales only its own outflows.
+//! So the order of the cells, and the width of a vector, don't matter.
 
 use fearless_simd::prelude::*;
 
-use super::rows::{Constants, Faces, larger, load, outflow2, smaller, store, vectors};
+use super::rows::{Constants, FILM_M, larger, load, net_outflow, outflow2, smaller, store, vectors};
 use crate::clock::GRAVITY;
 use crate::ground::OUTSIDE;
 
-/// The square of the speed below which no water is braked: from 1 m/s in cells of 3 m to 3 m/s in cells of 30 m.
+/// The speed below which no water is braked: from 1 m/s in cells of 3 m to 3 m/s in cells of 30 m.
 ///
-/// Friction sets a slower sheet's speed within a small part of one cell, so what it came in with doesn't matter.
-pub fn slow2(cell_m: f64) -> f32 {
-    (0.3 * cell_m).clamp(1.0, 9.0) as f32
+/// Friction sets a slower sheet's speed within a small part of one cell, so the speed upstream doesn't matter.
+pub fn slow_m_s(cell_m: f64) -> f64 {
+    (0.3 * cell_m).clamp(1.0, 9.0).sqrt()
 }
 
-/// A row's cells and their four neighbours.
+/// One layer of a tile, seen from the first of some cells in a row.
 #[derive(Clone, Copy)]
-pub struct Neighbours<'a> {
-    /// This row's, from one cell early to one cell late.
-    wide: &'a [f32],
-    /// The row before.
-    north: &'a [f32],
-    /// The row after.
-    south: &'a [f32],
+pub struct Patch<'a> {
+    /// The whole tile.
+    pub tile: &'a [f32],
+    /// Where that cell is.
+    pub first: usize,
+    /// How far apart rows are.
+    pub pitch: usize,
 }
 
-impl<'a> Neighbours<'a> {
-    /// Those from `first` on, in a tile whose rows are `pitch` apart.
+impl Patch<'_> {
+    /// The vector that is some rows and columns away from the one at `at`.
     #[inline(always)]
-    pub fn of(tile: &'a [f32], first: usize, pitch: usize) -> Self {
-        Self { wide: &tile[first - 1..], north: &tile[first - pitch..], south: &tile[first + pitch..] }
-    }
-
-    #[inline(always)]
-    fn own<S: Simd>(self, simd: S, at: usize) -> S::f32s {
-        load(simd, self.wide, at + 1)
-    }
-
-    /// West, east, north and south.
-    #[inline(always)]
-    fn around<S: Simd>(self, simd: S, at: usize) -> [S::f32s; 4] {
-        let Self { wide, north, south } = self;
-        [load(simd, wide, at), load(simd, wide, at + 2), load(simd, north, at), load(simd, south, at)]
+    fn near<S: Simd>(self, simd: S, at: usize, (rows, cols): (isize, isize)) -> S::f32s {
+        load(simd, self.tile, (self.first + at).wrapping_add_signed(rows * self.pitch as isize + cols))
     }
 }
 
-/// What a row's shares depend on.
-pub struct Row<'a> {
-    /// The new discharges.
-    pub drafted: Faces<'a>,
-    /// The discharges before the step. Unlike the new ones, they have been through the limiter.
-    pub before: Faces<'a>,
+/// The state before the step. Unlike the new discharges, its own have been through the limiter.
+pub struct Before<'a> {
     /// Beds.
-    pub bed: Neighbours<'a>,
-    /// Depths before the step.
-    pub depth: Neighbours<'a>,
-    /// The square of a speed that each cell's water may have, whatever flows in. At least [`slow2`].
+    pub bed: Patch<'a>,
+    /// Depths.
+    pub depth: Patch<'a>,
+    /// Eastward discharges.
+    pub qx: Patch<'a>,
+    /// Southward discharges.
+    pub qy: Patch<'a>,
+    /// The square of a speed that each cell's water may have, whatever flows in.
     pub granted2: &'a [f32],
 }
 
-/// The vectors at `at` of the west, east, north and south discharges.
-#[inline(always)]
-fn four<S: Simd>(simd: S, [west, east, north, south]: [&[f32]; 4], at: usize) -> [S::f32s; 4] {
-    [load(simd, west, at), load(simd, east, at), load(simd, north, at), load(simd, south, at)]
+/// The new discharges through the faces of a row's cells, as in [`Faces`](super::rows::Faces).
+pub struct Drafted<'a> {
+    /// Eastward, from one cell early.
+    pub qx_wide: &'a mut [f32],
+    /// Southward, through the north faces.
+    pub north: &'a mut [f32],
+    /// Southward, through the south faces. Its length is the row's.
+    pub south: &'a mut [f32],
 }
 
-/// The sum of the discharges that leave each cell.
+/// Scales down the outflows of each cell that is overdrawn or too fast. Both neighbours see the same water pass.
 #[inline(always)]
-fn leaving<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4]) -> S::f32s {
-    let zero = S::f32s::splat(simd, 0.0);
-    (larger::<S>(east, zero) - smaller::<S>(west, zero)) + (larger::<S>(south, zero) - smaller::<S>(north, zero))
-}
-
-/// Positive for the cells whose outflows may exceed their water, or be supercritical and not slow.
-#[inline(always)]
-fn suspicion<S: Simd>(simd: S, constants: Constants, leaving: S::f32s, depth: S::f32s) -> S::f32s {
-    let critical2 = larger::<S>(depth * GRAVITY as f32, S::f32s::splat(simd, constants.slow2));
-    let speed2 = smaller::<S>(critical2, S::f32s::splat(simd, constants.emptying2));
-    leaving * leaving - depth * depth * speed2
-}
-
-/// Whether any cell of a row needs a closer look, which most rows don't.
-#[inline(always)]
-pub fn suspect<S: Simd>(simd: S, constants: Constants, faces: Faces<'_>, depth: &[f32]) -> bool {
-    let faces = faces.rows(depth.len());
-    let mut most = S::f32s::splat(simd, 0.0);
-    for at in vectors::<S>(depth.len()) {
-        let leaving = leaving(simd, four(simd, faces, at));
-        most = larger::<S>(most, suspicion(simd, constants, leaving, load(simd, depth, at)));
-    }
-    most.simd_gt(0.0).any_true()
-}
-
-/// Lowers each cell's share from 1 to the part of its outflows that may pass. Returns whether it lowered any.
-#[inline(always)]
-pub fn shares<S: Simd>(simd: S, constants: Constants, row: Row<'_>, shares: &mut [f32]) -> bool {
-    let (drafted, one) = (row.drafted.rows(shares.len()), S::f32s::splat(simd, 1.0));
-    let mut lowered = false;
-    for at in vectors::<S>(shares.len()) {
-        let (faces, depth) = (four(simd, drafted, at), row.depth.own(simd, at));
-        let leaving = leaving(simd, faces);
-        let suspect = suspicion(simd, constants, leaving, depth).simd_gt(0.0);
-        if !suspect.any_true() {
+pub fn limit<S: Simd>(simd: S, constants: Constants, before: &Before<'_>, drafted: Drafted<'_>) {
+    let (zero, len) = (S::f32s::splat(simd, 0.0), drafted.south.len());
+    let (qx_wide, north, south) = (&mut drafted.qx_wide[..len + 1], &mut drafted.north[..len], drafted.south);
+    let depths = &before.depth.tile[before.depth.first..][..len];
+    for at in vectors::<S>(len) {
+        let faces =
+            [load(simd, qx_wide, at), load(simd, qx_wide, at + 1), load(simd, north, at), load(simd, south, at)];
+        let leaving = (larger::<S>(faces[1], zero) - smaller::<S>(faces[0], zero))
+            + (larger::<S>(faces[3], zero) - smaller::<S>(faces[2], zero));
+        let depth = load(simd, depths, at);
+        let brisk = leaving.simd_gt(depth * constants.harmless_m_s);
+        if !brisk.any_true() {
             continue;
         }
-        let (drawn, wanted2) = (leaving * constants.spread, outflow2(simd, faces));
-        let allowed2 = depth * depth * row.most_speed2(simd, faces, at);
-        let (overdrawn, too_fast) = (suspect & drawn.simd_gt(depth), suspect & wanted2.simd_gt(allowed2));
+        std::hint::cold_path();
+        let (drawn, wanted2, depth2) = (leaving * constants.spread, outflow2(simd, faces), depth * depth);
+        let free2 = larger::<S>(depth * GRAVITY as f32, load(simd, before.granted2, at));
+        let (overdrawn, mut too_fast) = (brisk & drawn.simd_gt(depth), brisk & wanted2.simd_gt(depth2 * free2));
+        if !(overdrawn | too_fast).any_true() {
+            continue;
+        }
+        let allowed2 = depth2 * larger::<S>(free2, before.bernoulli2(simd, at));
+        too_fast &= wanted2.simd_gt(allowed2);
         if (overdrawn | too_fast).any_true() {
-            let (by_water, by_energy) = (depth / drawn, (allowed2 / wanted2).sqrt());
-            store::<S>(smaller::<S>(overdrawn.select(by_water, one), too_fast.select(by_energy, one)), shares, at);
-            lowered = true;
+            let one = S::f32s::splat(simd, 1.0);
+            let share =
+                smaller::<S>(overdrawn.select(depth / drawn, one), too_fast.select((allowed2 / wanted2).sqrt(), one));
+            scale_outflows(simd, qx_wide, at, -1.0, share);
+            scale_outflows(simd, qx_wide, at + 1, 1.0, share);
+            scale_outflows(simd, north, at, -1.0, share);
+            scale_outflows(simd, south, at, 1.0, share);
         }
-    }
-    lowered
-}
-
-impl Row<'_> {
-    /// The square of the greatest speed with which water may leave each cell of a vector.
-    #[inline(always)]
-    fn most_speed2<S: Simd>(&self, simd: S, drafted: [S::f32s; 4], at: usize) -> S::f32s {
-        let zero = S::f32s::splat(simd, 0.0);
-        let (bed, depth) = (self.bed.own(simd, at), self.depth.own(simd, at));
-        let (beds, depths) = (self.bed.around(simd, at), self.depth.around(simd, at));
-        let before = four(simd, self.before.rows(at + S::f32s::LEN), at);
-        let (mut speeds, mut fall) = ([zero; 2], zero);
-        for (side, inward) in [1.0, -1.0, 1.0, -1.0].into_iter().enumerate() {
-            let enters = (drafted[side] * inward).simd_gt(0.0) & beds[side].simd_lt(OUTSIDE);
-            // Water that runs into a deeper cell slows down, and a neighbour that has just drained lends no speed.
-            let speed = before[side] * inward / larger::<S>(depths[side], depth);
-            speeds[side / 2] = larger::<S>(speeds[side / 2], (enters & speed.simd_gt(0.0)).select(speed, zero));
-            fall = larger::<S>(fall, enters.select((beds[side] - bed) + (depths[side] - depth), zero));
-        }
-        let bernoulli2 = speeds[0] * speeds[0] + speeds[1] * speeds[1] + fall * (2.0 * GRAVITY as f32);
-        larger::<S>(larger::<S>(depth * GRAVITY as f32, load(simd, self.granted2, at)), bernoulli2)
     }
 }
 
-/// Scales each discharge by the share of the cell that it leaves, so that both neighbours see the same water pass.
+/// Scales those of a vector's discharges that have the sign of `outward`.
 #[inline(always)]
-pub fn limit<S: Simd>(simd: S, discharges: &mut [f32], own: &[f32], beyond: &[f32]) {
-    let len = discharges.len();
-    let (own, beyond) = (&own[..len], &beyond[..len]);
-    for at in vectors::<S>(len) {
-        let q = load(simd, discharges, at);
-        store::<S>(q * q.simd_gt(0.0).select(load(simd, own, at), load(simd, beyond, at)), discharges, at);
+fn scale_outflows<S: Simd>(simd: S, discharges: &mut [f32], at: usize, outward: f32, share: S::f32s) {
+    let q = load(simd, discharges, at);
+    store::<S>((q * outward).simd_gt(0.0).select(q * share, q), discharges, at);
+}
+
+impl Before<'_> {
+    /// The squared speed that the water entering each cell has the energy for, as a mean weighted by discharge.
+    #[inline(always)]
+    fn bernoulli2<S: Simd>(&self, simd: S, at: usize) -> S::f32s {
+        let zero = S::f32s::splat(simd, 0.0);
+        let (bed, depth) = (self.bed.near(simd, at, (0, 0)), self.depth.near(simd, at, (0, 0)));
+        let (mut entering, mut energy) = (zero, zero);
+        for side @ (rows, cols) in [(0, -1), (0, 1), (-1, 0), (1, 0)] {
+            let (through, across, behind) =
+                if rows == 0 { (self.qx, self.qy, (-1, cols)) } else { (self.qy, self.qx, (rows, -1)) };
+            let q = through.near(simd, at, (rows.min(0), cols.min(0))) * -(rows + cols) as f32;
+            let sideways = net_outflow(simd, across.near(simd, at, behind), across.near(simd, at, side));
+            let (its_bed, its_depth) = (self.bed.near(simd, at, side), self.depth.near(simd, at, side));
+            // Water that runs into a deeper cell slows down, and a neighbour that has just drained lends no speed.
+            let deeper = larger::<S>(larger::<S>(its_depth, depth), S::f32s::splat(simd, FILM_M));
+            let fall = larger::<S>((its_bed - bed) + (its_depth - depth), zero);
+            let speed2 = fall
+                .mul_add_precise(2.0 * GRAVITY as f32, q.mul_add_precise(q, sideways * sideways) / (deeper * deeper));
+            let enters = q.simd_gt(0.0) & its_bed.simd_lt(OUTSIDE);
+            entering += enters.select(q, zero);
+            energy += enters.select(q * speed2, zero);
+        }
+        entering.simd_gt(0.0).select(energy / entering, zero)
     }
 }

@@ -4,14 +4,14 @@
 //! So a row is fetched from memory once for the whole task, however large the block is. Rows and columns here are the
 //! tile's.
 
-use std::mem::{replace, take};
+use std::mem::replace;
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
 use super::boundary::Boundary;
-use super::limiter::{self, Neighbours};
+use super::limiter::{self, Before, Drafted, Patch};
 use super::momentum::{self, Around, Roughness};
 use super::rows::{self, Cells, Constants, Faces, Recording};
 use super::spans::overlap;
@@ -47,16 +47,19 @@ impl Line {
     fn part(&mut self, cols: Range<usize>) -> &mut [f32] {
         &mut bytemuck::cast_slice_mut(&mut self.0)[CHUNK..][cols]
     }
+
+    /// Some columns, and the one before them.
+    #[inline(always)]
+    fn wide(&mut self, cols: Range<usize>) -> &mut [f32] {
+        &mut bytemuck::cast_slice_mut(&mut self.0)[CHUNK + cols.start - 1..CHUNK + cols.end]
+    }
 }
 
-/// A row's new discharges before the limiter, which are zero outside `span`, and its cells' shares.
+/// A row's new discharges, which are zero outside `span`.
 #[derive(Clone)]
 struct Draft {
     qx: Line,
     qy: Line,
-    shares: Line,
-    /// Whether any share is under 1.
-    overdrawn: bool,
     span: Range<usize>,
 }
 
@@ -89,7 +92,7 @@ pub struct Wavefront<'a, 't, S: Simd> {
     batch: Batch,
     constants: Constants,
     uniform_rain: Line,
-    /// See [`limiter::Row::granted2`].
+    /// See [`Before::granted2`]. Between rows it is the same in every column.
     granted2: Line,
     /// What soaked away in the current row.
     soaked: Line,
@@ -115,12 +118,12 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     ) -> Self {
         let (dt_s, cell_m, theta) = (batch.dt_s(), model.cell_m(), model.settings.theta);
         let stable_m_s = COURANT_SHARE * (theta / 2.0).sqrt() * cell_m / dt_s;
+        let slow_m_s = limiter::slow_m_s(cell_m);
         let constants = Constants {
             gravity: (GRAVITY * dt_s / cell_m) as f32,
             friction: (GRAVITY * dt_s) as f32,
             spread: (dt_s / cell_m) as f32,
-            emptying2: (0.98 * cell_m * cell_m / (dt_s * dt_s)) as f32,
-            slow2: limiter::slow2(cell_m),
+            harmless_m_s: slow_m_s.min(0.99 * cell_m / dt_s) as f32,
             theta: theta as f32,
             depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
             dt: dt_s as f32,
@@ -137,7 +140,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             batch,
             constants,
             uniform_rain: Line::new(block, uniform_rain_m_s),
-            granted2: Line::new(block, constants.slow2),
+            granted2: Line::new(block, (slow_m_s * slow_m_s) as f32),
             soaked: Line::new(block, 0.0),
             soaked_m: vec![0.0; records::stride(block)],
             top: [S::f32s::splat(simd, 0.0); 2],
@@ -148,7 +151,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     pub fn run(mut self, numbers: Range<usize>) {
         let (block, line) = (self.block, Line::new(&self.block, 0.0));
-        let draft = Draft { qx: line.clone(), qy: line, shares: Line::new(&block, 1.0), overdrawn: false, span: 0..0 };
+        let draft = Draft { qx: line.clone(), qy: line, span: 0..0 };
         let step = |number: usize| {
             let needed_later = 2 * (numbers.end - 1 - number);
             Step {
@@ -203,9 +206,6 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         self.draft(row, draft, above);
         let row = row - 1;
         if row + 1 >= step.rows.start && !self.spans[row].is_empty() {
-            if above.overdrawn || draft.overdrawn {
-                self.limit(above, draft);
-            }
             if row >= step.rows.start {
                 self.finish(row, above, step.start_s..step.end_s);
             } else {
@@ -233,9 +233,6 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             let stale = replace(&mut draft.span, span.clone());
             draft.qx.part(stale.clone()).fill(0.0);
             draft.qy.part(stale).fill(0.0);
-        }
-        if take(&mut draft.overdrawn) {
-            draft.shares.part(0..self.block.stride).fill(1.0);
         }
         if span.is_empty() {
             return;
@@ -269,41 +266,31 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             };
             line.part(col..col + 1)[0] = water[outlet.face];
         }
-        let faces = draft.faces(above.qy.from(span.start, false), span.start);
-        if limiter::suspect(self.simd, self.constants, faces, &water[at(DEPTH, row)..][..span.len()]) {
-            self.share(row, draft, above);
-        }
+        self.limit(row, draft, above);
     }
 
-    /// Finds the shares of a drafted row's cells.
+    /// Makes the outflows of a drafted row's cells final.
     #[inline(always)]
-    fn share(&mut self, row: usize, draft: &mut Draft, above: &Draft) {
-        let (water, bed, span) = (&*self.tiles.water, self.tiles.ground.bed, draft.span.clone());
+    fn limit(&mut self, row: usize, draft: &mut Draft, above: &mut Draft) {
+        let (water, span) = (&*self.tiles.water, draft.span.clone());
         let (pitch, stride) = (self.block.pitch(), self.block.stride);
-        let at = |layer: usize| row * pitch + layer * stride + span.start;
         for inlet in self.boundary.inlets(row) {
             self.granted2.part(inlet.col..inlet.col + 1)[0] += inlet.entry_speed2(water);
         }
-        let (north, south) = (above.qy.from(span.start, false), draft.qy.from(span.start, false));
-        let cells = limiter::Row {
-            drafted: Faces { qx_wide: draft.qx.from(span.start, true), north, south },
-            before: Faces { qx_wide: &water[at(QX) - 1..], north: &water[at(QY) - pitch..], south: &water[at(QY)..] },
-            bed: Neighbours::of(bed, row * stride + span.start, stride),
-            depth: Neighbours::of(water, at(DEPTH), pitch),
+        let layer = |layer: usize| Patch { tile: water, first: row * pitch + layer * stride + span.start, pitch };
+        let before = Before {
+            bed: Patch { tile: self.tiles.ground.bed, first: row * stride + span.start, pitch: stride },
+            depth: layer(DEPTH),
+            qx: layer(QX),
+            qy: layer(QY),
             granted2: self.granted2.from(span.start, false),
         };
-        draft.overdrawn = limiter::shares(self.simd, self.constants, cells, draft.shares.part(span.clone()));
+        let qx_wide = draft.qx.wide(span.clone());
+        let drafted = Drafted { qx_wide, north: above.qy.part(span.clone()), south: draft.qy.part(span) };
+        limiter::limit(self.simd, self.constants, &before, drafted);
         for inlet in self.boundary.inlets(row) {
-            self.granted2.part(inlet.col..inlet.col + 1)[0] = self.constants.slow2;
+            self.granted2.part(inlet.col..inlet.col + 1)[0] = self.granted2.from(0, true)[0];
         }
-    }
-
-    /// Makes a draft's discharges final.
-    #[inline(always)]
-    fn limit(&self, draft: &mut Draft, below: &Draft) {
-        let own = draft.shares.from(draft.span.start, false);
-        limiter::limit(self.simd, draft.qx.part(draft.span.clone()), own, &own[1..]);
-        limiter::limit(self.simd, draft.qy.part(draft.span.clone()), own, below.shares.from(draft.span.start, false));
     }
 
     /// Brings a row up to date from its final discharges and its sources.
