@@ -89,7 +89,5 @@ case and to 0.01 for the stop. With n = 0.03 put back, both tests failed, so wha
 | 4 | 12.5 | 35.5 | 9.7 |
 | 10 | 19.8 | 51.6 | 56.3 |
 
-Every one of these runs completed, and no depth exceeded the column's. **This is not fixed.** Dam breaks are outside the
-scheme, but such a run should stop, and the test for instability, 100 m/s, is too coarse to see it. A bound from the
-energy at hand, √(2g) times the root of the fall from the highest water, would be the thing to try. The docs now give the
-true limit, and the test has the depth bound again and a 2 m column at n = 0.03. Missoula's greatest speed is 8.7 m/s.
+Every one of these runs completed, and no depth exceeded the column's. [Braking fast water](flood-brake.md) has the cause
+and the cure.

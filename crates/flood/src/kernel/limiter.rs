@@ -9,7 +9,7 @@
 
 use fearless_simd::prelude::*;
 
-use super::rows::{Constants, FILM_M, larger, load, net_outflow, outflow2, smaller, store, vectors};
+use super::rows::{Constants, FILM_M, larger, load, outflow2, smaller, store, vectors};
 use crate::clock::GRAVITY;
 use crate::ground::OUTSIDE;
 
@@ -49,8 +49,8 @@ pub struct Before<'a> {
     pub qx: Patch<'a>,
     /// Southward discharges.
     pub qy: Patch<'a>,
-    /// The square of a speed that each cell's water may have, whatever flows in.
-    pub granted2: &'a [f32],
+    /// The squared speed of what an inflow brings into each cell from beyond an edge.
+    pub entry2: &'a [f32],
 }
 
 /// The new discharges through the faces of a row's cells, as in [`Faces`](super::rows::Faces).
@@ -81,12 +81,12 @@ pub fn limit<S: Simd>(simd: S, constants: Constants, before: &Before<'_>, drafte
         }
         std::hint::cold_path();
         let (drawn, wanted2, depth2) = (leaving * constants.spread, outflow2(simd, faces), depth * depth);
-        let free2 = larger::<S>(depth * GRAVITY as f32, load(simd, before.granted2, at));
+        let free2 = larger::<S>(depth * GRAVITY as f32, S::f32s::splat(simd, constants.slow2));
         let (overdrawn, mut too_fast) = (brisk & drawn.simd_gt(depth), brisk & wanted2.simd_gt(depth2 * free2));
         if !(overdrawn | too_fast).any_true() {
             continue;
         }
-        let allowed2 = depth2 * larger::<S>(free2, before.bernoulli2(simd, at));
+        let allowed2 = depth2 * larger::<S>(free2, before.bernoulli2(simd, constants, at));
         too_fast &= wanted2.simd_gt(allowed2);
         if (overdrawn | too_fast).any_true() {
             let one = S::f32s::splat(simd, 1.0);
@@ -108,27 +108,29 @@ fn scale_outflows<S: Simd>(simd: S, discharges: &mut [f32], at: usize, outward: 
 }
 
 impl Before<'_> {
-    /// The squared speed that the water entering each cell has the energy for, as a mean weighted by discharge.
+    /// The squared speed that the water entering each cell has the energy for.
     #[inline(always)]
-    fn bernoulli2<S: Simd>(&self, simd: S, at: usize) -> S::f32s {
+    fn bernoulli2<S: Simd>(&self, simd: S, constants: Constants, at: usize) -> S::f32s {
         let zero = S::f32s::splat(simd, 0.0);
         let (bed, depth) = (self.bed.near(simd, at, (0, 0)), self.depth.near(simd, at, (0, 0)));
-        let (mut entering, mut energy) = (zero, zero);
-        for side @ (rows, cols) in [(0, -1), (0, 1), (-1, 0), (1, 0)] {
-            let (through, across, behind) =
-                if rows == 0 { (self.qx, self.qy, (-1, cols)) } else { (self.qy, self.qx, (rows, -1)) };
-            let q = through.near(simd, at, (rows.min(0), cols.min(0))) * -(rows + cols) as f32;
-            let sideways = net_outflow(simd, across.near(simd, at, behind), across.near(simd, at, side));
+        let inflows = [
+            ((0, -1), self.qx.near(simd, at, (0, -1))),
+            ((0, 1), zero - self.qx.near(simd, at, (0, 0))),
+            ((-1, 0), self.qy.near(simd, at, (-1, 0))),
+            ((1, 0), zero - self.qy.near(simd, at, (0, 0))),
+        ];
+        // Those discharges belong to the depth of a step ago. Over a depth that has fallen since, they would seem faster.
+        let gained = (inflows[0].1 + inflows[1].1) + (inflows[2].1 + inflows[3].1);
+        let earlier = larger::<S>(depth - gained * constants.spread, depth);
+        let (mut speeds, mut fall) = ([zero; 2], zero);
+        for (index, (side, q)) in inflows.into_iter().enumerate() {
             let (its_bed, its_depth) = (self.bed.near(simd, at, side), self.depth.near(simd, at, side));
-            // Water that runs into a deeper cell slows down, and a neighbour that has just drained lends no speed.
-            let deeper = larger::<S>(larger::<S>(its_depth, depth), S::f32s::splat(simd, FILM_M));
-            let fall = larger::<S>((its_bed - bed) + (its_depth - depth), zero);
-            let speed2 = fall
-                .mul_add_precise(2.0 * GRAVITY as f32, q.mul_add_precise(q, sideways * sideways) / (deeper * deeper));
             let enters = q.simd_gt(0.0) & its_bed.simd_lt(OUTSIDE);
-            entering += enters.select(q, zero);
-            energy += enters.select(q * speed2, zero);
+            // Water that runs into a deeper cell slows down.
+            let speed = q / larger::<S>(larger::<S>(its_depth, earlier), S::f32s::splat(simd, FILM_M));
+            speeds[index / 2] = larger::<S>(speeds[index / 2], enters.select(speed, zero));
+            fall = larger::<S>(fall, enters.select((its_bed - bed) + (its_depth - depth), zero));
         }
-        entering.simd_gt(0.0).select(energy / entering, zero)
+        speeds[0] * speeds[0] + speeds[1] * speeds[1] + load(simd, self.entry2, at) + fall * (2.0 * GRAVITY as f32)
     }
 }

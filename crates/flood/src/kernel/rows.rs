@@ -24,6 +24,8 @@ pub struct Constants {
     pub spread: f32,
     /// Water that leaves a cell no faster than this neither empties it in one step nor is braked.
     pub harmless_m_s: f32,
+    /// The square of the speed below which no water is braked.
+    pub slow2: f32,
     /// The weight of a face's own discharge against its neighbours'.
     pub theta: f32,
     /// The greatest depth whose waves this step can carry. Deeper water's are slowed until the step catches up.
@@ -170,15 +172,10 @@ fn speed2<S: Simd>(simd: S, faces: [S::f32s; 4], depth: S::f32s) -> S::f32s {
 /// The squared length of the vector sum of the discharges that leave a cell.
 #[inline(always)]
 pub fn outflow2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4]) -> S::f32s {
-    let (x, y) = (net_outflow(simd, west, east), net_outflow(simd, north, south));
-    x.mul_add_precise(x, y * y)
-}
-
-/// The signed sum of what leaves a cell through two opposite faces.
-#[inline(always)]
-pub fn net_outflow<S: Simd>(simd: S, before: S::f32s, after: S::f32s) -> S::f32s {
     let zero = S::f32s::splat(simd, 0.0);
-    larger::<S>(after, zero) + smaller::<S>(before, zero)
+    let x = larger::<S>(east, zero) + smaller::<S>(west, zero);
+    let y = larger::<S>(south, zero) + smaller::<S>(north, zero);
+    x.mul_add_precise(x, y * y)
 }
 
 impl<S: Simd> Recording<'_, S> {

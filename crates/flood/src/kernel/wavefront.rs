@@ -92,8 +92,8 @@ pub struct Wavefront<'a, 't, S: Simd> {
     batch: Batch,
     constants: Constants,
     uniform_rain: Line,
-    /// See [`Before::granted2`]. Between rows it is the same in every column.
-    granted2: Line,
+    /// See [`Before::entry2`]. Between rows it is all zeros.
+    entry2: Line,
     /// What soaked away in the current row.
     soaked: Line,
     /// What has soaked away in each of the block's own columns.
@@ -124,6 +124,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             friction: (GRAVITY * dt_s) as f32,
             spread: (dt_s / cell_m) as f32,
             harmless_m_s: slow_m_s.min(0.99 * cell_m / dt_s) as f32,
+            slow2: (slow_m_s * slow_m_s) as f32,
             theta: theta as f32,
             depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
             dt: dt_s as f32,
@@ -140,7 +141,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             batch,
             constants,
             uniform_rain: Line::new(block, uniform_rain_m_s),
-            granted2: Line::new(block, (slow_m_s * slow_m_s) as f32),
+            entry2: Line::new(block, 0.0),
             soaked: Line::new(block, 0.0),
             soaked_m: vec![0.0; records::stride(block)],
             top: [S::f32s::splat(simd, 0.0); 2],
@@ -275,7 +276,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         let (water, span) = (&*self.tiles.water, draft.span.clone());
         let (pitch, stride) = (self.block.pitch(), self.block.stride);
         for inlet in self.boundary.inlets(row) {
-            self.granted2.part(inlet.col..inlet.col + 1)[0] += inlet.entry_speed2(water);
+            self.entry2.part(inlet.col..inlet.col + 1)[0] += inlet.entry_speed2(water);
         }
         let layer = |layer: usize| Patch { tile: water, first: row * pitch + layer * stride + span.start, pitch };
         let before = Before {
@@ -283,13 +284,13 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             depth: layer(DEPTH),
             qx: layer(QX),
             qy: layer(QY),
-            granted2: self.granted2.from(span.start, false),
+            entry2: self.entry2.from(span.start, false),
         };
         let qx_wide = draft.qx.wide(span.clone());
         let drafted = Drafted { qx_wide, north: above.qy.part(span.clone()), south: draft.qy.part(span) };
         limiter::limit(self.simd, self.constants, &before, drafted);
         for inlet in self.boundary.inlets(row) {
-            self.granted2.part(inlet.col..inlet.col + 1)[0] = self.granted2.from(0, true)[0];
+            self.entry2.part(inlet.col..inlet.col + 1)[0] = 0.0;
         }
     }
 

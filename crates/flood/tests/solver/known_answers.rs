@@ -150,6 +150,18 @@ fn a_roughness_raster_sets_each_reachs_depth() {
 }
 
 #[test]
+fn fast_flow_across_the_grids_axes_settles_at_normal_depth() {
+    let (cells, cell_m, slope) = (120, 1.0, 0.05);
+    let bed = move |cell: Cell| -slope * cell_m * (cell.row + cell.col) as f64 / f64::sqrt(2.0);
+    let mut scenario = scenario(Grid::new(cells, cells, cell_m), 200.0, bed);
+    (scenario.edges, scenario.manning) = (Edges::Free, Field::Uniform(0.03));
+    let share = [(0.0, cell_m / f64::sqrt(2.0))];
+    scenario.inflows = (0..cells).flat_map(|along| [inflow(0, along, &share), inflow(along, 0, &share)]).collect();
+    let depth = Run::of(&scenario).map("depth.tif")[70 * cells + 70];
+    assert!((depth / 0.29963 - 1.0).abs() < 1e-3, "{depth} m");
+}
+
+#[test]
 fn a_long_steep_channel_grows_no_roll_waves() {
     for (slope, cell_m) in [(0.05, 1.0), (0.05, 10.0), (0.2, 2.0)] {
         let channel = Channel::each(400, cell_m)[0];

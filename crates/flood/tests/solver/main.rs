@@ -2,6 +2,7 @@
 
 mod known_answers;
 mod ledger;
+mod releases;
 mod same_bits;
 mod shipped_faults;
 

@@ -30,6 +30,16 @@ fn river() -> Scenario {
     scenario
 }
 
+/// A deep pool on a smooth bed, let go at once, so that many cells are braked.
+fn release() -> Scenario {
+    let mut scenario = scenario(Grid::new(70, 90, 2.0), 20.0, valley);
+    let pool = |cell: Cell| if cell.col < 35 && cell.row.abs_diff(33) < 20 { 8.0 } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pool));
+    (scenario.edges, scenario.manning) = (Edges::Free, Field::Uniform(0.02));
+    scenario.inflows = vec![inflow(0, 48, &[(0.0, 100.0)]), inflow(31, 0, &[(0.0, 100.0)])];
+    scenario
+}
+
 fn assert_same(one: &Run, other: &Run, files: &[&str], case: &str) {
     for file in MAPS.iter().chain(&["gauges.csv"]).chain(files) {
         assert!(one.bytes(file) == other.bytes(file), "{file} differs with {case}");
@@ -41,18 +51,19 @@ fn every_vector_width_gives_the_scalar_bits() {
     let mut levels = vec![Level::baseline(), Level::new()];
     #[cfg(target_arch = "x86_64")]
     levels.extend(Level::new().as_avx2().map(Level::Avx2));
-    let mut scenario = storm();
-    scenario.solver.block = Some(48);
-    let run = |level| Run::try_model(Model::new(scenario.clone()).unwrap().with_level(level)).unwrap();
-    let scalar = run(Level::fallback());
-    for level in levels {
-        assert_same(&scalar, &run(level), &["volume.json", "tiles.jsonl", "max_depth.png"], &format!("{level:?}"));
+    for mut scenario in [storm(), release()] {
+        scenario.solver.block = Some(48);
+        let run = |level| Run::try_model(Model::new(scenario.clone()).unwrap().with_level(level)).unwrap();
+        let scalar = run(Level::fallback());
+        for &level in &levels {
+            assert_same(&scalar, &run(level), &["volume.json", "tiles.jsonl", "max_depth.png"], &format!("{level:?}"));
+        }
     }
 }
 
 #[test]
 fn every_cut_gives_the_same_maps() {
-    for mut scenario in [storm(), river()] {
+    for mut scenario in [storm(), river(), release()] {
         scenario.solver.block = Some(400);
         let whole = Run::of(&scenario);
         whole.assert_balanced();

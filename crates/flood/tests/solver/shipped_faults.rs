@@ -102,29 +102,6 @@ fn a_pit_that_fills_between_surveys_stays_stable() {
     assert!(greatest(own) > 31.0 && apart < 0.5, "{apart} m apart");
 }
 
-/// A square column of water that stands on a flat bed at time 0.
-fn column(depth_m: f64, manning: f64) -> Result<Run> {
-    let mut scenario = scenario(Grid::new(60, 80, 5.0), 60.0, |_| 0.0);
-    let column = move |cell: Cell| if cell.col < 30 && (15..45).contains(&cell.row) { depth_m } else { 0.0 };
-    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), column));
-    scenario.manning = Field::Uniform(manning);
-    Run::try_model(Model::new(scenario)?)
-}
-
-#[test]
-fn a_front_on_dry_ground_has_a_speed_that_water_can_have() {
-    for (column_m, manning) in [(4.0, 0.05), (2.0, 0.03)] {
-        let run = column(column_m, manning).unwrap();
-        let (speed, depth) = (greatest(run.map("max_speed.tif")), greatest(run.map("max_depth.tif")));
-        assert!(speed < 2.0 * f64::sqrt(9.81 * column_m) && depth < 1.1 * column_m, "{speed} m/s, {depth} m");
-    }
-}
-
-#[test]
-fn a_dam_break_beyond_the_scheme_stops_and_writes_no_map() {
-    assert!(column(10.0, 0.01).unwrap_err().to_string().contains("turned unstable by"));
-}
-
 #[test]
 fn an_unstable_run_stops_and_names_the_cell_and_the_time() {
     let mut scenario = scenario(Grid::new(40, 40, 10.0), 600.0, |_| 0.0);

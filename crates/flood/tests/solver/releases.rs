@@ -1,0 +1,79 @@
+//! Water that is let go at once. Ritter's front, on a bed with no friction, is the fastest that it can become.
+
+use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Window};
+
+use crate::*;
+
+const GRAVITY: f64 = 9.81;
+
+/// A dry plane of 60 by 80 cells that falls to the east.
+fn plane(cell_m: f64, slope: f64, manning: f64) -> Scenario {
+    let mut scenario =
+        scenario(Grid::new(60, 80, cell_m), 12.0 * cell_m, move |cell| -slope * cell_m * cell.col as f64);
+    (scenario.manning, scenario.solver.block) = (Field::Uniform(manning), Some(48));
+    scenario
+}
+
+/// The same with a square column of water at time 0.
+fn column(depth_m: f64, cell_m: f64, slope: f64, manning: f64) -> Scenario {
+    let mut scenario = plane(cell_m, slope, manning);
+    let column = move |cell: Cell| if cell.col < 30 && (15..45).contains(&cell.row) { depth_m } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), column));
+    scenario
+}
+
+/// The speed of Ritter's front from water of a depth, after its bed has fallen by `fall_m`.
+fn front_m_s(depth_m: f64, fall_m: f64) -> f64 {
+    f64::sqrt(4.0 * GRAVITY * depth_m + 2.0 * GRAVITY * fall_m)
+}
+
+#[test]
+fn a_column_on_a_flat_bed_collapses_at_a_speed_that_water_can_have() {
+    for column_m in [1.0, 2.0, 3.0, 4.0, 10.0, 30.0] {
+        for manning in [0.01, 0.03, 0.05] {
+            let run = Run::of(&column(column_m, 5.0, 0.0, manning));
+            let (speed, depth) = (greatest(run.map("max_speed.tif")), greatest(run.map("max_depth.tif")));
+            let case = format!("{speed:.1} m/s and {depth:.2} m from {column_m} m at n = {manning}");
+            println!("{case}");
+            assert!(speed < front_m_s(column_m, 0.0) && depth < 1.1 * column_m, "{case}");
+            // The water at the dam itself reaches a third of the front's speed, so the brake must leave that much.
+            assert!(speed > front_m_s(column_m, 0.0) / 3.0, "{case}");
+            assert!((run.m3("stored") / run.m3("initial") - 1.0).abs() < 1e-6, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_column_on_a_slope_gains_no_more_speed_than_its_fall_gives() {
+    for (cell_m, slope) in
+        [1.0, 5.0, 30.0].into_iter().flat_map(|cell_m| [0.0, 0.01, 0.05].map(|slope| (cell_m, slope)))
+    {
+        for (column_m, edges) in [(3.0, Edges::Closed), (10.0, Edges::Closed), (10.0, Edges::Free)] {
+            let mut scenario = column(column_m, cell_m, slope, 0.03);
+            scenario.edges = edges;
+            let speed = greatest(Run::of(&scenario).map("max_speed.tif"));
+            let most = front_m_s(column_m, slope * cell_m * 80.0);
+            assert!(speed < most, "{speed} m/s from {column_m} m, in cells of {cell_m} m at slope {slope}");
+        }
+    }
+}
+
+#[test]
+fn a_level_that_starts_high_above_dry_ground_is_a_release_too() {
+    let mut scenario = plane(5.0, 0.0, 0.03);
+    let level_m = Series::new(vec![(0.0, 10.0)]);
+    scenario.levels = vec![LevelBoundary { edge: Edge::West, cells: Window::new(15, 0, 30, 1), level_m }];
+    let run = Run::of(&scenario);
+    assert!(greatest(run.map("max_speed.tif")) < front_m_s(10.0, 0.0));
+    run.assert_balanced();
+}
+
+#[test]
+fn a_collapsing_column_leaves_no_hole_behind_its_front() {
+    // Full shallow-water flow leaves at least 0.9 m. Unbraked discharges outlive their water, and leave under 1 cm.
+    let mut scenario = column(4.0, 5.0, 0.0, 0.03);
+    scenario.snapshots_s = vec![20.0];
+    let depths = Run::of(&scenario).map("depth_000020s.tif");
+    let least = (15..45).flat_map(|row| &depths[row * 80..][..30]).copied().fold(f64::INFINITY, f64::min);
+    assert!(least > 0.1, "{least} m");
+}
