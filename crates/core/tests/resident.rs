@@ -2,6 +2,7 @@
 
 use ledgerline_core::Buffer;
 
+#[allow(clippy::disallowed_methods, reason = "only the kernel knows")]
 fn resident_bytes() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
