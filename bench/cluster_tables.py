@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -260,29 +261,35 @@ def gauges(cluster: Cluster, agents: list[Any]) -> dict[str, float]:
     sockets = cluster.bench.call(["ss", "--tcp", "--info", "--numeric", "sport", "=", port])
     cpu = [cpu_seconds([str(agent["pid"])]) for agent in agents]
     received = sum(map(int, re.findall(r"bytes_received:(\d+)", sockets)))
-    return dict(cluster.status()["load"], bytes_in=received, cpu=cpu[0], median_cpu=statistics.median(cpu))
+    status = cluster.status()
+    return dict(status["load"], reign=status["reign"], bytes_in=received, cpu=cpu[0], median_cpu=statistics.median(cpu))
 
 
-def leader_load(bench: Bench, nodes: int) -> list[str]:
-    """Runs a ring for 30 s, and measures 15 s of that, and all that comes before and after."""
-    seed, steps = bench.seed(), 300
+def leader_load(bench: Bench, count: int, nodes: int) -> list[str]:
+    """Runs `count` rings for a minute, and measures the fourth ten seconds, and all from submission to end."""
+    seed, steps = bench.seed(), 600
     reference = bench.run("--sequential", ring(bench.scratch / "quick.jsonl", seed, nodes, steps))
     what = ring(bench.scratch / "ring.jsonl", seed, nodes, steps, 0, TASK_MICROS)
     with contextlib.ExitStack() as stack:
-        cluster = Cluster(bench, stack, nodes // CORES_EACH)
+        cluster = Cluster(bench, stack, count * nodes // CORES_EACH)
         agents = cluster.agents()
         first = gauges(cluster, agents)
-        run = cluster.call("admin", "submit", "--nodes", nodes, "--save-every", 2, *what).strip()
-        while json.loads(cluster.call("admin", "ps", run, "--json"))["state"] in ("queued", "starting"):
+        runs = [int(cluster.call("admin", "submit", "--nodes", nodes, "--save-every", 2, *what)) for _ in range(count)]
+        while any(run["state"] in ("queued", "starting") for run in json.loads(cluster.call("admin", "ps", "--json"))):
             time.sleep(0.5)
-        time.sleep(3)
+        time.sleep(30)
         before = gauges(cluster, agents)
-        time.sleep(15)
+        time.sleep(10)
         after = gauges(cluster, agents)
-        cluster.call("admin", "wait", run)
+        for run in runs:
+            cluster.call("admin", "wait", run)
         last = gauges(cluster, agents)
-        cluster.call("admin", "fetch", run, "--out", bench.out)
-    Result(*bench.results(), resident_bytes=0).checked(reference)
+        if last["reign"] != first["reign"]:
+            raise RuntimeError("the leader changed while it was measured")
+        for run in runs:
+            cluster.call("admin", "fetch", run, "--out", bench.out)
+            Result(*bench.results(), resident_bytes=0).checked(reference)
+    shutil.rmtree(cluster.dir, ignore_errors=True)
     rate = {name: (after[name] - before[name]) / (after["seconds"] - before["seconds"]) for name in after}
     steady = [rate["frames_in"], rate["messages_in"], rate["messages_out"], rate["bytes_in"] / 1e3]
     steady += [rate["commit_bytes"] / 1e3, rate["cpu"], rate["median_cpu"]]
@@ -290,13 +297,13 @@ def leader_load(bench: Bench, nodes: int) -> list[str]:
 
 
 def leader(bench: Bench) -> None:
-    title = f"The leader under one ring of 0.1 s `sleep_us` tasks that saves every 2 s, {CORES_EACH} nodes a machine"
+    title = f"The leader under rings of 0.1 s `sleep_us` tasks that save every 2 s, {CORES_EACH} nodes a machine"
     rates = ["frames in", "messages in", "messages out", "kB in", "kB committed"]
     totals = ["its cores", "another agent's", "its CPU seconds from submission to end", "which took"]
-    header(title, "nodes", *(f"{name} a second" for name in rates), *totals)
-    for nodes in (100, 600, 1000):
-        if bench.only in str(nodes):
-            row(nodes, *leader_load(bench, nodes))
+    header(title, "runs x nodes", *(f"{name} a second" for name in rates), *totals)
+    for count, nodes in ((1, 100), (1, 600), (1, 1000), (50, 12)):
+        if bench.only in (name := f"{count} x {nodes}"):
+            row(name, *leader_load(bench, count, nodes))
 
 
 TABLES: dict[str, Callable[[Bench], None]] = {"thousand": thousand, "queue": queue, "leader": leader}

@@ -59,7 +59,7 @@ pub struct Presence {
 pub enum Up {
     /// Every run of which the machine has anything, and all of its files.
     Roll(Vec<(RunId, Presence)>, Vec<Blob>),
-    Event(RunId, host::Event),
+    Events(RunId, Vec<host::Event>),
     /// All of its files, now and then.
     Files(Vec<Blob>),
     /// It has fetched this file for a run.
@@ -72,8 +72,8 @@ pub enum Up {
 pub enum Down {
     /// Where to look for the next leader.
     Voters(Vec<SocketAddr>),
-    /// Comes before a run's first spawn, with some machines that hold each of its shipped files.
-    Open(RunId, Arc<Spec>, Vec<Vec<SocketAddr>>),
+    /// Comes before a run's first spawn.
+    Open(RunId, Opening),
     Command(RunId, host::Command),
     /// The run has ended: kill its nodes, and delete all but their logs.
     Close(RunId),
@@ -81,6 +81,16 @@ pub enum Down {
     Purge(RunId),
     Delete(Vec<Blob>),
     Ask(u64, Ask),
+}
+
+/// What a machine needs to host a run.
+#[derive(Serialize, Deserialize)]
+pub struct Opening {
+    pub spec: Arc<Spec>,
+    /// Some machines that hold each of its shipped files.
+    pub sources: Vec<Vec<SocketAddr>>,
+    /// How long the agent may hold back the reports that can wait.
+    pub hold: Option<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]

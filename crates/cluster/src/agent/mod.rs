@@ -26,6 +26,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::runs::Runs;
+pub(crate) use self::thin::hold_among;
 use crate::client::{Client, resolve};
 use crate::disk::{self, blocking};
 use crate::leader::Leader;

@@ -26,7 +26,7 @@ use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready
 use crate::plan::Size;
 use crate::protocol::{Reply, Request, RunId};
 use crate::registry::{Log, Spec};
-use crate::session::{Answer, Ask, Presence, Up};
+use crate::session::{Answer, Ask, Opening, Presence, Up};
 
 /// How much of a run's output goes to the leader. The rest is only in the node's log.
 const OUTPUT_BYTES: usize = 16 << 20;
@@ -48,12 +48,14 @@ struct State {
     /// A late order for a run that has ended must not bring it back.
     closed: HashSet<RunId>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
+    /// Whether the one timer that releases held reports is set. A second would go on setting itself for ever.
+    releasing: bool,
 }
 
 impl State {
     fn tell(&self, run: RunId, events: Vec<Event>) {
-        if let Some(uplink) = &self.uplink {
-            events.into_iter().for_each(|event| _ = uplink.send(Up::Event(run, event)));
+        if let Some(uplink) = self.uplink.as_ref().filter(|_| !events.is_empty()) {
+            let _ = uplink.send(Up::Events(run, events));
         }
     }
 }
@@ -108,7 +110,7 @@ impl Runs {
         self.state.lock().uplink = None;
     }
 
-    pub fn open(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) {
+    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, sources, hold }: Opening) {
         let state = &mut *self.state.lock();
         if state.closed.contains(&run) || state.hosted.contains_key(&run) {
             return;
@@ -121,7 +123,7 @@ impl Runs {
         });
         let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
         let (processes, output) = Default::default();
-        let thinner = Thinner::new(spec.plan.nodes, spec.plan.config(&spec.settings).replay_budget);
+        let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
         state.hosted.insert(run, Hosted { crew, spec, processes, output, kept_bytes: 0, printed_bytes: 0, thinner });
     }
 
@@ -149,19 +151,21 @@ impl Runs {
     fn note(self: Arc<Self>, run: RunId, event: Event) {
         let state = &mut *self.state.lock();
         let Some(hosted) = state.hosted.get_mut(&run) else { return };
-        let was_empty = hosted.thinner.is_empty();
-        let events = hosted.note(event).map(|event| hosted.thinner.pass(event)).unwrap_or_default();
-        if let Some(hold) = hosted.thinner.hold.filter(|_| was_empty && !hosted.thinner.is_empty()) {
-            self.hosting.spawn(self.clone().release_after(hold, run));
+        let Some(event) = hosted.note(event) else { return };
+        let events = hosted.thinner.pass(event, hosted.processes.len());
+        if let Some(hold) = hosted.thinner.hold.filter(|_| !state.releasing && !hosted.thinner.is_empty()) {
+            state.releasing = true;
+            self.hosting.spawn(self.clone().release_after(hold));
         }
         state.tell(run, events);
     }
 
-    async fn release_after(self: Arc<Self>, hold: Duration, run: RunId) {
+    async fn release_after(self: Arc<Self>, hold: Duration) {
         sleep(hold).await;
         let state = &mut *self.state.lock();
-        let events = state.hosted.get_mut(&run).map(|hosted| hosted.thinner.release()).unwrap_or_default();
-        state.tell(run, events);
+        state.releasing = false;
+        let held: Vec<_> = state.hosted.iter_mut().map(|(&run, hosted)| (run, hosted.thinner.release())).collect();
+        held.into_iter().for_each(|(run, events)| state.tell(run, events));
     }
 
     pub fn close(&self, run: RunId, logs_too: bool) {

@@ -1,78 +1,110 @@
-//! Thinning out a wide run's statuses on their way to the leader.
+//! Thinning out nodes' reports on their way to the leader, whose cost is mostly in the number of frames.
 //!
 //! A busy node reports ten times a second, and most reports only count its progress. Of those the agent keeps each
-//! node's newest, and sends them all together now and then. Whatever the coordinator may be waiting for goes at once.
+//! node's newest, and now and then sends what it has kept for all of its runs, in place of a heartbeat. It also keeps
+//! a save's acknowledgements until all of the run's nodes here have made theirs, as the save needs them all.
+//! Whatever else the coordinator may be waiting for goes at once.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use ledgerline_coordinator::Instance;
-use ledgerline_core::NodeId;
 use ledgerline_core::control::{Report, Status};
+use ledgerline_core::{NodeId, SaveId};
 
 use crate::host::Event;
 
-/// A run of up to this many nodes costs the leader little, and nothing of it is held back.
-const FEW_NODES: NodeId = 50;
-/// How long a status may be held back, for each of the run's nodes, and at most.
-const HOLD_A_NODE: Duration = Duration::from_millis(2);
-const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// A cluster of up to this many cores costs the leader little, and nothing is held back in it.
+const FEW_CORES: u32 = 50;
+/// How long a report may be held back, for each of the cluster's cores.
+const HOLD_A_CORE: Duration = Duration::from_millis(2);
+/// Just under two heartbeats, so that the second is saved.
+const LONGEST_HOLD: Duration = Duration::from_millis(850);
 /// A save is due when the replay budget runs low, so a change by one of this many parts of it can't wait.
 const BUDGET_PARTS: u64 = 16;
 
-/// One run's statuses on one machine.
+/// How long agents may hold reports back in a cluster of this many cores, if at all.
+pub fn hold_among(cores: u32) -> Option<Duration> {
+    (cores > FEW_CORES).then(|| (HOLD_A_CORE * cores).min(LONGEST_HOLD))
+}
+
+/// One run's reports on one machine.
 pub struct Thinner {
-    /// How long a status may be held back, if at all.
+    /// How long a report may be held back, if at all.
     pub hold: Option<Duration>,
     replay_budget: u64,
     /// Each node's last status that could not wait.
     urgent: HashMap<NodeId, (Instance, Status)>,
-    held: BTreeMap<NodeId, Event>,
+    /// The save that was last acknowledged, and by how many nodes.
+    acks: Option<(SaveId, usize)>,
+    /// Each node's reports, in order.
+    held: BTreeMap<NodeId, Vec<Event>>,
 }
 
 impl Thinner {
-    pub fn new(nodes: NodeId, replay_budget: u64) -> Self {
-        let hold = (nodes > FEW_NODES).then(|| (HOLD_A_NODE * nodes.into()).min(LONGEST_HOLD));
-        Self { hold, replay_budget, urgent: HashMap::new(), held: BTreeMap::new() }
+    pub fn new(hold: Option<Duration>, replay_budget: u64) -> Self {
+        Self { hold, replay_budget, urgent: HashMap::new(), acks: None, held: BTreeMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
 
-    /// What to send now that `event` has happened. No event overtakes a status that is sent later.
-    pub fn pass(&mut self, event: Event) -> Vec<Event> {
-        if let (Some(_), Event::Report(instance, Report::Status(status))) = (self.hold, &event) {
-            if self.can_wait(*instance, status) {
-                self.held.insert(instance.node, event);
-                return Vec::new();
-            }
-            self.urgent.insert(instance.node, (*instance, status.clone()));
-        }
-        let speaker = match &event {
-            Event::Report(instance, _) | Event::Exited { instance, .. } => Some(instance.node),
-            Event::Spawned(process) => Some(process.instance.node),
-            Event::Output(..) => None,
+    /// What to send now that `event` has happened, with `nodes` of the run alive here. No event overtakes another of
+    /// its node's.
+    pub fn pass(&mut self, event: Event, nodes: usize) -> Vec<Event> {
+        let node = match &event {
+            Event::Report(instance, _) | Event::Exited { instance, .. } => instance.node,
+            Event::Spawned(process) => process.instance.node,
+            Event::Output(..) => return vec![event],
         };
-        speaker.and_then(|node| self.held.remove(&node)).into_iter().chain([event]).collect()
+        let (can_wait, completes_save) = match &event {
+            _ if self.hold.is_none() => return vec![event],
+            Event::Report(instance, Report::Status(status)) => (self.supersede(*instance, status), false),
+            Event::Report(_, Report::Saved(ack)) => (true, self.count(ack.save) >= nodes),
+            Event::Report(_, Report::Marks(_)) => (true, false),
+            _ => (false, false),
+        };
+        self.held.entry(node).or_default().push(event);
+        match (can_wait, completes_save) {
+            (_, true) => self.release(),
+            (true, _) => Vec::new(),
+            (false, _) => self.held.remove(&node).unwrap_or_default(),
+        }
     }
 
     /// Gives up all that is held back.
     pub fn release(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.held).into_values().collect()
+        std::mem::take(&mut self.held).into_values().flatten().collect()
     }
 
-    fn can_wait(&self, instance: Instance, new: &Status) -> bool {
-        self.urgent.get(&instance.node).is_some_and(|(speaker, old)| {
+    /// Counts an acknowledgement, and says how many that save has had.
+    fn count(&mut self, save: SaveId) -> usize {
+        let before = self.acks.filter(|&(last, _)| last == save).map_or(0, |(_, count)| count);
+        self.acks.insert((save, before + 1)).1
+    }
+
+    /// Drops the status that `new` outdates, and says whether `new` can wait in its turn.
+    fn supersede(&mut self, instance: Instance, new: &Status) -> bool {
+        if let Some(held) = self.held.get_mut(&instance.node) {
+            held.retain(|event| !matches!(event, Event::Report(speaker, Report::Status(_)) if *speaker == instance));
+        }
+        let can_wait = self.urgent.get(&instance.node).is_some_and(|(speaker, old)| {
             *speaker == instance
                 && (old.probe, old.replay_broken, &old.unreachable) == (new.probe, new.replay_broken, &new.unreachable)
                 && old.replay_bytes.abs_diff(new.replay_bytes) <= self.replay_budget / BUDGET_PARTS
-        })
+        });
+        if !can_wait {
+            self.urgent.insert(instance.node, (instance, new.clone()));
+        }
+        can_wait
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_core::manifest::Ack;
+
     use super::*;
 
     const NODE: Instance = Instance { epoch: 1, node: 3, incarnation: 1 };
@@ -88,30 +120,55 @@ mod tests {
     }
 
     fn pass(thinner: &mut Thinner, instance: Instance, status: Status) -> Vec<Option<u64>> {
-        shown(thinner.pass(Event::Report(instance, Report::Status(status))))
+        shown(thinner.pass(Event::Report(instance, Report::Status(status)), 2))
     }
 
     #[test]
     fn only_the_newest_progress_is_sent_and_before_the_nodes_next_report() {
-        let thinner = &mut Thinner::new(600, 0);
+        let thinner = &mut Thinner::new(hold_among(600), 0);
         assert_eq!([1, 2, 3].map(|at| pass(thinner, NODE, walked(at))), [vec![Some(1)], vec![], vec![]]);
         assert_eq!(shown(thinner.release()), [Some(3)]);
         assert_eq!(pass(thinner, NODE, walked(4)), []);
-        assert_eq!(shown(thinner.pass(Event::Report(NODE, Report::Computed))), [Some(4), None]);
+        assert_eq!(shown(thinner.pass(Event::Report(NODE, Report::Computed), 2)), [Some(4), None]);
         assert!(thinner.is_empty());
     }
 
     #[test]
+    fn acknowledgements_go_together_as_soon_as_the_last_node_here_has_saved() {
+        let thinner = &mut Thinner::new(hold_among(600), 0);
+        let saved = |thinner: &mut Thinner, node, number| {
+            let (save, (disks, prefix, walked, tasks, heard)) = (SaveId { epoch: 1, number }, Default::default());
+            let ack = Ack { save, node, disks, prefix, walked, tasks, heard };
+            thinner.pass(Event::Report(Instance { node, ..NODE }, Report::Saved(ack)), 3).len()
+        };
+        assert_eq!([0, 1, 2].map(|node| saved(thinner, node, 1)), [0, 0, 3]);
+        // One that has gone ahead with the statuses still counts, and one for an abandoned save does not.
+        assert_eq!([saved(thinner, 0, 2), saved(thinner, 0, 3), thinner.release().len()], [0, 0, 2]);
+        assert_eq!([1, 2].map(|node| saved(thinner, node, 3)), [0, 2]);
+    }
+
+    #[test]
+    fn marks_wait_but_none_is_dropped_or_overtaken() {
+        let thinner = &mut Thinner::new(hold_among(600), 0);
+        pass(thinner, NODE, walked(1));
+        for at in [2, 3] {
+            assert_eq!(shown(thinner.pass(Event::Report(NODE, Report::Marks(Vec::new())), 2)), []);
+            assert_eq!(pass(thinner, NODE, walked(at)), []);
+        }
+        assert_eq!(pass(thinner, NODE, Status { probe: 1, ..walked(4) }), [None, None, Some(4)]);
+    }
+
+    #[test]
     fn what_the_coordinator_acts_on_is_not_held_back() {
-        for (nodes, instance, status) in [
-            (FEW_NODES, NODE, walked(2)),
+        for (cores, instance, status) in [
+            (FEW_CORES, NODE, walked(2)),
             (600, Instance { incarnation: 2, ..NODE }, walked(2)),
             (600, NODE, Status { probe: 1, ..walked(2) }),
             (600, NODE, Status { unreachable: vec![0], ..walked(2) }),
             (600, NODE, Status { replay_broken: true, ..walked(2) }),
             (600, NODE, Status { replay_bytes: 101, ..walked(2) }),
         ] {
-            let thinner = &mut Thinner::new(nodes, 1600);
+            let thinner = &mut Thinner::new(hold_among(cores), 1600);
             pass(thinner, NODE, walked(1));
             assert_eq!(pass(thinner, instance, status), [Some(2)]);
         }

@@ -123,7 +123,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
 async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<Up>, message: Down) {
     match message {
         Down::Voters(voters) => remember(agent, |memory| memory.voters = voters),
-        Down::Open(run, spec, sources) => runs.open(run, spec, sources),
+        Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),
         Down::Close(run) => runs.close(run, false),
         Down::Purge(run) => runs.close(run, true),

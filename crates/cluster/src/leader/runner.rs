@@ -18,12 +18,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::files::{AT_ONCE, Pinned};
 use super::sessions::Session;
 use super::{Leader, TICK, schedule};
+use crate::agent::hold_among;
 use crate::drive::{self, Once, Step};
 use crate::host::{self, Command};
 use crate::protocol::{Line, RunId};
 use crate::queue::{Allotment, Demand};
 use crate::registry::{Edit, Ending, Log, Registry, Spec, machine_id};
-use crate::session::{Answer, Ask, Down, Presence};
+use crate::session::{Answer, Ask, Down, Opening, Presence};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
@@ -47,7 +48,7 @@ pub enum Input {
     Up(Arc<Session>, Presence),
     Lost(MachineId),
     Draining(MachineId),
-    Event(MachineId, host::Event),
+    Events(MachineId, Vec<host::Event>),
     Move(NodeId, Incarnation),
     Names(Vec<(NodeId, TileId)>, oneshot::Sender<Vec<(TileId, String)>>),
     Cancel,
@@ -193,10 +194,14 @@ impl Runner {
                 self.handle(Event::MachineLost(machine));
             }
             Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
-            Input::Event(machine, event) => match event.for_coordinator(machine) {
-                Ok(event) => self.handle(event),
-                Err((speaker, line)) => self.printed(speaker, &line),
-            },
+            Input::Events(machine, events) => {
+                for event in events {
+                    match event.for_coordinator(machine) {
+                        Ok(event) => self.handle(event),
+                        Err((speaker, line)) => self.printed(speaker, &line),
+                    }
+                }
+            }
             Input::Move(node, incarnation) => {
                 if self.view().nodes.get(usize::from(node)).is_some_and(|node| node.incarnation == incarnation) {
                     self.handle(Event::Move(node));
@@ -289,7 +294,8 @@ impl Runner {
             self.manned.insert(machine);
             let live = self.leader.live.lock();
             let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
-            session.send(Down::Open(self.id, self.spec.clone(), sources));
+            let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
+            session.send(Down::Open(self.id, Opening { spec: self.spec.clone(), sources, hold }));
         }
         session.send(Down::Command(self.id, command));
     }

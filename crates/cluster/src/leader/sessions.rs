@@ -108,7 +108,8 @@ impl Leader {
                 return Ok(());
             }
             live.load.frames_in += 1;
-            live.load.messages_in += batch.len() as u64;
+            let count = |message: &Up| if let Up::Events(_, events) = message { events.len() as u64 } else { 1 };
+            live.load.messages_in += batch.iter().map(count).sum::<u64>();
             live.load.messages_out += session.sent.swap(0, Ordering::Relaxed);
             live.heard_from(session.id);
             for message in batch {
@@ -116,9 +117,9 @@ impl Leader {
                     Up::Roll(roll, files) => {
                         self.group.peek(|registry| self.enter(live, registry, session, roll, files))
                     }
-                    Up::Event(run, event) => {
+                    Up::Events(run, events) => {
                         if let Some(run) = live.runs.get(&run) {
-                            run.tell(Input::Event(session.id, event));
+                            run.tell(Input::Events(session.id, events));
                         }
                     }
                     Up::Fetched(blob) => live.files.set(session.id, blob, true),
