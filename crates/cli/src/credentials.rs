@@ -5,9 +5,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use ledgerline_cluster::protocol::{Reply, Request};
 use ledgerline_wire::credentials::{Credentials, Role};
 
+use crate::connect::{Connect, call, unexpected};
 use crate::exit::bad_input;
+use crate::signals::block_on;
 use crate::text::say;
 
 #[derive(clap::Args)]
@@ -39,6 +42,18 @@ enum Action {
         /// The file
         file: PathBuf,
     },
+    /// Have a cluster refuse all credentials in a modeler's name. Their runs stay
+    Revoke(Modeler),
+    /// Have it accept them again
+    Reinstate(Modeler),
+}
+
+#[derive(clap::Args)]
+struct Modeler {
+    /// The modeler's name, as `credentials show` gives it
+    name: String,
+    #[command(flatten)]
+    connect: Connect,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -57,7 +72,34 @@ pub(crate) fn run(args: Args) -> Result<()> {
             say(Credentials::load(&file).map_err(bad_input)?.role())?;
             Ok(())
         }
+        Action::Revoke(modeler) => block_on(revoke(modeler)),
+        Action::Reinstate(modeler) => block_on(reinstate(modeler)),
     }
+}
+
+async fn revoke(Modeler { name, connect }: Modeler) -> Result<()> {
+    let mut client = connect.client()?;
+    call(&mut client, &Request::Revoke(name.clone(), true)).await?;
+    let runs = match call(&mut client, &Request::Runs).await? {
+        Reply::Runs(runs) => runs,
+        other => return Err(unexpected(&other)),
+    };
+    let theirs: Vec<_> = runs.iter().filter(|run| run.owner == name).collect();
+    let open: Vec<_> = theirs.iter().filter(|run| run.outcome.is_none()).map(|run| run.id.to_string()).collect();
+    eprintln!("{name} is shut out");
+    if theirs.is_empty() {
+        // The cluster has no list of modelers, so this is the only sign of a slip.
+        eprintln!("the cluster has no run of theirs: check the name's spelling and case");
+    } else if !open.is_empty() {
+        eprintln!("their runs go on. To stop them: ledgerline cancel {}", open.join(" "));
+    }
+    Ok(())
+}
+
+async fn reinstate(Modeler { name, connect }: Modeler) -> Result<()> {
+    call(&mut connect.client()?, &Request::Revoke(name.clone(), false)).await?;
+    eprintln!("all credentials in the name {name} are accepted");
+    Ok(())
 }
 
 fn init(dir: &Path) -> Result<()> {

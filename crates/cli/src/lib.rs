@@ -55,7 +55,7 @@ enum Command {
     /// Start a stand-in cluster, or look after a cluster's machines.
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Make the files that let machines and modelers into a cluster.
+    /// Make the files that let machines and modelers into a cluster, or shut a modeler out.
     Credentials(credentials::Args),
     #[command(hide = true)]
     Program(program::Args),

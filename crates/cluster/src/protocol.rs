@@ -56,6 +56,8 @@ pub enum Request {
     Stand(String, Standing),
     /// The names of some tiles of a run under way, each given with its owner. Answered by [`Reply::Names`].
     Names(RunId, Vec<(NodeId, TileId)>),
+    /// Sets whether the modeler of this name is shut out. For an admin. Answered by [`Reply::Done`].
+    Revoke(String, bool),
 }
 
 /// An agent's reply.
@@ -231,6 +233,8 @@ pub struct ClusterView {
     pub machines: Vec<MachineView>,
     /// How many programs, inputs and parts of results have fewer than two copies on machines that are up and active.
     pub short_of_copies: u64,
+    /// The modelers who are shut out.
+    pub revoked: Vec<String>,
     /// How many leaders the registry has had.
     pub reign: u64,
     /// What this leader has handled.

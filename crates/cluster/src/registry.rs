@@ -1,6 +1,6 @@
 //! The cluster's replicated state: its machines and its runs. It never sees a task or a tile.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -8,7 +8,8 @@ use std::time::SystemTime;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{MachineId, Outcome, Record, View};
 use ledgerline_core::control::Settings;
-use serde::{Deserialize, Serialize};
+use ledgerline_wire::credentials::Role;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::package::Package;
 use crate::plan::{Plan, Size};
@@ -29,6 +30,23 @@ pub struct Registry {
     /// For each owner, how many runs the cluster had started when it last started one of theirs.
     pub last_served: BTreeMap<String, u64>,
     starts: u64,
+    #[serde(deserialize_with = "none_in_format_1")]
+    pub revoked: Revoked,
+}
+
+/// The modelers whose credentials are no longer accepted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoked(pub BTreeSet<String>);
+
+impl Revoked {
+    pub fn includes(&self, role: &Role) -> bool {
+        matches!(role, Role::Modeler(name) if self.0.contains(name))
+    }
+}
+
+/// A snapshot of the log's first format ends just before this field. Checksums rule out any other cause of an error.
+fn none_in_format_1<'de, D: Deserializer<'de>>(rest: D) -> Result<Revoked, D::Error> {
+    Ok(Revoked::deserialize(rest).unwrap_or_default())
 }
 
 /// The hash of what a submission computes.
@@ -161,6 +179,8 @@ pub enum Edit {
     /// Ends a run with the last lines of its log, unless it has ended already.
     End(RunId, Box<Ending>, Log),
     Remove(RunId),
+    /// Whether this modeler is shut out.
+    Revoke(String, bool),
 }
 
 impl Registry {
@@ -218,6 +238,8 @@ impl Registry {
                 self.runs.get(&id)?.ending()?;
                 self.runs.remove(&id);
             }
+            Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),
+            Edit::Revoke(name, false) => _ = self.revoked.0.remove(&name),
         }
         Some(())
     }
@@ -249,5 +271,21 @@ impl ledgerline_raft::Machine for Registry {
             Change::In(..) => {}
         }
         self.reign
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_with_and_without_revocations_are_read() {
+        let format_1 = [9, 2, 0, 0, 5, 0, 1, 3, b'a', b'n', b'a', 4, 4];
+        let mut registry: Registry = postcard::from_bytes(&format_1).unwrap();
+        assert_eq!((registry.last_run, registry.last_served["ana"], registry.starts), (5, 4, 4));
+        assert_eq!(registry.revoked, Revoked::default());
+        registry.edit(Edit::Revoke("ana".into(), true));
+        let again: Registry = postcard::from_bytes(&postcard::to_stdvec(&registry).unwrap()).unwrap();
+        assert!(again.revoked.includes(&Role::Modeler("ana".into())));
     }
 }

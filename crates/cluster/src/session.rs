@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use crate::host;
 use crate::protocol::RunId;
-use crate::registry::{Profile, Spec};
+use crate::registry::{Profile, Revoked, Spec};
 
 /// The longest that either end says nothing.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -81,6 +81,8 @@ pub enum Down {
     Purge(RunId),
     Delete(Vec<Blob>),
     Ask(u64, Ask),
+    /// Comes after the roll, and after each change.
+    Revoked(Revoked),
 }
 
 /// What a machine needs to host a run.

@@ -14,7 +14,9 @@ use twox_hash::XxHash3_64;
 const FILE: &str = "raft.log";
 const MAGIC: &[u8; 4] = b"LLrf";
 /// The version of the file and of all that is in it. It opens the first record, under that record's checksum.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.
+const OLDEST_FORMAT: u8 = 1;
 
 /// What a file held.
 #[derive(Default)]
@@ -47,7 +49,7 @@ pub(crate) fn load(dir: &Path) -> io::Result<Loaded> {
         );
     }
     let Some((&format, bodies)) = bodies.split_first() else { return Ok(Loaded::default()) };
-    if format != FORMAT {
+    if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
         let why = format!("its format is {format}, and this build reads {FORMAT}: use the release that wrote it");
         return Err(io::Error::new(ErrorKind::InvalidData, why));
     }
@@ -177,6 +179,8 @@ mod tests {
     fn another_format_is_an_error_and_not_damage() {
         let dir = tempfile::tempdir().unwrap();
         write_record(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
-        assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 2"));
+        assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 3"));
+        write_record(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7]).unwrap();
+        assert_eq!(load(dir.path()).unwrap().bytes, [7]);
     }
 }

@@ -52,6 +52,11 @@ impl fmt::Display for Role {
 }
 
 impl Role {
+    /// Refuses a role for which no credentials could be made.
+    pub fn check(&self) -> io::Result<()> {
+        self.uri().map(drop)
+    }
+
     fn uri(&self) -> io::Result<String> {
         let Self::Modeler(name) = self else { return Ok(format!("{ROLE_PREFIX}{self}")) };
         let plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())

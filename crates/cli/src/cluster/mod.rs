@@ -115,6 +115,9 @@ fn describe(view: &ClusterView) -> String {
     if view.short_of_copies > 0 {
         let _ = writeln!(text, "short of a second copy: {}", count(view.short_of_copies, "file"));
     }
+    if !view.revoked.is_empty() {
+        let _ = writeln!(text, "revoked: {}", view.revoked.join(", "));
+    }
     let load = view.load;
     let _ = write!(
         text,

@@ -9,6 +9,7 @@ use ledgerline_cluster::package::{Input, Package};
 use ledgerline_cluster::protocol::{REQUEST_BYTES, Reply, Request, Submission};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{Dialer, Service};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::stand_in::{COMMAND, StandIn, lossy_way_to, script};
 use crate::support::{List, Run, Scene, Task, signal, wait_for};
@@ -24,6 +25,13 @@ fn endless() -> List {
 fn client(scene: &Scene, cluster: &StandIn) -> Client {
     let dialer = Dialer::new(&Credentials::load(&scene.path("cluster/ana.pem")).unwrap()).unwrap();
     Client::new(dialer, vec![cluster.machines[0].address.to_string()], std::time::Duration::from_secs(300))
+}
+
+async fn first_byte_of_the_page(dialer: &Dialer, agent: std::net::SocketAddr) -> std::io::Result<u8> {
+    let mut link = dialer.dial(agent, Service::Http).await?;
+    link.write_all(b"GET / HTTP/1.1\r\nHost: ledgerline\r\n\r\n").await?;
+    link.flush().await?;
+    link.read_u8().await
 }
 
 #[test]
@@ -70,6 +78,48 @@ fn a_run_is_submitted_fetched_and_removed_only_by_those_who_may() {
 
     scene.ledgerline("credentials init other").says(0, &[]);
     cluster.ask("../other/admin", "ps").says(2, &["not a machine of the cluster"]);
+}
+
+#[tokio::test]
+async fn a_revoked_modeler_is_shut_out_of_every_machine_until_reinstated_and_restarts_change_nothing() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 2));
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    cluster.ask("ana", &format!("submit --nodes 2 --wait {}", scene.tasks(&list))).says(0, &[]);
+    let submit = format!("submit --nodes 2 {}", scene.tasks(&endless()));
+    assert_eq!(cluster.json("ana", &submit), 2);
+    let (mut ana, file) = (client(&scene, &cluster), scene.path("cluster/env"));
+    ana.call(&Request::Runs).await.unwrap();
+    let (dialer, blob) = (ana.dialer().clone(), Blob::of_file(&file).unwrap());
+    let addresses: Vec<_> = cluster.machines.iter().map(|machine| machine.address).collect();
+    // How many of the machines' stores of files and web pages serve her.
+    let served = async || {
+        let mut served = 0;
+        for &address in &addresses {
+            served += usize::from(ledgerline_blobs::put(&dialer, address, &file, blob).await.is_ok());
+            served += usize::from(first_byte_of_the_page(&dialer, address).await.is_ok());
+        }
+        served
+    };
+    assert_eq!(served().await, 6);
+
+    cluster.ask("ben", "credentials revoke ana").says(2, &["only the admin"]);
+    cluster.ask("admin", "credentials revoke admin").says(2, &["can't be a modeler's name"]);
+    cluster.ask("admin", "credentials revoke Ana").says(0, &["spelling"]);
+    cluster.ask("admin", "credentials revoke ana").says(0, &["ledgerline cancel 2"]);
+    assert!(ana.call(&Request::Runs).await.unwrap_err().to_string().contains("revoked"));
+    // The agents hear of it a moment after the registry.
+    tokio::time::timeout(std::time::Duration::from_secs(300), async { while served().await > 0 {} }).await.unwrap();
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|machine| cluster.restart(machine));
+    for line in [&submit, "ps", "fetch 1 --out out", "cancel 2"] {
+        cluster.ask("ana", line).says(2, &["modeler ana have been revoked"]);
+    }
+    assert_eq!(served().await, 0);
+    cluster.ask("ben", "cluster status").says(0, &["revoked: Ana, ana"]);
+    cluster.ask("ben", "fetch 1 --out out").exact(&list);
+
+    cluster.ask("admin", "credentials reinstate ana").says(0, &[]);
+    cluster.ask("ana", "fetch 1 --out out").exact(&list);
 }
 
 #[test]

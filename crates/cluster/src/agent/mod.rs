@@ -15,10 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use ledgerline_blobs::Store;
 use ledgerline_files::{about, create_durably};
 use ledgerline_raft::Group;
-use ledgerline_wire::credentials::Credentials;
+use ledgerline_wire::credentials::{Credentials, Role};
 use ledgerline_wire::link::{self, Dialer, Link, Service};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -32,13 +33,15 @@ use crate::disk::{self, blocking};
 use crate::leader::Leader;
 use crate::plan::{Size, random};
 use crate::protocol::{REQUEST_BYTES, Reply, Request};
-use crate::registry::{Profile, Registry, machine_id};
+use crate::registry::{Profile, Registry, Revoked, machine_id};
 use crate::web;
 
 /// How long a client's connection may stay unused.
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
 /// How long a client that seeks the leader is kept waiting, in case this agent is about to lead.
 const LEADER_WAIT: Duration = Duration::from_millis(500);
+/// How long a modeler's connection waits for an agent that has yet to hear from a leader who is revoked.
+const REVOKED_WAIT: Duration = Duration::from_secs(5);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
 /// A machine that has lost its disk waits this long before it founds a cluster, so that a live one can claim it.
@@ -102,6 +105,8 @@ pub struct Agent {
     memory: watch::Sender<Memory>,
     group: watch::Sender<Option<Group<Registry>>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
+    /// As a leader last gave it, if one has.
+    revoked: watch::Sender<Option<Revoked>>,
 }
 
 /// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
@@ -125,6 +130,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         memory: watch::Sender::new(memory.unwrap_or_default()),
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
+        revoked: watch::Sender::new(None),
         config: Config { dir, ..config },
     });
     let runs = Runs::new(agent.clone(), hosting)?;
@@ -168,13 +174,28 @@ impl Agent {
 
     async fn serve(self: Arc<Self>, service: Service, link: Link) -> io::Result<()> {
         let (group, leader) = (self.group.borrow().clone(), self.leader.borrow().clone());
+        let role = link.peer().clone();
         match (service, group, leader) {
-            (Service::Blobs, ..) => self.store.serve(link).await,
+            (Service::Blobs, ..) => self.unless_revoked(&role, self.store.serve(link)).await,
             (Service::Client, ..) => self.serve_client(link).await,
-            (Service::Http, ..) => web::Site::new(self.client(web::PATIENCE)).serve(link).await,
+            (Service::Http, ..) => {
+                self.unless_revoked(&role, web::Site::new(self.client(web::PATIENCE)).serve(link)).await
+            }
             (Service::Raft, Some(group), _) => group.serve(link).await,
             (Service::Agent, _, Some(leader)) => leader.serve_agent(link).await,
             _ => Ok(()),
+        }
+    }
+
+    /// Does `work` for as long as `role` is known not to be revoked. The leader judges clients' requests by itself.
+    async fn unless_revoked(&self, role: &Role, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let mut revoked = self.revoked.subscribe();
+        let is_known = |revoked: &Option<Revoked>| revoked.is_some() || !matches!(role, Role::Modeler(_));
+        timeout(REVOKED_WAIT, revoked.wait_for(is_known).map(drop)).await?;
+        tokio::select! {
+            biased;
+            _ = revoked.wait_for(|revoked| revoked.as_ref().is_some_and(|it| it.includes(role))) => Ok(()),
+            done = work => done,
         }
     }
 

@@ -134,6 +134,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
             let _ = deleted.inspect_err(|error| log(format_args!("can't delete a file: {error}")));
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
+        Down::Revoked(revoked) => _ = agent.revoked.send_replace(Some(revoked)),
     }
 }
 

@@ -250,6 +250,7 @@ impl Leader {
             ClusterView {
                 machines,
                 short_of_copies: live.short_of_copies(registry).len() as u64,
+                revoked: registry.revoked.0.iter().cloned().collect(),
                 reign: self.reign,
                 load,
             }

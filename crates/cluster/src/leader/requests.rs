@@ -33,6 +33,10 @@ impl Leader {
     }
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
+        // They may still find the leader, or they would never hear why they are refused.
+        if !matches!(request, Request::Leader) && self.group.peek(|registry| registry.revoked.includes(role)) {
+            return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
+        }
         match request {
             Request::Leader => {
                 let status = self.group.status().borrow().clone();
@@ -58,6 +62,7 @@ impl Leader {
             Request::Remove(id) => self.remove(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
+            Request::Revoke(name, revoked) => self.revoke(role, name, revoked).await,
         }
     }
 
@@ -175,6 +180,16 @@ impl Leader {
                 .tell(Input::Move(node, incarnation));
             Ok(Reply::Done)
         })
+    }
+
+    async fn revoke(&self, role: &Role, name: String, revoked: bool) -> Verdict {
+        if *role != Role::Admin {
+            return Err(format!("only the admin may revoke or reinstate, and these credentials are for {role}"));
+        }
+        Role::Modeler(name.clone()).check().map_err(|error| error.to_string())?;
+        self.commit(Edit::Revoke(name, revoked)).await;
+        self.with(|live, registry| live.sessions().for_each(|it| it.send(Down::Revoked(registry.revoked.clone()))));
+        Ok(Reply::Done)
     }
 
     async fn set_standing(&self, role: &Role, name: &str, standing: Standing) -> Verdict {

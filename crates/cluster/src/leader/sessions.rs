@@ -146,6 +146,7 @@ impl Leader {
         live.members.entry(session.id).or_default().connect(session.clone());
         live.files.listed(session.id, files);
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
+        session.send(Down::Revoked(registry.revoked.clone()));
         let mut roll: HashMap<RunId, Presence> = roll.into_iter().collect();
         for (id, run) in &live.runs {
             run.introduce(session, roll.remove(id).unwrap_or_default(), registry);
