@@ -1,4 +1,4 @@
-//! Any bytes as a frame of each kind. Both readers must agree, and what they accept must survive a round trip.
+//! Any bytes as a frame of each kind. One that is accepted must end where its header says, and survive a round trip.
 #![no_main]
 
 use ledgerline_core::control::{Launch, Order, Report};
@@ -12,9 +12,9 @@ const LIMIT: usize = 1 << 30;
 fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
     let encode = |message: T| frame::encode(&message).unwrap();
     let mut rest = bytes;
-    let read = frame::read(&mut rest, LIMIT).ok().map(|message| (encode(message), bytes.len() - rest.len()));
-    assert_eq!(read, frame::decode(bytes, LIMIT).ok().flatten().map(|(message, used)| (encode(message), used)));
-    if let Some((encoded, _)) = read {
+    if let Ok(encoded) = frame::read(&mut rest, LIMIT).map(encode) {
+        let body = (bytes.len() - rest.len() - frame::HEADER_BYTES) as u32;
+        assert_eq!(bytes[..frame::HEADER_BYTES], [&[frame::VERSION][..], &body.to_le_bytes()].concat());
         assert_eq!(encode(frame::read(&mut &encoded[..], LIMIT).unwrap()), encoded);
     }
 }

@@ -104,11 +104,6 @@ impl<M: Machine> Group<M> {
         self.local.replica.peek(look)
     }
 
-    /// Changes whenever this member's copy does.
-    pub fn applied(&self) -> watch::Receiver<u64> {
-        self.local.replica.progress.subscribe()
-    }
-
     /// Follows the leadership and the membership.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.local.status.subscribe()

@@ -7,7 +7,6 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
-use tokio::sync::watch;
 
 use crate::disk::{Change, Disk};
 use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
@@ -22,19 +21,17 @@ struct Applied<M> {
 pub(crate) struct Replica<M> {
     applied: Arc<RwLock<Applied<M>>>,
     disk: Disk,
-    /// The index of the last entry applied.
-    pub progress: watch::Sender<u64>,
 }
 
 impl<M> Clone for Replica<M> {
     fn clone(&self) -> Self {
-        Self { applied: self.applied.clone(), disk: self.disk.clone(), progress: self.progress.clone() }
+        Self { applied: self.applied.clone(), disk: self.disk.clone() }
     }
 }
 
 impl<M: Machine> Replica<M> {
     pub fn new(disk: Disk) -> Self {
-        Self { applied: Arc::default(), disk, progress: watch::Sender::new(0) }
+        Self { applied: Arc::default(), disk }
     }
 
     pub fn peek<T>(&self, look: impl FnOnce(&M) -> T) -> T {
@@ -87,9 +84,7 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let index = entry.log_id.index;
             let reply = self.apply_entry(entry).map_err(unreadable)?;
-            self.progress.send_replace(index);
             if let Some(responder) = responder {
                 responder.send(reply);
             }
@@ -105,7 +100,6 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         let machine = postcard::from_bytes(&snapshot).map_err(unreadable)?;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
         *self.applied.write() = Applied { machine, meta: meta.clone() };
-        self.progress.send_replace(meta.last_log_id.map_or(0, |id| id.index));
         Ok(())
     }
 

@@ -48,16 +48,6 @@ impl Spilled {
         self.blob.key.digest
     }
 
-    /// Its stamp.
-    pub fn stamp(&self) -> u64 {
-        self.stamp
-    }
-
-    /// Its size.
-    pub fn bytes(&self) -> u32 {
-        self.blob.key.bytes
-    }
-
     pub(crate) fn blob(&self) -> &Blob {
         &self.blob
     }

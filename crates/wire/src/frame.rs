@@ -25,13 +25,6 @@ pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {
     Ok(frame)
 }
 
-/// Parses the frame at the start of `bytes`, and says how many bytes it took. `None` means that more must arrive.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8], limit: usize) -> io::Result<Option<(T, usize)>> {
-    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let length = body_length(header, limit)?;
-    rest.get(..length).map(|body| Ok((parse(body, length)?, HEADER_BYTES + length))).transpose()
-}
-
 /// Writes `message` with one call, and does not flush.
 pub fn write(writer: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     writer.write_all(&encode(message)?)

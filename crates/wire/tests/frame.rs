@@ -1,12 +1,19 @@
 //! The frame parser, on good frames and on arbitrary and damaged bytes.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 
+use futures_util::FutureExt;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_wire::frame;
 use proptest::prelude::*;
+use serde::de::DeserializeOwned;
 
 type Message = (u64, String, Vec<Option<Vec<u16>>>);
+
+/// The agents' reader. Bytes in memory never make it wait.
+fn read_async<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<T> {
+    frame::read_async(bytes, 1 << 20).now_or_never().unwrap()
+}
 
 proptest! {
     #[test]
@@ -15,9 +22,9 @@ proptest! {
         messages.iter().for_each(|message| frame::write(&mut bytes, message).unwrap());
         let mut unread = &bytes[..];
         for message in messages {
-            let before = unread;
+            let mut twin = unread;
             prop_assert_eq!(&frame::read::<(u64, String)>(&mut unread, 1 << 20).unwrap(), &message);
-            prop_assert_eq!(frame::decode(before, 1 << 20).unwrap(), Some((message, before.len() - unread.len())));
+            prop_assert_eq!((read_async::<(u64, String)>(&mut twin).unwrap(), twin), (message, unread));
         }
         prop_assert!(unread.is_empty());
     }
@@ -26,16 +33,16 @@ proptest! {
     fn a_cut_frame_is_never_a_message(message: Message, cut: prop::sample::Index) {
         let bytes = frame::encode(&message).unwrap();
         let mut cut = &bytes[..cut.index(bytes.len())];
-        prop_assert_eq!(frame::decode::<Message>(cut, 1 << 20).unwrap(), None);
+        prop_assert_eq!(read_async::<Message>(&mut { cut }).unwrap_err().kind(), ErrorKind::UnexpectedEof);
         prop_assert_eq!(frame::read::<Message>(&mut cut, 1 << 20).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     }
 
     #[test]
     fn both_parsers_agree_on_any_body(first in 0u8..20, rest: Vec<u8>) {
         let bytes = [&[frame::VERSION][..], &(rest.len() as u32 + 1).to_le_bytes(), &[first], &rest].concat();
-        let decoded = frame::decode::<Report>(&bytes, 1 << 20).ok().map(|whole| whole.unwrap().0);
+        let decoded = read_async::<Report>(&mut &bytes[..]).ok();
         prop_assert_eq!(frame::read::<Report>(&mut &bytes[..], 1 << 20).ok(), decoded);
-        let decoded = frame::decode::<Order>(&bytes, 1 << 20).ok().map(|whole| whole.unwrap().0);
+        let decoded = read_async::<Order>(&mut &bytes[..]).ok();
         prop_assert_eq!(frame::read::<Order>(&mut &bytes[..], 1 << 20).ok(), decoded);
     }
 

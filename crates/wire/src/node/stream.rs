@@ -1,6 +1,6 @@
 //! An authenticated connection between two nodes.
 
-use std::io::{self, BufReader, ErrorKind, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, BufReader, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 
 use rustls::Connection;
@@ -13,7 +13,7 @@ const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 /// A byte stream to a peer that holds the run's secret.
 ///
-/// It also works once [`Stream::socket`] is made non-blocking, under edge-triggered epoll. `WouldBlock` then means
+/// It also works once [`Stream::socket`] is made non-blocking. `WouldBlock` then means
 /// that the socket itself is drained or full. A short read or write does *not* mean so. Accepted bytes may wait
 /// inside TLS, so call `flush` after the last write, and again whenever the socket becomes writable.
 pub struct Stream {
@@ -55,13 +55,6 @@ impl Read for Stream {
             tls.read_tls(&mut self.socket)?;
             tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
         }
-    }
-
-    fn read_vectored(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
-        if self.tls.is_none() {
-            return self.socket.get_mut().read_vectored(buffers);
-        }
-        buffers.iter_mut().find(|buffer| !buffer.is_empty()).map_or(Ok(0), |buffer| self.read(buffer))
     }
 }
 
