@@ -13,6 +13,7 @@ use ledgerline_flood::io::Scenario;
 
 use crate::exit::{self, bad_input};
 use crate::imports::own_modules;
+use crate::program::BuiltIn;
 
 /// The help of the argument that [`prepare`] takes.
 pub const HELP: &str = "`tasks FILE`, `flood SCENARIO`, or your own program and its arguments";
@@ -50,13 +51,14 @@ impl Job {
 /// always under the same name, and to the same bytes for the same list.
 pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
     let (first, rest) = words.split_first().ok_or_else(|| bad_input(format!("say what to run: {HELP}")))?;
-    match (first.to_str(), rest) {
-        (Some("tasks"), [list]) => tasks(list.as_ref(), scratch),
-        (Some("flood"), [scenario]) => flood(scenario.as_ref()),
-        (Some(name @ ("tasks" | "flood")), _) => {
+    match (BuiltIn::named(first), rest) {
+        (Some(BuiltIn::Tasks), [list]) => tasks(list.as_ref(), scratch),
+        (Some(BuiltIn::Flood), [scenario]) => flood(scenario.as_ref()),
+        (Some(_), _) => {
+            let name = first.display();
             Err(bad_input(format!("`{name}` takes exactly one file, and options go before `{name}`")))
         }
-        _ => {
+        (None, _) => {
             let program = std::path::absolute(find(first)?)?;
             let mut inputs: Vec<_> = rest.iter().map(PathBuf::from).filter(|path| path.is_file()).collect();
             if is_python(&program) {

@@ -1,29 +1,40 @@
 //! `ledgerline program`: the built-in programs, which the command runs as it would a user's own.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+use clap::ValueEnum;
 
 use crate::exit;
 
 /// The arguments of `program`.
 #[derive(clap::Args)]
 pub struct Args {
-    program: Program,
+    program: BuiltIn,
     /// A compiled task list, or a scenario.
     input: PathBuf,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Program {
+/// A program that is part of the command. It takes one file.
+#[derive(Clone, Copy, ValueEnum)]
+pub enum BuiltIn {
     Tasks,
     Flood,
+}
+
+impl BuiltIn {
+    /// The one that a user's word names, if any.
+    pub fn named(word: &OsStr) -> Option<Self> {
+        Self::from_str(word.to_str()?, false).ok()
+    }
 }
 
 /// Runs the program, as a node or as the sequential reference.
 pub fn run(Args { program, input }: Args) -> anyhow::Result<()> {
     let code = ledgerline::main(|flow| match program {
-        Program::Tasks => ledgerline_tasks::program(flow, &input),
-        Program::Flood => ledgerline_flood::program(flow, &input),
+        BuiltIn::Tasks => ledgerline_tasks::program(flow, &input),
+        BuiltIn::Flood => ledgerline_flood::program(flow, &input),
     });
     // The library has printed the error already.
     match code {

@@ -15,6 +15,7 @@ use walkdir::WalkDir;
 
 use crate::exit::bad_input;
 use crate::job::{self, Job};
+use crate::program::BuiltIn;
 
 /// Where a package says that files made for the submission are, so that repeating it gives the same package.
 const MADE_FILES: &str = "/.ledgerline";
@@ -89,18 +90,10 @@ fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
 
 /// The files that a scenario names by absolute path. Every node opens those at that path, so a copy would be unused.
 fn opened_by_absolute_path(words: &[OsString], folder: &Path) -> Result<Vec<PathBuf>> {
-    let [first, scenario] = words else { return Ok(Vec::new()) };
-    if first != "flood" {
-        return Ok(Vec::new());
-    }
+    let (Some(BuiltIn::Flood), [_, scenario]) = (BuiltIn::named(&words[0]), words) else { return Ok(Vec::new()) };
     // Opened by a relative path, a scenario gives absolute paths only for the files that it names so.
     let mut relative: PathBuf = folder.components().skip(1).map(|_| Component::ParentDir).collect();
     relative.extend(folder.join(scenario).components().skip(1));
-    Ok(Scenario::open(&relative)
-        .map_err(bad_input)?
-        .inputs()
-        .iter()
-        .filter(|path| path.is_absolute())
-        .cloned()
-        .collect())
+    let scenario = Scenario::open(&relative).map_err(bad_input)?;
+    Ok(scenario.inputs().iter().filter(|path| path.is_absolute()).cloned().collect())
 }

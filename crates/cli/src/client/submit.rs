@@ -20,6 +20,7 @@ use super::pack::{Packed, pack};
 use super::wait;
 use crate::connect::{Connect, call, unexpected};
 use crate::options::Options;
+use crate::program::BuiltIn;
 use crate::scratch::Scratch;
 use crate::signals::Stop;
 use crate::text::say;
@@ -103,7 +104,7 @@ async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
 
 fn default_name(words: &[OsString]) -> String {
     let word = match words {
-        [first, file] if first == "tasks" || first == "flood" => file,
+        [first, file] if BuiltIn::named(first).is_some() => file,
         _ => &words[0],
     };
     Path::new(word).file_name().unwrap_or(word).to_string_lossy().into_owned()
