@@ -14,6 +14,8 @@ from .lists import Json
 from .record import Record, contents
 
 ENDED = ("complete", "failed", "cancelled")
+# Exit codes.
+REFUSED, TILES_MISSING = 2, 3
 KEPT_OF_A_NODE = ("node", "pid", "machine", "dir", "backups", "incarnation", "state", "saving")
 
 

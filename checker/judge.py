@@ -8,12 +8,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from .client import ENDED
+from .client import ENDED, REFUSED, TILES_MISSING
 from .jobs import Build
 from .lists import Json
 from .oracle import right_results
 
-REFUSED, TILES_MISSING = 2, 3
 # A node that has written no tile still has a save that can be out of reach. The error says this only of nodes
 # with no task in the save, and something else if names are lacking for another reason.
 NO_TILES = "nodes that had saved no tile"

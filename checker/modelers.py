@@ -7,13 +7,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import jobs
-from .client import ENDED, Client
+from .client import ENDED, REFUSED, Client
 from .lists import Json
 
 # How long after the load's end a run may take to end. It only turns a hang into a verdict.
 HANG = float(os.environ.get("CHECKER_HANG", "400"))
 POLL = 0.3
-REFUSED = 2
 
 
 def confirm(client: Client, token: str, job: Json, give_up: float) -> int | None:

@@ -3,7 +3,6 @@
 mod support;
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use support::{List, Scene, is_alive, signal};
 
@@ -56,9 +55,7 @@ fn the_state_may_share_a_folder_with_the_results_and_the_users_files() {
 #[test]
 fn a_paused_node_is_replaced_and_the_programs_output_is_shown_once() {
     let (scene, list) = (Scene::new(), ring());
-    fs::write(scene.path("model"), format!("#!/bin/sh\necho 'said once'\nexec {}\n", scene.braked(&list, FREE)))
-        .unwrap();
-    fs::set_permissions(scene.path("model"), fs::Permissions::from_mode(0o755)).unwrap();
+    scene.script("model", &format!("echo 'said once'\nexec {}", scene.braked(&list, FREE)));
     let mut run = scene.start(&format!("{OPTIONS} --silence 1"), "./model");
     let paused = run.until_saved(FREE).nodes[0].pid();
     signal(paused, libc::SIGSTOP);

@@ -11,8 +11,8 @@ use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{Dialer, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::stand_in::{COMMAND, StandIn, lossy_way_to, script};
-use crate::support::{List, Run, Scene, Task, signal, wait_for};
+use crate::stand_in::{StandIn, lossy_way_to};
+use crate::support::{COMMAND, List, Run, Scene, Task, signal, wait_for};
 
 /// A run that holds its cores until it is cancelled.
 fn endless() -> List {
@@ -146,7 +146,7 @@ fn inputs_are_shipped_and_shared_ones_are_pinned() {
     ledgerline_tasks::compile(&scene.path("list.jsonl"), &scene.path("list.compiled")).unwrap();
     fs::write(scene.path("data/deep/note"), "from a folder \x1b[2J\n").unwrap();
     fs::write(scene.path("big"), "from shared storage\n").unwrap();
-    script(&scene, "model", &format!("cat data/deep/note big\nexec '{COMMAND}' program tasks \"$1\""));
+    scene.script("model", &format!("cat data/deep/note big\nexec '{COMMAND}' program tasks \"$1\""));
     let submit =
         format!("submit --nodes 2 --input data --shared big ./model {}", scene.path("list.compiled").display());
 

@@ -8,7 +8,7 @@ use std::thread;
 use serde::Deserialize;
 
 use crate::network::Network;
-use crate::stand_in::{StandIn, script};
+use crate::stand_in::StandIn;
 use crate::support::{Ended, List, Scene, Status, signal, wait_for};
 
 /// The tasks before the brake.
@@ -32,8 +32,7 @@ impl<'a> Held<'a> {
     fn on(scene: &'a Scene, cluster: StandIn<'a>, run: &str) -> Self {
         let list = List::ring(8, 16384, 1000);
         // The brake is a folder in the scene, so the program must run there.
-        script(
-            scene,
+        scene.script(
             "model",
             &format!("echo 'said once'\ncd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, FREE)),
         );

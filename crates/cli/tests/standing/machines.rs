@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use serde_json::Value;
 
 use crate::faults::Held;
-use crate::stand_in::{StandIn, script};
+use crate::stand_in::StandIn;
 use crate::support::{List, Run, Scene, is_alive, signal, wait_for};
 
 #[test]
@@ -89,7 +89,7 @@ fn a_machine_that_wakes_after_it_was_replaced_has_its_nodes_killed_and_gets_long
 fn runs_queue_for_memory_and_one_that_crashes_harms_no_other() {
     let scene = Scene::new();
     let run = Held::start(&scene, "--machines 3 --memory 2GiB", "--nodes 3");
-    script(&scene, "crash", "echo 'out of luck' >&2\nexit 7");
+    scene.script("crash", "echo 'out of luck' >&2\nexit 7");
     assert_eq!(run.cluster.json("ben", "submit --nodes 3 --memory 2GiB ./crash"), 2);
     run.cluster.ask("ben", "submit --nodes 3 --out out ./crash").failed(1, &["code 7", "out of luck"]);
     assert_eq!(run.cluster.json("ben", "ps 2 --json")["state"], "queued");

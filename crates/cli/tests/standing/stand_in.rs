@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::{self, Read};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
@@ -12,9 +11,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::network::Network;
-use crate::support::{Ended, Run, Scene, is_alive, signal, wait_for};
-
-pub const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
+use crate::support::{COMMAND, Ended, Run, Scene, is_alive, signal, wait_for};
 
 #[derive(Deserialize)]
 pub struct Machine {
@@ -138,12 +135,6 @@ impl Drop for StandIn<'_> {
             println!("{}", fs::read_to_string(machine.dir.with_extension("log")).unwrap_or_default());
         }
     }
-}
-
-/// Writes an executable shell script.
-pub fn script(scene: &Scene, name: &str, body: &str) {
-    fs::write(scene.path(name), format!("#!/bin/sh\nset -e\n{body}\n")).unwrap();
-    fs::set_permissions(scene.path(name), fs::Permissions::from_mode(0o755)).unwrap();
 }
 
 /// A way to `agent` that cuts each connection's replies short, a few bytes later every time. The step is smaller than

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 pub use list::{List, Task};
 pub use run::{Ended, Node, Run, Status, is_alive, signal};
-pub use scene::Scene;
+pub use scene::{COMMAND, Scene};
 
 pub const MIB: u64 = 1 << 20;
 

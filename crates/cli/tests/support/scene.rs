@@ -1,6 +1,7 @@
 //! A test's own folder, in which it runs the command.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,7 +9,7 @@ use tempfile::TempDir;
 
 use super::{Ended, List, Run};
 
-const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
+pub const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
 
 /// A folder in which commands run. A run's results are in `out`, and its state in `state`.
 ///
@@ -29,6 +30,12 @@ impl Scene {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
+    }
+
+    /// Writes an executable shell script.
+    pub fn script(&self, name: &str, body: &str) {
+        fs::write(self.path(name), format!("#!/bin/sh\nset -e\n{body}\n")).unwrap();
+        fs::set_permissions(self.path(name), fs::Permissions::from_mode(0o755)).unwrap();
     }
 
     /// Writes a list, and returns the words that run it.
