@@ -9,15 +9,11 @@ use ledgerline_core::manifest::{Entry, Manifest};
 use ledgerline_core::{Rule, Rules};
 
 use crate::exchange::Piece;
-use crate::heap::{Blob, CHUNK, Hasher};
+use crate::heap::{Blob, Hasher};
 use crate::record::stored_keys;
 use crate::shelf::{Blobs, Kept, Shelf};
+use crate::writer::Writer;
 use crate::{Key, Spilled, StoreError};
-
-/// Writes shorter than this are gathered, because a system call costs more than copying them.
-const GATHER_BELOW: usize = 16 << 10;
-/// While bytes arrive from another node, the disk is told to start on them after each this many.
-const WRITE_BACK_EVERY: usize = 8 << 20;
 
 /// A version that goes into a save, from memory or from the spill file.
 pub type Item = engine::Item<Arc<Spilled>>;
@@ -39,9 +35,7 @@ pub struct Draft {
     /// Once a write has failed, the draft can't be sealed.
     failure: Option<StoreError>,
     arriving: Option<Arriving>,
-    gathered: Vec<u8>,
-    gathered_at: u64,
-    since_write_back: usize,
+    writer: Writer,
     scratch: Vec<u8>,
 }
 
@@ -49,15 +43,13 @@ impl Draft {
     pub(crate) fn new(shelf: Arc<Shelf>, rules: Rules) -> Self {
         Self {
             failed_syncs: shelf.failed_syncs(),
+            writer: Writer::new(shelf.heap.clone()),
             shelf,
             rules,
             blobs: Blobs::default(),
             written: BTreeSet::new(),
             failure: None,
             arriving: None,
-            gathered: Vec::new(),
-            gathered_at: 0,
-            since_write_back: 0,
             scratch: Vec::new(),
         }
     }
@@ -73,12 +65,9 @@ impl Draft {
         let Some(key) = Key::of(&entry).filter(|key| !self.holds(*key)) else { return Ok(entry) };
         let blob = self.shelf.heap.allocate(key);
         let written = match &item.content {
-            Content::Memory(buffer) => self.write(&blob, 0, buffer.bytes()),
+            Content::Memory(buffer) => self.writer.write(&blob, 0, buffer.bytes()),
             Content::Spilled(spilled) => {
-                let mut scratch = std::mem::take(&mut self.scratch);
-                let copied = spilled.blob().stream(&mut scratch, |start, chunk| self.write(&blob, start, chunk));
-                self.scratch = scratch;
-                copied
+                spilled.blob().stream(&mut self.scratch, |start, chunk| self.writer.write(&blob, start, chunk))
             }
             Content::Stamp => return Err(StoreError::Damaged),
         };
@@ -90,6 +79,13 @@ impl Draft {
     /// Takes in what the disk already has of `manifest`, and returns the rest.
     pub(crate) fn lacking(&mut self, manifest: &Manifest) -> Vec<Key> {
         stored_keys(manifest).into_iter().filter(|key| !self.holds(*key)).collect()
+    }
+
+    /// Like [`Draft::lacking`], to begin a backup's copy, which is read only after a loss.
+    pub(crate) fn lacking_as_backup(&mut self, manifest: &Manifest) -> Vec<Key> {
+        let lacking = self.lacking(manifest);
+        self.writer = Writer::cold(self.shelf.heap.clone(), lacking.iter().map(|key| u64::from(key.bytes)).sum());
+        lacking
     }
 
     /// Whether the draft has these bytes. Those of an earlier save are read back before they are relied on, or rot
@@ -105,39 +101,39 @@ impl Draft {
     /// Writes pieces from another disk, whose bytes are `data` end to end. A blob counts once all of its pieces have
     /// come in order and match its digest; any other is dropped, and is then still lacking.
     pub(crate) fn receive(&mut self, pieces: &[Piece], mut data: &[u8]) -> Result<(), StoreError> {
-        self.since_write_back += data.len();
         for piece in pieces {
             let bytes = data.split_off(..piece.len as usize).filter(|_| piece.is_sound());
             self.receive_piece(piece, bytes.ok_or(StoreError::OutOfPlace)?).map_err(|error| self.fail(error))?;
-        }
-        if self.since_write_back >= WRITE_BACK_EVERY {
-            self.since_write_back = 0;
-            self.shelf.heap.fs.write_back(&self.shelf.heap.name);
         }
         Ok(())
     }
 
     fn receive_piece(&mut self, piece: &Piece, bytes: &[u8]) -> io::Result<()> {
+        let follows = |arriving: &mut Arriving| arriving.blob.key == piece.key && arriving.filled == piece.start;
+        if let Some(broken_off) = self.arriving.take_if(|arriving| !follows(arriving)) {
+            self.give_up(broken_off)?;
+        }
         let mut arriving = match self.arriving.take() {
-            Some(arriving) if arriving.blob.key == piece.key && arriving.filled == piece.start => arriving,
-            _ if piece.start > 0 || self.blobs.contains_key(&piece.key) => return Ok(()),
-            _ => Arriving { blob: self.shelf.heap.allocate(piece.key), filled: 0, hasher: Hasher::default() },
+            Some(arriving) => arriving,
+            None if piece.start > 0 || self.blobs.contains_key(&piece.key) => return Ok(()),
+            None => Arriving { blob: self.shelf.heap.allocate(piece.key), filled: 0, hasher: Hasher::default() },
         };
         arriving.hasher.write(bytes);
         arriving.filled += piece.len;
-        let whole = arriving.filled == piece.key.bytes;
-        if whole && arriving.hasher.digest() != piece.key.digest {
-            return Ok(());
-        }
-        self.write(&arriving.blob, piece.start as usize, bytes)?;
-        if whole {
+        self.writer.write(&arriving.blob, piece.start as usize, bytes)?;
+        if arriving.filled < piece.key.bytes {
+            self.arriving = Some(arriving);
+        } else if arriving.hasher.digest() == piece.key.digest {
             self.add(arriving.blob);
         } else {
-            // Gathered bytes must never outlive their room, and this blob may yet be dropped.
-            self.flush()?;
-            self.arriving = Some(arriving);
+            self.give_up(arriving)?;
         }
         Ok(())
+    }
+
+    /// Frees a blob's room, once no gathered bytes could land in it later.
+    fn give_up(&mut self, _arriving: Arriving) -> io::Result<()> {
+        self.writer.flush()
     }
 
     /// Whether the disk already has `manifest` on file, with exactly these blobs.
@@ -158,7 +154,7 @@ impl Draft {
     /// Syncs the bytes, however few of those that `manifest` names they are.
     pub(crate) fn sync(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
         self.failure.take().map_or(Ok(()), Err)?;
-        self.flush()?;
+        self.writer.flush()?;
         // Even with nothing written, the sync shows that the file that was read back is still there.
         if !self.blobs.is_empty() {
             self.shelf.sync_tiles(self.failed_syncs)?;
@@ -174,31 +170,7 @@ impl Draft {
     }
 
     fn fail(&mut self, error: io::Error) -> StoreError {
-        self.gathered.clear();
+        self.writer.forget();
         self.failure.insert(error.into()).clone()
-    }
-
-    fn write(&mut self, blob: &Blob, start: usize, bytes: &[u8]) -> io::Result<()> {
-        for (offset, part) in blob.runs(start, bytes.len()) {
-            if part.len() >= GATHER_BELOW {
-                self.shelf.heap.fs.write_at(&self.shelf.heap.name, offset, &bytes[part])?;
-                continue;
-            }
-            if offset != self.gathered_at + self.gathered.len() as u64 || self.gathered.len() + part.len() > CHUNK {
-                self.flush()?;
-                self.gathered_at = offset;
-            }
-            self.gathered.extend_from_slice(&bytes[part]);
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        if !self.gathered.is_empty() {
-            self.shelf.heap.fs.write_at(&self.shelf.heap.name, self.gathered_at, &self.gathered)?;
-            self.gathered_at += self.gathered.len() as u64;
-            self.gathered.clear();
-        }
-        Ok(())
     }
 }

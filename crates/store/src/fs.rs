@@ -8,6 +8,9 @@ use std::io;
 pub use memory::MemFs;
 pub use real::RealFs;
 
+/// A multiple of any usual disk's block size.
+pub(crate) const BLOCK: usize = 4096;
+
 /// A folder of files. A file's bytes survive a power loss only after [`Fs::sync`], and a name that was made, changed
 /// or removed only after [`Fs::sync_folder`].
 pub trait Fs: Send + Sync {
@@ -22,6 +25,12 @@ pub trait Fs: Send + Sync {
 
     /// Writes all of `bytes`, making the file if need be. After a failure, any part of them may have been written.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Like [`Fs::write_at`], for bytes that will not be read soon. It saves work only if their address in memory
+    /// and `offset` differ by a multiple of 4,096.
+    fn write_past_cache(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(name, offset, bytes)
+    }
 
     /// Makes a file's bytes durable. After a failure the writes since the last success may be lost, even if they can
     /// still be read and a later call succeeds.
@@ -39,7 +48,4 @@ pub trait Fs: Send + Sync {
     /// Gives back the room from `offset`, for `len` bytes or else to the end. It is only a hint: those bytes are
     /// then unspecified.
     fn discard(&self, name: &str, offset: u64, len: Option<u64>);
-
-    /// A hint that a file will be synced soon, so the disk may as well start on it.
-    fn write_back(&self, _name: &str) {}
 }

@@ -27,6 +27,7 @@ mod shelf;
 mod space;
 mod spill;
 mod store;
+mod writer;
 
 pub use copying::Copying;
 pub use draft::{Draft, Item};

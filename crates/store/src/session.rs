@@ -47,7 +47,7 @@ impl Store {
                 }
                 self.admit(caller, manifest.save)?;
                 let mut draft = Draft::new(shelf, self.rules);
-                let lacking = draft.lacking(&manifest);
+                let lacking = draft.lacking_as_backup(&manifest);
                 session.offered = Some((manifest, draft));
                 Response::Lacking(lacking)
             }

@@ -3,8 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::Fs;
+use super::{BLOCK, Fs};
 
 /// A folder that is made on the first write to it.
 pub struct RealFs {
@@ -74,6 +73,23 @@ impl Fs for RealFs {
         self.on(name, || self.file(name, true)?.write_all_at(bytes, offset))
     }
 
+    fn write_past_cache(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (head, rest) = bytes.split_at(bytes.len().min((offset.wrapping_neg() % BLOCK as u64) as usize));
+        let (blocks, tail) = rest.split_at(rest.len() / BLOCK * BLOCK);
+        let start = offset + head.len() as u64;
+        self.on(name, || {
+            let file = self.file(name, true)?;
+            let direct = File::options().write(true).custom_flags(libc::O_DIRECT).open(self.folder.join(name));
+            match direct.and_then(|direct| direct.write_all_at(blocks, start)) {
+                // This file system has no direct writes, or wants larger blocks.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => file.write_all_at(blocks, start)?,
+                written => written?,
+            }
+            file.write_all_at(head, offset)?;
+            file.write_all_at(tail, start + blocks.len() as u64)
+        })
+    }
+
     fn sync(&self, name: &str) -> io::Result<()> {
         self.on(name, || {
             let file = self.file(name, false)?;
@@ -117,13 +133,5 @@ impl Fs for RealFs {
             None if file.metadata()?.len() > offset => file.set_len(offset),
             None => Ok(()),
         });
-    }
-
-    fn write_back(&self, name: &str) {
-        if let Ok(file) = self.file(name, false) {
-            // SAFETY: the call takes no pointers, and the descriptor is open. Without a WAIT flag it leaves any
-            // error for the sync to report.
-            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-        }
     }
 }
