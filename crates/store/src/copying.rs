@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_core::{NodeId, Rule, SaveId};
 
-use crate::exchange::{Chunks, WINDOW, read_chunk};
+use crate::exchange::{Chunks, WINDOW};
 use crate::shelf::Kept;
 use crate::{Exchange, Key, Request, Response, Step, Store, StoreError};
 
@@ -50,12 +50,11 @@ impl Copying {
                 Ok(Some(Request::Offer(kept.manifest.clone())))
             }
             Phase::Sending(chunks) if self.open_requests < WINDOW => {
-                let Some(mut pieces) = chunks.next() else {
+                let Some(pieces) = chunks.next() else {
                     self.phase = Phase::Sealing;
                     return Ok(Some(self.last.clone()));
                 };
-                let data = read_chunk(&shelf, &mut pieces)?;
-                Ok(Some(Request::Put(pieces, data)))
+                Ok(Some(Request::Put(pieces, Vec::new())))
             }
             _ => Ok(None),
         }

@@ -87,7 +87,8 @@ pub enum Response {
 /// What an [`Exchange`] needs next.
 #[derive(Debug)]
 pub enum Step<T> {
-    /// Send this to that node, and poll again.
+    /// Send this to that node, and poll again. A [`Request::Put`] comes without its bytes, so that they can go
+    /// straight from the file; [`Store::fill`] reads them otherwise.
     Send(NodeId, Request),
     /// Pass that node's next response to [`Exchange::answer`].
     Wait(NodeId),
@@ -145,6 +146,15 @@ impl Iterator for Chunks {
 pub(crate) fn chunk_len(pieces: &[Piece]) -> Option<usize> {
     let len = pieces.iter().map(|piece| piece.len as usize).sum();
     (len <= CHUNK && pieces.iter().all(Piece::is_sound)).then_some(len)
+}
+
+impl Store {
+    /// Reads the bytes of the node's own [`Request::Put`]. Other requests have none.
+    pub fn fill(&self, request: &mut Request) {
+        if let Request::Put(pieces, data) = request {
+            *data = read_chunk(&self.shelf(self.me.node), pieces).expect("the node's own chunks keep to the limits");
+        }
+    }
 }
 
 /// Reads a chunk, and removes the pieces that can't be read. Whoever receives the bytes checks them.

@@ -3,7 +3,9 @@
 mod memory;
 mod real;
 
+use std::fs::File;
 use std::io;
+use std::sync::Arc;
 
 pub use memory::MemFs;
 pub use real::RealFs;
@@ -22,6 +24,11 @@ pub trait Fs: Send + Sync {
 
     /// Fills `into`, or fails.
     fn read_at(&self, name: &str, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// The open file behind a name, if there is a real one, for the kernel to send from.
+    fn descriptor(&self, _name: &str) -> Option<Arc<File>> {
+        None
+    }
 
     /// Writes all of `bytes`, making the file if need be. After a failure, any part of them may have been written.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;

@@ -2,6 +2,7 @@
 //!
 //! Nothing here polls, and no thread exists until there is work for it.
 
+mod file_chunk;
 mod lane;
 mod link;
 

@@ -254,7 +254,8 @@ impl Node {
                 Step::Done(outcome) => return Some(outcome),
                 Step::Wait(_) if link.is_some() => return None,
                 Step::Wait(_) => exchange.answer(&self.keeper.store, None),
-                Step::Send(node, request) => {
+                Step::Send(node, mut request) => {
+                    self.keeper.store.fill(&mut request);
                     if let Some((_, other)) = link.take_if(|(other, _)| *other != node) {
                         world.close(other, self.pid);
                     }

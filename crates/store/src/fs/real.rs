@@ -69,6 +69,10 @@ impl Fs for RealFs {
         self.on(name, || self.file(name, false)?.read_exact_at(into, offset))
     }
 
+    fn descriptor(&self, name: &str) -> Option<Arc<File>> {
+        self.file(name, false).ok()
+    }
+
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.on(name, || self.file(name, true)?.write_all_at(bytes, offset))
     }

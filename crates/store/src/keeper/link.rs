@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::file_chunk::FileChunk;
 use crate::exchange::chunk_len;
 use crate::{Caller, Exchange, Piece, Request, Response, Session, Step, Store};
 
@@ -103,7 +104,7 @@ impl Links {
                 Step::Wait(_) => link.as_mut().and_then(|link| receive(link).ok()),
                 Step::Send(node, request) => {
                     link = link.filter(|link| link.end.node == node).or_else(|| self.dial(node, job, &locate));
-                    if link.as_mut().is_some_and(|link| self.send(link, request).is_ok()) {
+                    if link.as_mut().is_some_and(|link| self.ask(link, store, request).is_ok()) {
                         continue;
                     }
                     None
@@ -129,6 +130,19 @@ impl Links {
         open.retain(|end| end.strong_count() > 0);
         open.push(Arc::downgrade(&end));
         Ok(Link { stream, end })
+    }
+
+    fn ask(&self, link: &mut Link, store: &Store, mut request: Request) -> io::Result<()> {
+        if let Request::Put(pieces, _) = &request
+            && !link.stream.is_encrypted()
+            && let Some(chunk) = FileChunk::find(store, pieces)
+        {
+            frame::write(&mut link.stream, &request)?;
+            self.sent.fetch_add(chunk.send(&mut link.stream)?, Ordering::Relaxed);
+            return Ok(());
+        }
+        store.fill(&mut request);
+        self.send(link, request)
     }
 
     fn send(&self, link: &mut Link, mut message: impl Message) -> io::Result<()> {

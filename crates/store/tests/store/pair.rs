@@ -113,6 +113,7 @@ impl Pair {
                 Step::Done(outcome) => return outcome,
                 Step::Wait(_) => exchange.answer(&self.owner.store, responses.pop_front()),
                 Step::Send(to, mut request) if to == BACKUP && self.linked => {
+                    self.owner.store.fill(&mut request);
                     meddle(&self.backup, &mut request);
                     if let Request::Put(_, data) = &request {
                         self.sent += data.len();
