@@ -85,7 +85,7 @@ struct Greeting {
 
 /// Connects to `peer`. The stream is blocking, with no time-outs set.
 pub fn dial(identity: &Identity, peer: Peer, purpose: Purpose) -> io::Result<Stream> {
-    let socket = TcpStream::connect_timeout(&peer.address, CONNECT_TIMEOUT)?;
+    let socket = socket::connect(peer.address, CONNECT_TIMEOUT)?;
     greet(identity, socket, peer, purpose, !is_loopback(peer.address))
 }
 
