@@ -140,7 +140,7 @@ impl Coordinator {
             return Some(usual.min((cheap.unwrap_or_default() / 2).max(SWOLLEN_INTERVAL)));
         }
         let pressed = tally.near_budget > 0 && tally.replay_broken == 0;
-        Some(if pressed { Duration::ZERO } else { usual })
+        Some(if pressed { usual.min(cheap.unwrap_or(usual).max(SHORTEST_INTERVAL) / 2) } else { usual })
     }
 
     fn announce(&mut self) {
