@@ -167,8 +167,17 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.versions[key].afterlife = Afterlife::Kept;
         self.keeping.kept.push(key);
         self.keeping.kept_bytes += self.versions[key].size() + RECORD_BYTES;
+        if self.keeping.kept_bytes <= self.config.replay_budget {
+            return;
+        }
+        // If a save is under way, what it will make useless goes first: replay then works again once it commits.
+        if let Some((number, heard)) = self.cuts.uncommitted.last().cloned() {
+            let broken = self.keeping.broken_up_to.max(Some(number - 1));
+            self.keep_for(0, &heard);
+            self.keeping.broken_up_to = broken;
+        }
         if self.keeping.kept_bytes > self.config.replay_budget {
-            self.spill(key);
+            self.give_up_replay();
         }
     }
 

@@ -134,21 +134,17 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
         while self.memory.held + self.memory.in_flight + bytes > self.config.memory + self.memory.spilling {
             let Some(key) = self.victim() else { break };
-            self.spill(key);
+            let version = &self.versions[key];
+            if let (Backing::None, Some(buffer)) = (&version.backing, &version.data) {
+                let buffer = buffer.clone();
+                self.memory.spilling += version.size();
+                let pin = self.lend(key);
+                self.actions.push_back(Action::Spill(pin, buffer));
+            } else {
+                self.unload(key);
+            }
         }
         self.has_room(bytes)
-    }
-
-    pub(super) fn spill(&mut self, key: Key) {
-        let version = &self.versions[key];
-        if let (Backing::None, Some(buffer)) = (&version.backing, &version.data) {
-            let buffer = buffer.clone();
-            self.memory.spilling += version.size();
-            let pin = self.lend(key);
-            self.actions.push_back(Action::Spill(pin, buffer));
-        } else {
-            self.unload(key);
-        }
     }
 
     fn victim(&mut self) -> Option<Key> {
