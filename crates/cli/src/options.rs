@@ -34,7 +34,7 @@ pub struct Options {
     /// What to do when a node is lost
     #[arg(long, value_enum, default_value_t = Recovery::Replay)]
     pub recovery: Recovery,
-    /// Each node's bound on old versions kept for replay [default: 256MiB, or 1/4 of --memory if less]
+    /// Each node's bound on old versions kept for replay [default: 1/4 of --memory]
     #[arg(long, value_name = "BYTES", value_parser = bytes)]
     pub replay_budget: Option<u64>,
     /// How long to wait for missing tiles before stopping with an error

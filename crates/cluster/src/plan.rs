@@ -12,8 +12,6 @@ use sysinfo::{MemoryRefreshKind, System};
 
 /// The default receive buffer, where memory allows.
 pub const RECEIVE_BUFFER: u64 = 64 << 20;
-/// The default replay budget, where memory allows.
-pub const REPLAY_BUDGET: u64 = 256 << 20;
 
 /// The most kernel threads that a node may have.
 pub const MAX_WORKERS: u32 = 1024;
@@ -92,7 +90,7 @@ impl Plan {
             workers: self.workers.unwrap_or(default.cores.max(1)),
             receive_buffer: self.receive_buffer.unwrap_or(RECEIVE_BUFFER.min(memory / 4)),
             memory,
-            replay_budget: if replays { self.replay_budget.unwrap_or(REPLAY_BUDGET.min(memory / 4)) } else { 0 },
+            replay_budget: if replays { self.replay_budget.unwrap_or(memory / 4) } else { 0 },
             audit: self.audit,
             dump: self.dump,
             trace: self.trace,
