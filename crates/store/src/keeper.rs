@@ -27,6 +27,9 @@ use link::Links;
 const FOLDER: &str = "saves";
 /// The wait before a failed copy is tried again. It doubles with each failure, up to 32 times this.
 const RETRY: Duration = Duration::from_millis(100);
+/// The longest that a save waits for an older one to be deleted. Tasks may be waiting too, and they must go on even if
+/// the coordinator is out of reach.
+const ROOM_WAIT: Duration = Duration::from_secs(2);
 
 /// A node's saves. Only [`Keeper::restore`] and [`Keeper::load`] block, and only [`Keeper::open`] calls back on the
 /// caller's thread.
@@ -38,10 +41,11 @@ struct Shared {
     links: Links,
     report: Box<dyn Fn(Report) + Send + Sync>,
     state: Mutex<State>,
-    /// Signalled when a peer moves or a job is cancelled.
+    /// Signalled when a peer moves, a job is cancelled or a deletion ends.
     changed: Condvar,
-    /// Deletes, and writes pinned items. It never waits for another node, or for the sync of an earlier save's bytes.
+    /// Writes pinned items. It never waits for another node.
     writer: Lane,
+    /// Seals and deletes.
     syncer: Lane,
     reporter: Lane,
     repairing: Mutex<()>,
@@ -51,6 +55,8 @@ struct State {
     duties: Duties,
     peers: HashMap<NodeId, Peer>,
     jobs: HashSet<u64>,
+    /// How many deletions have been ordered and are not done.
+    deleting: usize,
 }
 
 impl Keeper {
@@ -63,7 +69,12 @@ impl Keeper {
             store,
             links: Links::new(Identity::from(launch)),
             report: Box::new(report),
-            state: Mutex::new(State { duties: Duties::new(me), peers: HashMap::new(), jobs: HashSet::new() }),
+            state: Mutex::new(State {
+                duties: Duties::new(me),
+                peers: HashMap::new(),
+                jobs: HashSet::new(),
+                deleting: 0,
+            }),
             changed: Condvar::new(),
             writer: Lane::new("save-write"),
             syncer: Lane::new("save-sync"),
@@ -89,7 +100,9 @@ impl Keeper {
     pub fn serve(&self, hello: Hello, stream: Stream) {
         let keeper = self.clone();
         // However the connection ends, it is for the caller to notice and to try again.
-        spawn("save-serve", move || _ = keeper.0.links.serve(&keeper.0.store, hello, stream));
+        spawn("save-serve", move || {
+            _ = keeper.0.links.serve(&keeper.0.store, hello, stream, |save| keeper.wait_for_room(hello.node, save));
+        });
     }
 
     /// Makes the save of `start`, if it has one, whole on the own disk, in one round of tries.
@@ -119,13 +132,29 @@ impl Keeper {
     /// This save has committed, so earlier ones are deleted.
     pub fn committed(&self, save: SaveId) {
         self.decide(|duties| duties.committed(save));
-        self.on(&self.0.writer, move |keeper| keeper.0.store.committed(save));
+        self.delete(move |store| store.committed(save));
     }
 
     /// This epoch's saves with `after < number < before` will never commit, so they are deleted.
     pub fn abandoned(&self, after: u64, before: u64) {
         self.decide(|duties| duties.abandoned(after, before));
-        self.on(&self.0.writer, move |keeper| keeper.0.store.abandoned(after, before));
+        self.delete(move |store| store.abandoned(after, before));
+    }
+
+    fn delete(&self, deletion: impl FnOnce(&Store) + Send + 'static) {
+        self.0.state.lock().deleting += 1;
+        self.on(&self.0.syncer, move |keeper| {
+            deletion(&keeper.0.store);
+            keeper.0.state.lock().deleting -= 1;
+            keeper.0.changed.notify_all();
+        });
+    }
+
+    /// Waits until `save` would not be a third one of `owner`'s on the disk. A peer's word of a save can overtake the
+    /// coordinator's verdict on the one before, but that verdict has been sent.
+    fn wait_for_room(&self, owner: NodeId, save: SaveId) {
+        let crowded = |state: &mut State| state.deleting > 0 || self.0.store.would_be_third(owner, save);
+        self.0.changed.wait_while_for(&mut self.0.state.lock(), crowded, ROOM_WAIT);
     }
 
     /// The tile bytes that this node has sent to other disks.
@@ -151,6 +180,7 @@ impl Keeper {
 
     fn write<P>(&self, mut manifest: Manifest, items: Vec<(Item, P)>, mut release: impl FnMut(P)) {
         let number = manifest.save.number;
+        self.wait_for_room(manifest.node, manifest.save);
         let mut draft = self.0.store.draft();
         let mut outcome = Ok(());
         for (item, pin) in items {
@@ -163,10 +193,12 @@ impl Keeper {
             }
             release(pin);
         }
+        // A save that has failed gives up its room before the next one takes any.
+        let draft = outcome.map(|()| draft);
         self.on(&self.0.syncer, move |keeper| {
             let manifest = Arc::new(manifest);
-            let wanted = outcome.and_then(|()| keeper.still_wanted(number));
-            let sealed = wanted.and_then(|()| keeper.0.store.seal(draft, manifest.clone()));
+            let wanted = draft.and_then(|draft| keeper.still_wanted(number).map(|()| draft));
+            let sealed = wanted.and_then(|draft| keeper.0.store.seal(draft, manifest.clone()));
             keeper.decide(|duties| duties.written(number, sealed.map(|()| &*manifest)));
         });
     }

@@ -111,6 +111,13 @@ impl Store {
         self.shelves.lock().entry(owner).or_insert_with(|| Arc::new(Shelf::new(self.fs.clone(), owner))).clone()
     }
 
+    /// Whether the disk has two other saves of `owner`'s, of which a verdict in this epoch will delete one.
+    pub(crate) fn would_be_third(&self, owner: NodeId, save: SaveId) -> bool {
+        let saves: Vec<_> = self.shelf(owner).all().iter().map(|kept| kept.manifest.save).collect();
+        let awaits_verdict = |other: &SaveId| other.epoch == self.me.epoch && other.number < save.number;
+        saves.len() >= 2 && !saves.contains(&save) && saves.iter().any(awaits_verdict)
+    }
+
     /// Whether `writer` may put its part of `save` on this disk.
     pub(crate) fn admit(&self, writer: Caller, save: SaveId) -> Result<(), StoreError> {
         let replaced = self.incarnations.lock().get(&writer.node).is_some_and(|newest| *newest > writer.incarnation);

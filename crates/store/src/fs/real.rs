@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use ledgerline_files::{about, if_present, sync};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -42,17 +43,13 @@ impl RealFs {
 
     /// Runs an operation, and puts the file's path in its error.
     fn on<T>(&self, name: &str, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        operation().map_err(|e| io::Error::new(e.kind(), format!("{}: {e}", self.folder.join(name).display())))
+        operation().map_err(|error| about(&self.folder.join(name))(error))
     }
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 /// Treats an absent file or folder as an empty one.
 fn or_absent<T: Default>(result: io::Result<T>) -> io::Result<T> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+    if_present(result).map(Option::unwrap_or_default)
 }
 
 impl Fs for RealFs {
@@ -112,11 +109,11 @@ impl Fs for RealFs {
         self.on("", || {
             // This folder and the node's folder around it may both be new.
             if !self.parents_synced.load(Ordering::SeqCst) {
-                sync_directory(&self.folder.join(".."))?;
-                sync_directory(&self.folder.join("../.."))?;
+                sync(&self.folder.join(".."))?;
+                sync(&self.folder.join("../.."))?;
                 self.parents_synced.store(true, Ordering::SeqCst);
             }
-            sync_directory(&self.folder)
+            sync(&self.folder)
         })
     }
 

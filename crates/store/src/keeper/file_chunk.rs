@@ -3,11 +3,10 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::mem::MaybeUninit;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-
-use ledgerline_wire::node::Stream;
 
 use crate::heap::Blob;
 use crate::{Piece, Store};
@@ -41,18 +40,18 @@ impl FileChunk {
     }
 
     /// Sends the bytes, and says how many. It leaves SIGPIPE blocked on this thread.
-    pub fn send(&self, stream: &mut Stream) -> io::Result<u64> {
+    pub fn send(&self, mut socket: &TcpStream) -> io::Result<u64> {
         block_sigpipe();
         for Range { mut start, end } in self.runs.iter().cloned() {
             while let left @ 1.. = (end - start) as usize {
-                if let Ok(1..) = rustix::fs::sendfile(stream.socket(), &*self.file, Some(&mut start), left) {
+                if let Ok(1..) = rustix::fs::sendfile(socket, &*self.file, Some(&mut start), left) {
                     continue;
                 }
                 // The fault may be the socket's, which this write reports, or the file's. The length has been promised,
                 // so bytes that can't be read go as zeros, and fail the receiver's check like any other damage.
                 let mut rest = vec![0; left];
                 let _ = self.file.read_exact_at(&mut rest, start);
-                stream.write_all(&rest)?;
+                socket.write_all(&rest)?;
                 break;
             }
         }
@@ -68,5 +67,26 @@ fn block_sigpipe() {
         libc::sigemptyset(signals.as_mut_ptr());
         libc::sigaddset(signals.as_mut_ptr(), libc::SIGPIPE);
         libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), std::ptr::null_mut());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpListener};
+
+    use super::*;
+
+    #[test]
+    fn a_closed_socket_is_an_error_even_where_sigpipe_would_kill() {
+        // SAFETY: no handler is installed. This is how a C program starts.
+        unsafe { libc::signal(libc::SIGPIPE, libc::SIG_DFL) };
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(&[1; 100]).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        let chunk = FileChunk { file: Arc::new(file), runs: vec![0..10, 50..100], _blobs: Vec::new() };
+        let sent = std::thread::spawn(move || chunk.send(&socket)).join().unwrap();
+        assert_eq!(sent.unwrap_err().kind(), io::ErrorKind::BrokenPipe);
     }
 }

@@ -1,12 +1,15 @@
 //! Threads that start when they are first needed.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
 
 type Work = Box<dyn FnOnce() + Send>;
 
+/// A panic ends the node, which is then restarted. With only the thread gone, its saves would hang.
 pub(super) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    let work = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort());
     thread::Builder::new().name(name.to_owned()).spawn(work).expect("the machine should have room for another thread");
 }
 
@@ -27,6 +30,6 @@ impl Lane {
             spawn(self.name, move || queued.into_iter().for_each(|work| work()));
             queue
         });
-        queue.send(Box::new(work)).expect("earlier work on this thread should not have panicked");
+        queue.send(Box::new(work)).expect("the thread lasts as long as its queue");
     }
 }

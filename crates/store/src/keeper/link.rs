@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_core::control::Peer;
-use ledgerline_core::{Incarnation, NodeId};
+use ledgerline_core::{Incarnation, NodeId, SaveId};
 use ledgerline_wire::frame;
 use ledgerline_wire::node::{self, Hello, Identity, Purpose, Stream};
 use parking_lot::Mutex;
@@ -74,15 +74,18 @@ impl Links {
         }
     }
 
-    /// Answers requests until the connection ends.
-    pub fn serve(&self, store: &Store, hello: Hello, stream: Stream) -> io::Result<()> {
+    /// Answers requests until the connection ends. A save that is offered is shown to `offered` first.
+    pub fn serve(&self, store: &Store, hello: Hello, stream: Stream, offered: impl Fn(SaveId)) -> io::Result<()> {
         let Hello { node, incarnation, .. } = hello;
         stream.socket().set_nonblocking(false)?;
         let mut link = self.register(stream, node, incarnation, None)?;
         let mut session = Session::new(Caller { epoch: self.identity.epoch, node, incarnation });
         loop {
-            let response = store.handle(&mut session, receive(&mut link)?);
-            self.send(&mut link, response)?;
+            let request = receive(&mut link)?;
+            if let Request::Offer(manifest) = &request {
+                offered(manifest.save);
+            }
+            self.send(&mut link, store.handle(&mut session, request))?;
         }
     }
 
@@ -138,7 +141,7 @@ impl Links {
             && let Some(chunk) = FileChunk::find(store, pieces)
         {
             frame::write(&mut link.stream, &request)?;
-            self.sent.fetch_add(chunk.send(&mut link.stream)?, Ordering::Relaxed);
+            self.sent.fetch_add(chunk.send(link.stream.socket())?, Ordering::Relaxed);
             return Ok(());
         }
         store.fill(&mut request);

@@ -59,6 +59,25 @@ fn a_disk_refuses_a_manifest_whose_bytes_were_changed_on_the_way() {
 }
 
 #[test]
+fn a_spoilt_tiles_gathered_bytes_never_land_on_the_tile_that_gets_its_room() {
+    for len in [1000, 300_000, 3 << 20] {
+        let mut pair = Pair::new();
+        let tiles = [tile(1, len), tile(2, 20_000), tile(3, len)];
+        pair.owner.write(id(1), &tiles).unwrap();
+        let mut first = true;
+        let outcome = pair.run(Copying::new(id(1), BACKUP), |_, request| match request {
+            Request::Put(_, data) => data[0] ^= u8::from(std::mem::take(&mut first)),
+            Request::Seal => *request = Request::Keep,
+            _ => {}
+        });
+        assert_eq!(outcome, Ok(()));
+        let entries = &pair.backup.store.manifest(OWNER, id(1)).unwrap().entries;
+        let holds = entries.iter().map(|entry| pair.backup.store.load_from(OWNER, entry).is_ok());
+        assert_eq!(holds.collect::<Vec<_>>(), [false, true, true]);
+    }
+}
+
+#[test]
 fn rot_in_an_unchanged_tile_is_mended_by_the_next_save() {
     let mut pair = Pair::new();
     pair.save(1, &three()).unwrap();

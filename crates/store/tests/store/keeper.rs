@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_core::control::{Launch, Peer, Report, Settings, Start};
 use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::Cut;
-use ledgerline_core::{Buffer, NodeId};
+use ledgerline_core::{Buffer, NodeId, Rules};
 use ledgerline_store::*;
 use ledgerline_wire::node::{Identity, Stream, accept};
 use tempfile::TempDir;
@@ -79,6 +79,10 @@ impl Node {
         assert_eq!(std::iter::from_fn(|| released.recv_timeout(PATIENCE).ok()).collect::<Vec<_>>(), expected);
     }
 
+    fn tiles_file(&self) -> PathBuf {
+        self.dir.path().join("saves/0.tiles")
+    }
+
     fn report(&self) -> Report {
         self.reports.recv_timeout(PATIENCE).unwrap()
     }
@@ -114,7 +118,7 @@ fn a_replacement_restores_from_the_backup_and_makes_a_new_copy() {
     heir.back_up_to(&new_backup);
     let manifest = heir.keeper.restore(&start).unwrap().unwrap();
     assert_eq!(heir.report(), Report::Copied { save: id(1), disks: vec![OWNER, 2] });
-    damage(&heir.dir.path().join("saves/0.tiles"));
+    damage(&heir.tiles_file());
     let loaded: Vec<_> =
         manifest.entries.iter().map(|entry| heir.keeper.load(entry).unwrap().bytes().to_vec()).collect();
     assert!(loaded == tiles);
@@ -150,9 +154,66 @@ fn files_deleted_under_a_live_node_are_written_again() {
     for number in 1..=2 {
         owner.save(number, vec![item(1, 0, &tile(1, 5000))]);
         owner.expect_saved(number);
-        assert_eq!(fs::read(owner.dir.path().join("saves/0.tiles")).unwrap().len(), 5000 * number as usize);
+        assert_eq!(fs::read(owner.tiles_file()).unwrap().len(), 5000 * number as usize);
         fs::remove_dir_all(owner.dir.path().join("saves")).unwrap();
     }
+}
+
+#[test]
+fn a_save_that_overtakes_the_last_ones_commit_takes_no_third_share_of_either_disk() {
+    const BYTES: usize = 3 << 20;
+    let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
+    owner.back_up_to(&backup);
+    for number in 1..=6 {
+        let items = vec![(item(number, 0, &tile(number, BYTES)), ())];
+        owner.keeper.save(number, Cut::default(), items, drop);
+        for node in [&owner, &backup] {
+            // The pause only gives a save that does not wait the time to go ahead.
+            std::thread::sleep(Duration::from_millis(30));
+            node.keeper.committed(id(number - 1));
+        }
+        while !matches!(owner.report(), Report::Saved(_)) {}
+        for node in [&owner, &backup] {
+            assert_eq!(fs::metadata(node.tiles_file()).unwrap().len(), number.min(2) * BYTES as u64);
+        }
+    }
+}
+
+#[test]
+fn saves_go_on_if_no_verdict_comes() {
+    let owner = node(OWNER, 1, true);
+    for number in 1..=3 {
+        owner.save(number, vec![item(number, 0, &tile(number, 100))]);
+        owner.expect_saved(number);
+    }
+}
+
+#[test]
+fn large_copies_into_scattered_and_unaligned_room_read_back_right() {
+    let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
+    owner.back_up_to(&backup);
+    let sizes = [3, 4096, 70_001, 300_007, 8, (2 << 20) + 5, 1 << 20, 13];
+    for number in 1..=5 {
+        let changed = |index: u64| tile(index * 10 + number / (index % 3 + 1), sizes[index as usize % sizes.len()]);
+        let tiles: Vec<_> = (1..30).map(changed).collect();
+        owner.save(number, items(number, &tiles));
+        while !matches!(owner.report(), Report::Saved(_)) {}
+        let me = Caller { epoch: EPOCH, node: BACKUP, incarnation: 2 };
+        let disk = Store::open(Arc::new(RealFs::new(backup.dir.path().join("saves"))), me, Rules::ALL).unwrap();
+        let entries = &disk.manifest(OWNER, id(number)).unwrap().entries;
+        assert!(entries.iter().map(|entry| disk.load_from(OWNER, entry).unwrap().bytes().to_vec()).eq(tiles));
+        [&owner, &backup].iter().for_each(|node| node.keeper.committed(id(number)));
+    }
+}
+
+#[test]
+fn a_tiles_file_that_is_cut_short_before_its_copy_is_blamed() {
+    let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
+    owner.keeper.backups(vec![BACKUP]);
+    owner.save(1, vec![item(1, 0, &tile(1, 3 << 20))]);
+    fs::File::options().write(true).open(owner.tiles_file()).unwrap().set_len(300_000).unwrap();
+    owner.keeper.peers(&[backup.peer]);
+    assert_eq!(owner.report(), Report::SaveFailed { save: 1, disk: OWNER, error: StoreError::Damaged.to_string() });
 }
 
 #[test]
@@ -165,7 +226,7 @@ fn room_between_live_tiles_goes_back_to_the_file_system() {
         owner.save(number, vec![item(1, 1, &tile(2, 4096))]);
         while !matches!(owner.report(), Report::Saved(_)) {}
     }
-    assert!(fs::metadata(owner.dir.path().join("saves/0.tiles")).unwrap().blocks() * 512 < 1 << 20);
+    assert!(fs::metadata(owner.tiles_file()).unwrap().blocks() * 512 < 1 << 20);
 }
 
 #[test]
