@@ -3,7 +3,7 @@
 import contextlib
 import statistics
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -16,14 +16,15 @@ NEVER = f"{NODES} --save-every never"
 REPLAY = f"{NODES} --save-every 2"
 ROLL_BACK = f"{REPLAY} --recovery roll-back"
 LOSSES = 10
+EXTRAS = "peak disk, MiB", "fewest saves"
 
-# At length 1 each takes about 11 s, and so spans five saves 2 s apart.
+# At length 1 each takes about 13 s, and so spans five saves 2 s apart even if a loss interrupts one.
 WORKLOADS: dict[str, Callable[[Bench, int], Words]] = {
-    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 1600 + 1100 * length),
-    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={90 * length} work=150000"),
-    "cholesky": lambda bench, length: listed(bench, f"cholesky n=24 work={7_500_000 * length}"),
-    "ensemble": lambda bench, length: listed(bench, f"ensemble steps={170 * length} work=500000"),
-    "transpose": lambda bench, length: listed(bench, f"transpose rounds={270 * length} work=50000"),
+    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 1200 + 3200 * length),
+    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={144 * length} work=150000"),
+    "cholesky": lambda bench, length: listed(bench, f"cholesky n=24 work={8_500_000 * length}"),
+    "ensemble": lambda bench, length: listed(bench, f"ensemble steps={190 * length} work=500000"),
+    "transpose": lambda bench, length: listed(bench, f"transpose rounds={360 * length} work=50000"),
 }
 
 
@@ -38,6 +39,10 @@ def workloads(bench: Bench, length: int) -> Iterator[tuple[str, Words]]:
 def summary(values: Sequence[float]) -> str:
     """The median and the range of figures that may be negative."""
     return f"{statistics.median(values):.1f} ({min(values):.1f} to {max(values):.1f})"
+
+
+def fewest_saves(runs: Iterable[Result]) -> int:
+    return min(int(run.report["saves"]) for run in runs)
 
 
 @dataclass
@@ -82,16 +87,17 @@ def compare(bench: Bench, length: int, settings: Sequence[str]) -> None:
         ]
         last = runs[settings[0]][-1].report
         sent = last["backup_bytes"] / max(last["saves"], 1) / MIB
-        row(name, summary([run.seconds for run in never]), *map(summary, longer), last["saves"], f"{sent:.0f}")
+        saves = fewest_saves(run for results in runs.values() for run in results)
+        row(name, summary([run.seconds for run in never]), *map(summary, longer), saves, f"{sent:.0f}")
 
 
 def saving(bench: Bench) -> None:
-    header("Default saves", "workload", "without saves, s", "% longer", "saves", "MiB sent a save")
+    header("Default saves", "workload", "without saves, s", "% longer", "fewest saves", "MiB sent a save")
     compare(bench, 4, [NODES])
 
 
 def saving_often(bench: Bench) -> None:
-    columns = "without saves, s", "replay, % longer", "roll-back, % longer", "saves", "MiB sent a save"
+    columns = "without saves, s", "replay, % longer", "roll-back, % longer", "fewest saves", "MiB sent a save"
     header("A save every 2 s", "workload", *columns)
     compare(bench, 1, [REPLAY, ROLL_BACK])
 
@@ -107,8 +113,8 @@ def lose_one(bench: Bench, options: str, what: Words, sound: Result, index: int)
 
 
 def loss(bench: Bench) -> None:
-    columns = "recovery", "s added", "% of tasks redone", "rolled back", "two copies again, s", "peak disk, MiB"
-    header("A node and its disk lost at 70 to 90%, with a save every 2 s", "workload", *columns)
+    columns = "recovery", "s added", "% of tasks redone", "rolled back", "two copies again, s"
+    header("A node and its disk lost at 70 to 90%, with a save every 2 s", "workload", *columns, *EXTRAS)
     for name, what in workloads(bench, 1):
         sound: list[Result] = []
         lost: dict[str, list[tuple[Result, Watch]]] = {"replay": [], "roll-back": []}
@@ -116,7 +122,7 @@ def loss(bench: Bench) -> None:
             if index % 3 == 0:
                 sound.append(Watch(bench).run(REPLAY, what))
             lost["replay"].append(lose_one(bench, REPLAY, what, sound[0], index))
-            if index % 2 == 0:
+            if index % 3 == 1:
                 lost["roll-back"].append(lose_one(bench, ROLL_BACK, what, sound[0], index))
         usual = statistics.median(run.seconds for run in sound)
         for recovery, runs in lost.items():
@@ -125,17 +131,18 @@ def loss(bench: Bench) -> None:
             rolled_back = f"{sum(watch.roll_backs > 0 for _, watch in runs)} of {len(runs)}"
             safe_again = summary([watch.safe_again or float("inf") for _, watch in runs])
             disk = max(watch.peak_disk for _, watch in runs) // MIB
-            row(name, recovery, added, redone, rolled_back, safe_again, disk)
+            row(name, recovery, added, redone, rolled_back, safe_again, disk, fewest_saves(run for run, _ in runs))
 
 
 def churn(bench: Bench) -> None:
     columns = "without saves or losses, s", "with them, s", "losses", "ratio"
-    header("A node and its disk lost every 10 s, with a save every 2 s", "workload", *columns)
+    header("A node and its disk lost every 10 s, with a save every 2 s", "workload", *columns, *EXTRAS)
     for name, what in workloads(bench, 3):
         watch = Watch(bench, lambda status, losses: 3 * losses if status["run_seconds"] >= 10 * (losses + 1) else None)
         calm = bench.run(NEVER, what)
         rough = watch.run(REPLAY, what, calm)
-        row(name, f"{calm.seconds:.1f}", f"{rough.seconds:.1f}", watch.losses, f"{rough.seconds / calm.seconds:.2f}")
+        times, ratio = [f"{run.seconds:.1f}" for run in (calm, rough)], f"{rough.seconds / calm.seconds:.2f}"
+        row(name, *times, watch.losses, ratio, watch.peak_disk // MIB, rough.report["saves"])
 
 
 TABLES: dict[str, Callable[[Bench], None]] = {"saving": saving, "often": saving_often, "loss": loss, "churn": churn}
