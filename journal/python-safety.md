@@ -21,6 +21,14 @@ That leaves objects that are changed in place. Copying or comparing them at each
 are checksummed when first used and again at the end, and a change fails the run. A change that is undone escapes, and so
 does state inside other libraries' objects, which are left out because they may fill caches.
 
+The copy reaches only functions that are held in variables. A reading found five ways round it: a method, a function in a
+dict, a `partial`, a function's default and a class's attribute. Each summed a loop's variable to 190 sequentially and to
+380 on two nodes, in silence. Defaults are now copied too. Copying the others would mean copying classes and their
+instances, so the variables that they read are watched instead. The pickler that takes the checksum also finds the code
+inside data. Of a class, only special methods and the attributes that some reached code names are followed, so that a
+method which prints the step doesn't fail the run. A task whose variables are unchanged costs the same, 2 to 4 µs on a busy
+machine. One that needs a new copy went from about 14.5 to 18 µs.
+
 Arguments that can change are pickled at the call. The same bytes are the hash that nodes compare and the copy that the
 kernel gets, so there is no second walk over Python's types.
 

@@ -2,86 +2,22 @@
 
 A sequential run calls a kernel at once. A node calls it later, when the script has moved on, and again after a
 restart. So a kernel that used a loop's variable would silently give other results on a cluster. Variables that are
-assigned again are bound into a copy of the function. Objects that are changed in place can be too large to copy, so
-they are checksummed, and a change fails the run.
+assigned again are bound into a copy of the function. What can't be copied is watched, and a change fails the run.
 """
 
-import argparse
-import dataclasses
-import dis
-import functools
 import io
-import pickle
-import random
 import types
-import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
-import numpy as np
-
-from ._native import Error
-
-_UNBOUND = object()
-_WATCHED = (list, tuple, dict, set, bytearray, np.ndarray, types.SimpleNamespace, argparse.Namespace)
-
-
-def _dump(value: object, file: Any) -> None:
-    pickler = pickle.Pickler(file, protocol=5)
-    # Without the memo, the bytes don't depend on which parts happen to be the same object.
-    pickler.fast = True
-    pickler.dump(value)
+from ._watch import UNBOUND, Dumper, Watches, content_of, defaults_of, globals_used, names_used, parts_of
 
 
 def pickle_argument(value: object) -> bytes:
     """The bytes that stand for an argument in the walk's hash, and from which the kernel gets its copy."""
     file = io.BytesIO()
-    _dump(value, file)
+    Dumper(file).dump(value)
     return file.getvalue()
-
-
-class _Checksum:
-    value = 0
-
-    def write(self, data: Any) -> None:
-        self.value = zlib.crc32(pickle.PickleBuffer(data).raw(), self.value)
-
-
-def _checksum(value: object) -> int | None:
-    checksum = _Checksum()
-    try:
-        _dump(value, checksum)
-    except Exception:
-        # Any exception can come out of pickling, and all mean that this object can't be watched.
-        return None
-    return checksum.value
-
-
-def _is_watched(value: object, module: str) -> bool:
-    """Whether it is data. Other libraries' objects may fill caches as they are used, and a mapped file may be huge."""
-    if isinstance(value, np.memmap | type):
-        return False
-    is_generator = isinstance(value, random.Random) or type(value).__module__.startswith("numpy.random")
-    return (
-        is_generator
-        or isinstance(value, _WATCHED)
-        or dataclasses.is_dataclass(value)
-        or type(value).__module__ == module
-    )
-
-
-@functools.cache
-def _globals_used(code: types.CodeType) -> tuple[str, ...]:
-    own = [step.argval for step in dis.get_instructions(code) if step.opname in ("LOAD_GLOBAL", "LOAD_NAME")]
-    inner = [name for part in code.co_consts if isinstance(part, types.CodeType) for name in _globals_used(part)]
-    return tuple(dict.fromkeys(own + inner))
-
-
-def _content(cell: types.CellType) -> object:
-    try:
-        return cell.cell_contents
-    except ValueError:
-        return _UNBOUND
 
 
 class _Frozen:
@@ -98,47 +34,45 @@ class _Frozen:
     def is_current(self) -> bool:
         names = self.original.__globals__
         for name, value in self._globals.items():
-            if names.get(name, _UNBOUND) is not value:
+            if names.get(name, UNBOUND) is not value:
                 return False
-        return not self._cells or all(_content(cell) is value for _, cell, value in self._cells)
+        return not self._cells or all(content_of(cell) is value for _, cell, value in self._cells)
 
-    def values(self) -> Iterator[tuple[str, object]]:
-        yield from self._globals.items()
-        yield from ((name, value) for name, _, value in self._cells)
+    def names(self) -> set[str]:
+        """The names and attributes that the copied code mentions."""
+        return {name for function in self._copies for name in names_used(function.__code__)}
+
+    def shared(self) -> list[tuple[str, object]]:
+        """The values that the copy still shares with the script."""
+        used = [*self._globals.items(), *((name, value) for name, _, value in self._cells)]
         for function in self._copies:
-            yield from ((f"a default of {function.__name__}", value) for value in function.__defaults__ or ())
+            used += defaults_of(function)
+        return [(name, value) for name, value in used if not self._is_copied(value)]
+
+    def _is_copied(self, value: object) -> bool:
+        return isinstance(value, types.FunctionType) and value.__globals__ is self.original.__globals__
 
     def _copy(self, value: Any) -> Any:
-        if not isinstance(value, types.FunctionType) or value.__globals__ is not self.original.__globals__:
+        if not self._is_copied(value):
             return value
         if value not in self._copies:
             code, cells = value.__code__, value.__closure__ or ()
             new_cells = tuple(types.CellType() for _ in cells)
-            copy = self._copies[value] = types.FunctionType(code, self._namespace, None, value.__defaults__, new_cells)
-            copy.__kwdefaults__, copy.__dict__ = value.__kwdefaults__, value.__dict__
+            copy = self._copies[value] = types.FunctionType(code, self._namespace, None, None, new_cells)
+            copy.__dict__ = value.__dict__
+            if value.__defaults__:
+                copy.__defaults__ = tuple(map(self._copy, value.__defaults__))
+            if value.__kwdefaults__:
+                copy.__kwdefaults__ = {name: self._copy(default) for name, default in value.__kwdefaults__.items()}
             for name, cell, new_cell in zip(code.co_freevars, cells, new_cells, strict=True):
-                self._cells.append((name, cell, content := _content(cell)))
-                if content is not _UNBOUND:
+                self._cells.append((name, cell, content := content_of(cell)))
+                if content is not UNBOUND:
                     new_cell.cell_contents = self._copy(content)
-            for name in _globals_used(code):
-                self._globals[name] = content = value.__globals__.get(name, _UNBOUND)
-                if content is not _UNBOUND:
+            for name in globals_used(code):
+                self._globals[name] = content = value.__globals__.get(name, UNBOUND)
+                if content is not UNBOUND:
                     self._namespace[name] = self._copy(content)
         return self._copies[value]
-
-
-@dataclasses.dataclass
-class _Watch:
-    what: str
-    value: object
-    checksum: int | None
-
-    def check(self) -> None:
-        if self.checksum is not None and _checksum(self.value) != self.checksum:
-            raise Error(
-                f"{self.what} was changed in place while tasks may still use it. Tasks run later than they are added, "
-                "so pass it to the kernel as an argument, change a copy, or keep the state in a tile"
-            )
 
 
 class Captures:
@@ -146,34 +80,33 @@ class Captures:
 
     def __init__(self) -> None:
         self._frozen: dict[types.CodeType, _Frozen] = {}
-        self._watches: dict[object, dict[int, _Watch]] = {}
+        self._watches: dict[object, Watches] = {}
 
     def freeze(self, function: Callable[..., Any]) -> Callable[..., Any]:
-        """A function that goes on seeing the variables' present values."""
+        """A function that goes on seeing the variables' present values. Any other callable is watched."""
         if not isinstance(function, types.FunctionType):
+            if callable(function):
+                self._watch_callable(function)
             return function
         frozen = self._frozen.get(function.__code__)
         if frozen is None or frozen.original is not function or not frozen.is_current():
             frozen = self._frozen[function.__code__] = _Frozen(function)
-            used = [(name, value) for name, value in frozen.values() if _is_watched(value, function.__module__)]
-            self._watch(function.__code__, [(f"`{name}`, which {function.__name__} uses,", it) for name, it in used])
+            watches = self._watches.setdefault(function.__code__, Watches())
+            watches.replace(function.__name__, function.__module__, frozen.shared(), frozen.names())
         return frozen.function
 
     def watch(self, what: str, value: object) -> None:
         """Has `check` fail if `value` changes."""
-        if _is_watched(value, ""):
-            self._watch(id(value), [(what, value)])
+        self._watches.setdefault(id(value), Watches()).add(what, value)
 
     def check(self) -> None:
-        """Raises an error if a watched object has changed."""
+        """Raises an error if something that is watched has changed."""
         for watches in self._watches.values():
-            for watch in watches.values():
-                watch.check()
+            watches.check()
 
-    def _watch(self, user: object, values: list[tuple[str, object]]) -> None:
-        """Replaces what `user` watches. What it lets go of is checked once more, so that memory doesn't grow."""
-        old = self._watches.get(user, {})
-        new = {id(value): old.get(id(value)) or _Watch(what, value, _checksum(value)) for what, value in values}
-        for key in old.keys() - new.keys():
-            old[key].check()
-        self._watches[user] = new
+    def _watch_callable(self, function: Callable[..., Any]) -> None:
+        """A method, a `partial` or an object that can be called. Only the script's own code in it is followed."""
+        inner = (parts_of(function) or [function])[0]
+        name = getattr(inner, "__qualname__", type(inner).__name__)
+        watches = self._watches.setdefault(getattr(inner, "__code__", type(inner)), Watches())
+        watches.replace("a task", "__main__", [(name, function)], set())
