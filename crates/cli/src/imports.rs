@@ -28,16 +28,24 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
 /// The dotted names in a file's absolute imports. `from a import b` gives `a.b`, since `b` may be a module.
 fn imports(text: &str) -> Vec<String> {
     let text = text.trim_start_matches('\u{feff}').replace("\\\r\n", " ").replace("\\\n", " ");
-    let statements = text.lines().flat_map(|line| line.split('#').take(1)).flat_map(|code| code.split([';', ':']));
+    let code = text.lines().flat_map(|line| line.split('#').take(1));
+    let mut statements = code.flat_map(|code| code.split([';', ':']));
     let mut names = Vec::new();
-    for statement in statements {
+    while let Some(statement) = statements.next() {
         let Some((before, list)) = statement.split_once("import ") else { continue };
         let prefix = match before.split_whitespace().collect::<Vec<_>>()[..] {
             [] => String::new(),
             ["from", package] => format!("{package}."),
             _ => continue,
         };
-        let first_word = |item: &str| item.trim_start_matches([' ', '(']).split([' ', ')']).take(1).collect::<String>();
+        let mut list = list.trim().to_owned();
+        if !prefix.is_empty() && list.starts_with('(') {
+            while !list.contains(')') {
+                list += statements.next().unwrap_or(")");
+            }
+        }
+        let first_word =
+            |item: &str| item.split([' ', '\t', '(', ')']).find(|word| !word.is_empty()).unwrap_or("").to_owned();
         names.extend(list.split(',').map(|item| format!("{prefix}{}", first_word(item))));
     }
     names
@@ -66,9 +74,12 @@ mod tests {
     fn only_what_is_imported_is_found() {
         let root = tempfile::tempdir().unwrap();
         let script = "\u{feff}import numpy as np, \\\r\n soil as unused\r\n# import unused\nfrom maps import (\n a)\n\
-                      if True: from loose import one as x; import ledgerline\nprint('import unused')";
+                      if True: from loose import one as x; import ledgerline\n\
+                      from loose import (  # Both.\n\tthree as y,\n    four,\n)\nprint('import unused')";
         let wanted = [
+            ("loose/four.py", ""),
             ("loose/one.py", ""),
+            ("loose/three.py", ""),
             ("maps/__init__.py", "from . import a"),
             ("maps/a.py", "def f():\n    import units"),
             ("soil.py", "import model, soil"),
