@@ -1,8 +1,9 @@
 //! The results that a program asks for, and the writing of this process's part of them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use foldhash::HashMap;
 use ledgerline_core::walk::Walk;
 use ledgerline_core::{Buffer, Digest, Name, NodeId, TileId};
@@ -45,6 +46,8 @@ impl Rows {
 #[derive(Clone, Default)]
 pub(crate) struct Exports {
     node: NodeId,
+    /// The files that the program has named, whichever node writes them.
+    names: BTreeSet<Arc<str>>,
     tiles: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
     files: Vec<(String, u64, Vec<u8>)>,
     fields: Vec<(String, Value)>,
@@ -55,8 +58,25 @@ impl Exports {
         Self { node, ..Self::default() }
     }
 
-    pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
+    /// Checks a file's name the first time that it is used.
+    fn name(&mut self, file: &str) -> Result<Arc<str>> {
+        if let Some(known) = self.names.get(file) {
+            return Ok(known.clone());
+        }
         check_file_name(file)?;
+        let folder: Arc<str> = format!("{file}/").into();
+        let above = file.match_indices('/').find_map(|(end, _)| self.names.get(&file[..end]));
+        let below = self.names.range(folder.clone()..).next().filter(|name| name.starts_with(&*folder));
+        if let Some(other) = above.or(below) {
+            bail!("the result files {other:?} and {file:?} clash: a name can't be both a file's and a folder's");
+        }
+        let name: Arc<str> = file.into();
+        self.names.insert(name.clone());
+        Ok(name)
+    }
+
+    pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
+        let name = self.name(file)?;
         ensure!(tile < walk.tiles(), "tile {tile} can't be exported to {file}: it has not been declared");
         let size = walk.bytes(tile);
         let rows = rows.unwrap_or(Rows::whole(0, size)).within(size);
@@ -64,13 +84,13 @@ impl Exports {
             rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))?;
         walk.note((tile, file, offset, rows.start, rows.count, rows.bytes, rows.stride, rows.file_stride).fold(0));
         if walk.owner(tile) == self.node {
-            self.tiles.entry(tile).or_default().push((file.into(), offset, rows));
+            self.tiles.entry(tile).or_default().push((name, offset, rows));
         }
         Ok(())
     }
 
     pub fn write(&mut self, walk: &mut Walk, file: &str, offset: u64, bytes: Vec<u8>) -> Result<()> {
-        check_file_name(file)?;
+        self.name(file)?;
         walk.note(fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0));
         if self.node == 0 {
             self.files.push((file.to_owned(), offset, bytes));
@@ -120,5 +140,22 @@ impl Exports {
             part.piece(READS_FILE, 0, reads)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_a_file_or_a_folder_but_not_both() {
+        let (mut exports, mut walk) = (Exports::of(0), Walk::new(0, 1, None));
+        let mut write = |file| exports.write(&mut walk, file, 0, vec![1]).map_err(|error| error.to_string());
+        for file in ["maps/a/depth", "maps.csv", "maps/a.tif", "maps/a/depth", "map"] {
+            assert_eq!(write(file), Ok(()));
+        }
+        for (file, other) in [("maps", "maps/a.tif"), ("maps/a", "maps/a/depth"), ("map/b/c", "map")] {
+            assert!(write(file).unwrap_err().contains(&format!("{other:?} and {file:?} clash")));
+        }
     }
 }
