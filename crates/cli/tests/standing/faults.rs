@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use crate::network::Network;
 use crate::stand_in::StandIn;
-use crate::support::{Ended, List, Scene, Status, signal, wait_for};
+use crate::support::{Ended, List, Scene, Status, Task, signal, wait_for};
 
 /// The tasks before the brake.
 const FREE: u64 = 200;
@@ -112,6 +112,26 @@ fn a_run_so_wide_that_its_statuses_are_thinned_outlasts_its_leader() {
     run.cluster.kill(&[leader]);
     run.until_going_without(leader);
     run.finish();
+}
+
+#[test]
+fn narrow_runs_on_a_large_cluster_cost_the_leader_a_few_frames_for_each_machine() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2 --cores 300");
+    let (mut list, runs) = (List::default(), 1..=4);
+    for tile in [0, 1, 2, 3].map(|node| list.tile(8, node)).into_iter().cycle().take(200_000) {
+        list.task(Task::update(tile, &[]).sleeping(20_000));
+    }
+    let submit = format!("submit --nodes 4 --save-every 1 {}", scene.tasks(&list));
+    runs.clone().for_each(|_| _ = cluster.json("ana", &submit));
+    let saves = || runs.clone().map(|run| cluster.json("ana", &format!("ps {run} --json"))["saves"].as_f64().unwrap());
+    let load = |name: &str| cluster.json("ana", "cluster status --json")["load"][name].as_f64().unwrap();
+    wait_for("each run to save", || saves().all(|saves| saves >= 2.0).then_some(()));
+    let (began, saved, frames) = (load("seconds"), saves().sum::<f64>(), load("frames_in"));
+    wait_for("more saves", || (saves().sum::<f64>() >= saved + 20.0).then_some(()));
+    let (frames, saves, seconds) = (load("frames_in") - frames, saves().sum::<f64>() - saved, load("seconds") - began);
+    // A machine's 8 nodes report 80 times a second. A slow test only raises this bound.
+    assert!(frames <= 2.0 * (4.0 * seconds + saves + 8.0), "{frames} frames in {seconds} s and {saves} saves");
 }
 
 #[test]
