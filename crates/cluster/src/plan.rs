@@ -57,6 +57,15 @@ pub struct Size {
 }
 
 impl Size {
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self { cores: self.cores.saturating_add(other.cores), memory: self.memory.saturating_add(other.memory) }
+    }
+
+    /// What is left, if anything.
+    pub(crate) fn minus(self, other: Self) -> Self {
+        Self { cores: self.cores.saturating_sub(other.cores), memory: self.memory.saturating_sub(other.memory) }
+    }
+
     /// The cores that this process may use, and three quarters of its memory: programs and buffers need the rest.
     pub fn of_this_machine() -> Self {
         let mut system = System::new();

@@ -11,7 +11,6 @@ use super::runner::Input;
 use super::sessions::Session;
 use super::{Leader, Live, TICK};
 use crate::agent::{log, voters_among};
-use crate::plan::Size;
 use crate::protocol::{ClusterView, Load, MachineView, Standing};
 use crate::registry::{Edit, Registry};
 use crate::session::Down;
@@ -225,12 +224,6 @@ impl Leader {
     pub(super) fn cluster_view(&self) -> ClusterView {
         let voters = self.voters();
         self.with(|live, registry| {
-            let mut used = std::collections::HashMap::<MachineId, Size>::new();
-            for (run, (&id, &nodes)) in live.occupants().flat_map(|run| run.placed.iter().map(move |it| (run, it))) {
-                let used = used.entry(id).or_default();
-                used.cores += run.demand.node_size.cores * nodes;
-                used.memory += run.demand.node_size.memory * u64::from(nodes);
-            }
             let settled = live.is_settled();
             let view = |(id, machine): (MachineId, &crate::registry::Enrolled)| MachineView {
                 name: machine.profile.name.clone(),
@@ -241,7 +234,7 @@ impl Leader {
                 leader: id == self.id,
                 empty: machine.standing != Standing::Active && settled && live.is_empty(registry, &voters, id),
                 size: machine.profile.size,
-                used: used.get(&id).copied().unwrap_or_default(),
+                used: live.used_of(id),
                 silence_seconds: live.members.get(&id).map_or(0.0, |it| it.limit(self.policy.silence).as_secs_f64()),
             };
             let mut machines: Vec<_> = registry.members().map(view).collect();

@@ -13,6 +13,7 @@ mod schedule;
 mod sessions;
 mod submit;
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +31,7 @@ use self::runner::Active;
 use crate::agent::{Policy, log};
 use crate::plan::random;
 use crate::protocol::{Load, RunId};
-use crate::queue::Queue;
+use crate::queue::{Queue, Room};
 use crate::registry::{Change, Edit, Registry};
 
 /// How often the leader looks round.
@@ -57,6 +58,8 @@ pub struct Leader {
 struct Live {
     members: HashMap<MachineId, Member>,
     runs: HashMap<RunId, Active>,
+    /// What the runs take of each machine. Whoever changes that empties this.
+    used: OnceCell<Room>,
     files: Files,
     queue: Queue,
     load: Load,

@@ -106,6 +106,8 @@ pub fn launch(
         parts: Vec::new(),
         log: Log::default(),
         once,
+        computed: false,
+        made_way: false,
     };
     leader.spawn(async move {
         let outcome = AssertUnwindSafe(runner.drive(queue)).catch_unwind().await.unwrap_or_else(|_| {
@@ -140,6 +142,8 @@ struct Runner {
     /// The lines that have yet to be committed.
     log: Log,
     once: Once,
+    computed: bool,
+    made_way: bool,
 }
 
 impl Runner {
@@ -249,6 +253,7 @@ impl Runner {
         if !self.awaited.is_empty() {
             return None;
         }
+        self.make_way();
         for action in self.coordinator.poll(self.leader.began.elapsed()) {
             match action.into() {
                 Step::To(machine, command) => self.command(machine, command),
@@ -258,8 +263,6 @@ impl Runner {
                 }
                 Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
                 Step::Collect(parts) => {
-                    let peak = self.view().counters.peak_memory_bytes;
-                    self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
                     let collect = collect(self.leader.clone(), self.id, parts);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
@@ -270,12 +273,13 @@ impl Runner {
         None
     }
 
-    /// Lets the next runs start while this one's results are copied, or takes its room back for a restarted node.
-    fn make_way(&self, made_way: bool) {
-        if let Some(active) = self.leader.live.lock().runs.get_mut(&self.id) {
-            active.made_way = made_way;
-        }
-        if made_way {
+    /// Lets the next runs start once this one's last task has ended, or takes its room back for a restarted node.
+    fn make_way(&mut self) {
+        let computed = self.coordinator.has_computed();
+        if std::mem::replace(&mut self.computed, computed) != computed {
+            let is_slight = || self.view().counters.peak_memory_bytes <= self.spec.settings.memory / SLIGHT_MEMORY;
+            self.made_way = computed && is_slight();
+            self.leader.live.lock().seat(self.id, None, self.made_way);
             self.leader.requeue.notify_one();
         }
     }
@@ -286,9 +290,6 @@ impl Runner {
     }
 
     fn command(&mut self, machine: MachineId, command: Command) {
-        if matches!(command, Command::Spawn { .. }) {
-            self.make_way(false);
-        }
         let Some(session) = self.sessions.get(&machine) else { return };
         if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
             self.manned.insert(machine);
@@ -320,10 +321,10 @@ impl Runner {
                 placed
             });
         }
-        if let Some(active) = self.leader.live.lock().runs.get_mut(&self.id) {
-            active.view = view;
-            placed.into_iter().for_each(|placed| active.placed = placed);
-        }
+        let mut live = self.leader.live.lock();
+        live.seat(self.id, placed, self.made_way);
+        live.runs.entry(self.id).and_modify(|active| active.view = view);
+        drop(live);
         if each_second {
             self.measure_room();
         }

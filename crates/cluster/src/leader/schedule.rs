@@ -7,9 +7,9 @@ use ledgerline_coordinator::{MachineId, View};
 
 use super::files::COPIES;
 use super::{Leader, Live, runner};
-use crate::plan::LONGEST;
+use crate::plan::{LONGEST, Size};
 use crate::protocol::RunId;
-use crate::queue::{Demand, Pace, Room, Situation};
+use crate::queue::{Allotment, Demand, Pace, Room, Situation};
 use crate::registry::{Edit, Registry, Run, Stage};
 use crate::session::Down;
 
@@ -35,17 +35,40 @@ impl Live {
     }
 
     /// The runs that take up room.
-    pub fn occupants(&self) -> impl Iterator<Item = &runner::Active> {
+    fn occupants(&self) -> impl Iterator<Item = &runner::Active> {
         self.runs.values().filter(|run| !run.made_way)
+    }
+
+    /// What the runs take of a machine. Every run asks this of every machine, so the sums are kept.
+    pub fn used_of(&self, machine: MachineId) -> Size {
+        let used = self.used.get_or_init(|| {
+            let mut used = Room::new();
+            for (run, (&id, &nodes)) in self.occupants().flat_map(|run| run.placed.iter().map(move |it| (run, it))) {
+                let size = used.entry(id).or_default();
+                *size = size.plus(run.demand.share(nodes));
+            }
+            used
+        });
+        used.get(&machine).copied().unwrap_or_default()
+    }
+
+    /// Takes note of where a run's nodes are, and of whether other runs may have their room.
+    pub fn seat(&mut self, run: RunId, placed: Option<Allotment>, made_way: bool) {
+        let Some(active) = self.runs.get_mut(&run) else { return };
+        let moved = placed.filter(|placed| *placed != active.placed).map(|placed| active.placed = placed).is_some();
+        if std::mem::replace(&mut active.made_way, made_way) != made_way || moved {
+            self.used.take();
+        }
     }
 
     /// How many of a run's nodes each machine that is up could take, beside the other runs.
     pub fn room_for(&self, run: RunId) -> Vec<(MachineId, u32)> {
         let Some(own) = self.runs.get(&run) else { return Vec::new() };
-        let mut room: Room = self.sessions().map(|session| (session.id, session.profile.size)).collect();
-        let others = self.occupants().filter(|other| other.demand.run != run);
-        others.for_each(|other| other.demand.occupy(&other.placed, &mut room));
-        room.into_iter().map(|(id, size)| (id, own.demand.slots(size))).collect()
+        let slots = |id, size: Size| {
+            let nodes = own.placed.get(&id).copied().filter(|_| !own.made_way).unwrap_or(0);
+            own.demand.slots(size.minus(self.used_of(id).minus(own.demand.share(nodes))))
+        };
+        self.sessions().map(|session| (session.id, slots(session.id, session.profile.size))).collect()
     }
 
     /// Why a queued run has not started.
@@ -96,6 +119,7 @@ impl Leader {
                     let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
                     allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
                     live.runs.insert(id, active);
+                    live.used.take();
                 }
             }
         });
@@ -105,6 +129,7 @@ impl Leader {
     pub(super) fn retire(&self, run: RunId) {
         let live = &mut *self.live.lock();
         if live.runs.remove(&run).is_some() {
+            live.used.take();
             live.sessions().for_each(|session| session.send(Down::Close(run)));
         }
         self.endings.send_replace(());

@@ -79,23 +79,25 @@ impl Demand {
         Some(allotment)
     }
 
+    /// What this many of its nodes take.
+    pub fn share(&self, nodes: u32) -> Size {
+        let Size { cores, memory } = self.node_size;
+        Size { cores: cores.saturating_mul(nodes), memory: memory.saturating_mul(nodes.into()) }
+    }
+
     /// Takes its nodes' share out of `room`.
-    pub fn occupy(&self, allotment: &Allotment, room: &mut Room) {
-        for (id, &nodes) in allotment {
-            if let Some(size) = room.get_mut(id) {
-                size.cores = size.cores.saturating_sub(self.node_size.cores.saturating_mul(nodes));
-                size.memory = size.memory.saturating_sub(self.node_size.memory.saturating_mul(nodes.into()));
-            }
-        }
+    fn occupy(&self, allotment: &Allotment, room: &mut Room) {
+        self.adjust(allotment, room, Size::minus);
     }
 
     /// Gives that share back.
     fn vacate(&self, allotment: &Allotment, room: &mut Room) {
+        self.adjust(allotment, room, Size::plus);
+    }
+
+    fn adjust(&self, allotment: &Allotment, room: &mut Room, by: fn(Size, Size) -> Size) {
         for (id, &nodes) in allotment {
-            if let Some(size) = room.get_mut(id) {
-                size.cores = size.cores.saturating_add(self.node_size.cores.saturating_mul(nodes));
-                size.memory = size.memory.saturating_add(self.node_size.memory.saturating_mul(nodes.into()));
-            }
+            room.entry(*id).and_modify(|size| *size = by(*size, self.share(nodes)));
         }
     }
 }
