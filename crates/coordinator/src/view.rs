@@ -156,11 +156,6 @@ impl Coordinator {
         }
     }
 
-    /// Whether every node's last task has ended, so that only the results are left to write.
-    pub fn has_computed(&self) -> bool {
-        self.nodes.all_computed()
-    }
-
     fn state(&self) -> (State, Option<String>) {
         let trouble = || self.saves.trouble.as_ref().map(|trouble| trouble.error.clone());
         match (&self.outcome, self.why_stalled()) {

@@ -1,6 +1,7 @@
 //! Driving one run's coordinator. Each run has its own task, so one that is slow or broken holds up no other.
 
 use std::collections::{HashMap, HashSet};
+use std::mem::replace;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -106,8 +107,6 @@ pub fn launch(
         parts: Vec::new(),
         log: Log::default(),
         once,
-        computed: false,
-        made_way: false,
     };
     leader.spawn(async move {
         let outcome = AssertUnwindSafe(runner.drive(queue)).catch_unwind().await.unwrap_or_else(|_| {
@@ -142,8 +141,6 @@ struct Runner {
     /// The lines that have yet to be committed.
     log: Log,
     once: Once,
-    computed: bool,
-    made_way: bool,
 }
 
 impl Runner {
@@ -253,7 +250,6 @@ impl Runner {
         if !self.awaited.is_empty() {
             return None;
         }
-        self.make_way();
         for action in self.coordinator.poll(self.leader.began.elapsed()) {
             match action.into() {
                 Step::To(machine, command) => self.command(machine, command),
@@ -263,6 +259,8 @@ impl Runner {
                 }
                 Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
                 Step::Collect(parts) => {
+                    let peak = self.view().counters.peak_memory_bytes;
+                    self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
                     let collect = collect(self.leader.clone(), self.id, parts);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
@@ -273,13 +271,10 @@ impl Runner {
         None
     }
 
-    /// Lets the next runs start once this one's last task has ended, or takes its room back for a restarted node.
-    fn make_way(&mut self) {
-        let computed = self.coordinator.has_computed();
-        if std::mem::replace(&mut self.computed, computed) != computed {
-            let is_slight = || self.view().counters.peak_memory_bytes <= self.spec.settings.memory / SLIGHT_MEMORY;
-            self.made_way = computed && is_slight();
-            self.leader.live.lock().seat(self.id, None, self.made_way);
+    /// Lets the next runs start while this one's results are copied, or takes its room back for a restarted node.
+    fn make_way(&self, made_way: bool) {
+        self.leader.live.lock().update(self.id, |active| replace(&mut active.made_way, made_way) != made_way);
+        if made_way {
             self.leader.requeue.notify_one();
         }
     }
@@ -290,6 +285,9 @@ impl Runner {
     }
 
     fn command(&mut self, machine: MachineId, command: Command) {
+        if matches!(command, Command::Spawn { .. }) {
+            self.make_way(false);
+        }
         let Some(session) = self.sessions.get(&machine) else { return };
         if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
             self.manned.insert(machine);
@@ -321,10 +319,10 @@ impl Runner {
                 placed
             });
         }
-        let mut live = self.leader.live.lock();
-        live.seat(self.id, placed, self.made_way);
-        live.runs.entry(self.id).and_modify(|active| active.view = view);
-        drop(live);
+        self.leader.live.lock().update(self.id, |active| {
+            active.view = view;
+            placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
+        });
         if each_second {
             self.measure_room();
         }

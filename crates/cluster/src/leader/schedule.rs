@@ -9,7 +9,7 @@ use super::files::COPIES;
 use super::{Leader, Live, runner};
 use crate::plan::{LONGEST, Size};
 use crate::protocol::RunId;
-use crate::queue::{Allotment, Demand, Pace, Room, Situation};
+use crate::queue::{Demand, Pace, Room, Situation};
 use crate::registry::{Edit, Registry, Run, Stage};
 use crate::session::Down;
 
@@ -52,11 +52,9 @@ impl Live {
         used.get(&machine).copied().unwrap_or_default()
     }
 
-    /// Takes note of where a run's nodes are, and of whether other runs may have their room.
-    pub fn seat(&mut self, run: RunId, placed: Option<Allotment>, made_way: bool) {
-        let Some(active) = self.runs.get_mut(&run) else { return };
-        let moved = placed.filter(|placed| *placed != active.placed).map(|placed| active.placed = placed).is_some();
-        if std::mem::replace(&mut active.made_way, made_way) != made_way || moved {
+    /// Changes a run's handle. `change` says whether the run now takes other room than before.
+    pub fn update(&mut self, run: RunId, change: impl FnOnce(&mut runner::Active) -> bool) {
+        if self.runs.get_mut(&run).is_some_and(change) {
             self.used.take();
         }
     }
