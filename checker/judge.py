@@ -13,10 +13,6 @@ from .jobs import Build
 from .lists import Json
 from .oracle import right_results
 
-# A node that has written no tile still has a save that can be out of reach. The error says this only of nodes
-# with no task in the save, and something else if names are lacking for another reason.
-NO_TILES = "nodes that had saved no tile"
-
 
 class Run:
     """All that the record holds about one confirmed run."""
@@ -104,7 +100,7 @@ def stalls_and_losses_name_the_tiles(run: Run) -> Iterator[str]:
     named = [view for view in named if view["state"] == "stalled" or view["exit_code"] == TILES_MISSING]
     named += [event["folder"]["report"] for event in run.ops("fetch") if event["code"] == TILES_MISSING]
     for view in named:
-        if not view["missing_tiles"] and NO_TILES not in (view["error"] or ""):
+        if not view["missing_tiles"]:
             yield f"no tile is named: {view['error']}"
         elif run.job["kind"] == "crash":
             # It has no reference to take the names from.

@@ -4,7 +4,7 @@
 
 A new leader must know of every incarnation, save number and commit that any node has acted on. I weighed reserving
 numbers in blocks, with a list of which actions may go early, against holding every action behind the record that was
-current when it was decided. I took the second. It costs two writes of the record for each save and one for each
+current when it was decided. I took the second. It costs two writes of the record for each save (now three: see [old records](old-records.md)) and one for each
 recovery, and there is nothing to get wrong case by case. Changes made during a write share the next one. Only `Go`, log
 lines and the end skip the wait. `Go` then needed care: see the simulator's journal.
 
@@ -42,3 +42,21 @@ link removed them. The roll-back stays: it costs a true deadlock a second or two
 A run could go on without saves and might well finish. It would then be one crash away from losing everything since the
 last save, with only a line in `status` to say so. So its node is moved, and with nowhere to go the run fails after the
 stall timeout, in a state from which it resumes.
+
+## A node without tasks needs no save
+
+Its part of a save holds no version, only its place in the list and the log of `flow.read` values. Yet losing both copies
+stopped the run. The log is what it can't make again, because owners drop a value once their readers have passed it.
+
+I first meant to build a stand-in manifest from other nodes' logs. But the longest log may be on any node, and a made-up
+manifest would fail the commit test in a later search of the disks. Every owner logs its own tiles' values and never
+drops its log, and nodes deep in the tree already ask for values by their offset in a log. So the node starts with no
+manifest, and asks the owners that way up to where it had walked. It is one condition in the engine. Until it has caught up
+the commit test fails, as in any replay.
+
+## A report of copies needs a ticket
+
+When the simulator began to check the disks at each rise of `tasks_saved`, 7 of 100,000 seeds had a copy missing. A
+node's report of an earlier copy had crossed the order to copy again to a backup that had moved. The report named the
+right save and the right nodes, so it counted. The same report had always told a drain that it was safe to move the next node.
+The order now carries a random ticket, and the report returns it.

@@ -26,6 +26,7 @@ The flood of seed 3 was a small one with rain, which declares its blocks first, 
 at all. Such a node's save still holds its place in the list, and the run stalls without it. The message now says so,
 and the judge accepts an empty list of tiles with that message alone. That is the one rule that I made weaker. It would
 be better if such a node rejoined without its save. [The second check](#the-second-check) found this exception unsound.
+Such a node [now does rejoin](coordinator.md#a-node-without-tasks-needs-no-save), and the exception is gone.
 
 No check ever saw a wrong value, a lost or doubled run, or a fall in `tasks_saved`.
 

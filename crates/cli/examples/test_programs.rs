@@ -37,6 +37,7 @@ fn main() -> ExitCode {
             ["random" | "late", seed] => random(flow, seed.parse()?)?,
             ["bad-task", how] => bad_task(flow, how.into()),
             ["declared-late"] => declared_late(flow)?,
+            ["lone-owner"] => lone_owner(flow)?,
             ["hash-map"] => hash_map(flow),
             ["sum"] => sum(flow)?,
             ["noisy"] => noisy(flow),
@@ -164,6 +165,21 @@ fn declared_late(flow: &mut Flow) -> Result<()> {
     let count = flow.read(count)?[0];
     for tile in counters(flow, count).into_iter().cycle().take(1_000_000) {
         flow.task("crawl", tile.update(), |_| sleep(Duration::from_millis(20)));
+    }
+    Ok(())
+}
+
+/// Node 0 counts, and all nodes read each count. Node 1 owns a tile that no task writes. Tasks dawdle while
+/// `brake` exists.
+fn lone_owner(flow: &mut Flow) -> Result<()> {
+    let count = flow.tile::<u64>("count", 1, 0);
+    let step = flow.tile_with("step", 1, 1, |step: &mut [u64]| step[0] = 3);
+    for round in 1..=3000 {
+        flow.task("count", (step.read(), count.update()), |(step, count)| {
+            count[0] += step[0];
+            sleep(Duration::from_millis(if Path::new("brake").exists() { 20 } else { 0 }));
+        });
+        assert_eq!(flow.read(count)?[0], 3 * round);
     }
     Ok(())
 }

@@ -180,3 +180,40 @@ fn lost_tiles_are_named_though_they_were_declared_after_a_read() {
     run.destroy(&[&nodes[1], &nodes[nodes[1].backups[0]]]);
     assert_eq!(run.wait().failed(3, &["t1"]).report["missing_tiles"], serde_json::json!(["t1"]));
 }
+
+#[test]
+fn nodes_that_have_written_no_tile_may_be_lost_with_their_backups() {
+    for recovery in ["replay", "roll-back"] {
+        let scene = Scene::new();
+        std::fs::create_dir(scene.path("brake")).unwrap();
+        let what = "./program lone-owner";
+        let mut run = scene.start(&format!("--nodes 4 --recovery {recovery} --stall-timeout 5 {SAVING}"), what);
+        let status = run.until_saved(20);
+        assert_eq!([&status.nodes[1].backups, &status.nodes[2].backups], [&[2], &[3]]);
+        run.destroy(&[&status.nodes[1], &status.nodes[2], &status.nodes[3]]);
+        run.until("a save after the loss", |now| now.recoveries > 0 && now.tasks_saved > status.tasks_saved + 20);
+        scene.release();
+        // Each node checks every value that it reads.
+        assert!(run.wait().complete().count("tasks_executed") >= 3000);
+    }
+}
+
+#[test]
+fn a_run_whose_record_is_old_or_lost_goes_on_from_its_newest_save() {
+    for put_back in [true, false] {
+        let scene = Scene::new();
+        let (list, what, free) = braked_ring(&scene, 3);
+        let options = format!("--nodes 3 {SAVING}");
+        let mut run = scene.start(&options, &what);
+        let first = run.until_saved(free);
+        let record = scene.path("state/ledgerline-state/record");
+        let old = std::fs::read(&record).unwrap();
+        let last = run.until_saved(first.tasks_saved + 10);
+        signal(run.pid(), libc::SIGKILL);
+        run.wait();
+        if put_back { std::fs::write(record, old) } else { std::fs::remove_file(record) }.unwrap();
+        scene.release();
+        let ended = scene.start(&options, &what).wait().right(&list);
+        assert!(ended.count("tasks_executed") <= list.tasks() - last.tasks_saved, "{}", ended.report);
+    }
+}

@@ -88,6 +88,9 @@ impl Coordinator {
         };
         run.outbox.tasks_saved = run.record.tasks_saved();
         if resumed {
+            (run.survey.inherited, run.survey.unchecked) = (run.record.announced, true);
+            let random = run.draw();
+            run.saves.leap(random);
             run.inherit_nodes();
         } else {
             run.draw_epoch();
@@ -122,8 +125,12 @@ impl Coordinator {
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.now = now;
         self.deadline = None;
+        self.give_up_on_unheard_hosts();
+        // Any of their nodes may show that the record is old, which a newer record would hide.
+        if !self.recovery.unheard.is_empty() && self.outcome.is_none() {
+            return self.outbox.drain_ready();
+        }
         let steps: [fn(&mut Self); 10] = [
-            Self::give_up_on_unheard_hosts,
             Self::tend_partition,
             Self::tend_stall,
             Self::tend_deadlock,
@@ -131,6 +138,7 @@ impl Coordinator {
             Self::recover,
             Self::start_nodes,
             Self::go,
+            Self::confirm_save,
             Self::tend_saves,
             Self::collect,
         ];
@@ -202,11 +210,16 @@ impl Coordinator {
         }
     }
 
-    pub(crate) fn draw_epoch(&mut self) {
+    /// Fresh random bits.
+    pub(crate) fn draw(&mut self) -> u64 {
         self.config.seed = scramble(self.config.seed);
-        self.record.epoch = self.config.seed;
+        self.config.seed
+    }
+
+    pub(crate) fn draw_epoch(&mut self) {
+        self.record.epoch = self.draw();
         self.record.announced = 0;
-        self.survey.epoch_unused = true;
+        (self.survey.epoch_unused, self.survey.inherited, self.survey.unchecked) = (true, 0, false);
         self.outbox.record_changed();
     }
 

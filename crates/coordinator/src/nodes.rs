@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Status;
 
-use crate::{MachineId, Process};
+use crate::{Instance, MachineId, Process};
 
 /// Keeping less than this for replay costs too little to be worth a save.
 const SWOLLEN_FROM: u64 = 8 << 20;
@@ -36,12 +36,16 @@ pub(crate) struct Life {
     /// Whether an earlier leader spawned it, and so may have started it.
     pub inherited: bool,
     pub process: Option<Process>,
+    /// The processes that held its save when it was started.
+    pub holders: Vec<Instance>,
     pub status: Status,
     pub ready: bool,
     pub computed: bool,
     pub delivered: bool,
     /// Whether a disk that should hold the committed save may lack it.
     pub short_of_copies: bool,
+    /// The ticket of its last order to make those copies.
+    pub ticket: Option<u64>,
 }
 
 impl Life {

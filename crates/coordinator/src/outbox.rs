@@ -57,6 +57,11 @@ impl Outbox {
                 self.ready.append(&mut self.fresh);
             }
         }
+        self.drain_ready()
+    }
+
+    /// The actions that depend on no record, or on one that is durable.
+    pub fn drain_ready(&mut self) -> Vec<Action> {
         take(&mut self.ready)
     }
 }

@@ -45,7 +45,10 @@ pub(crate) fn first_backups(homes: &[MachineId], copies: usize) -> Vec<Vec<NodeI
                 let remote = (0..others).map(|copy| &group[(at + 1 + (rank + copy) % others) % group.len()]);
                 let remote = remote.map(|theirs| theirs[rank % theirs.len()]);
                 let local = (1..nodes.len()).map(|step| nodes[(rank + step) % nodes.len()]);
-                backups[usize::from(node)] = remote.chain(local).take(copies - 1).collect();
+                // A node that is alone on one of two machines has both its backups on the other.
+                let crowded = (1..group.len()).map(|step| &group[(at + step) % group.len()]);
+                let crowded = crowded.filter(|theirs| theirs.len() > 1).map(|theirs| theirs[(rank + 1) % theirs.len()]);
+                backups[usize::from(node)] = remote.chain(local).chain(crowded).take(copies - 1).collect();
             }
         }
     }
@@ -106,7 +109,7 @@ mod tests {
             let machines: BTreeSet<MachineId> = disks.iter().map(|&disk| homes[usize::from(disk)]).collect();
             assert_eq!(disks.len(), theirs.len() + 1, "a disk twice in {homes:?}, {backups:?}");
             assert_eq!(machines.len(), copies.min(by_machine(homes).len()), "{homes:?}, {backups:?}");
-            assert!(disks.len() >= copies.min(homes.len()).min(2));
+            assert!(disks.len() >= copies.min(homes.len()));
         }
     }
 

@@ -18,10 +18,10 @@ pub struct Record {
     pub(crate) probe: u64,
     /// The save to restart from. If its epoch is not the run's, it was found on the disks.
     pub(crate) save: Option<SaveId>,
-    /// The tasks in the newest save that is known to have had all its copies. No smaller save is ever used.
+    /// The tasks that have been called saved: the disks and the nodes vouch for them, even if this record is lost.
+    pub(crate) tasks_saved: u64,
+    /// The tasks in the newest save that is known to have had all its copies. It may have yet to be called saved.
     pub(crate) tasks_committed: u64,
-    /// The tasks in the oldest save on the disks, which stand in for those while no such save is known.
-    pub(crate) tasks_found: u64,
     pub(crate) saves: u64,
     pub(crate) recoveries: u64,
     pub(crate) roll_backs: u64,
@@ -82,19 +82,24 @@ impl Record {
         self.seats.get(usize::from(node))?.machine
     }
 
+    /// The nodes that back a node up.
+    pub fn backups(&self, node: NodeId) -> &[NodeId] {
+        self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.backups)
+    }
+
     /// The other nodes whose disks may hold a node's part of the save.
     pub fn holders(&self, node: NodeId) -> &[NodeId] {
         self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.holders)
     }
 
-    /// How many tasks are safe. The save to restart from may hold more, if it was only found on the disks.
+    /// How many tasks are safe. The save to restart from may hold more.
     pub fn tasks_saved(&self) -> u64 {
-        if self.tasks_committed > 0 { self.tasks_committed } else { self.tasks_found }
+        self.tasks_saved
     }
 
-    /// Whether [`Record::tasks_saved`] is only a guess from the disks, on which no save had all its copies.
-    pub fn is_guess(&self) -> bool {
-        self.tasks_committed == 0
+    /// No save with fewer tasks than this is ever used.
+    pub fn floor(&self) -> u64 {
+        self.tasks_saved.max(self.tasks_committed)
     }
 
     pub(crate) fn tasks_in_save(&self) -> u64 {

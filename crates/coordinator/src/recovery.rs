@@ -186,7 +186,7 @@ impl Coordinator {
             Destination::At(machine) => Some(machine),
             Destination::Elsewhere => None,
         };
-        if wish.is_some_and(|machine| self.is_connected(machine) || self.recovery.unheard.contains(&machine)) {
+        if wish.is_some_and(|machine| self.is_connected(machine)) {
             return wish;
         }
         let backups = &self.seat(node).backups;
@@ -235,6 +235,9 @@ impl Coordinator {
             self.repair_backups();
             let new: Vec<NodeId> = self.nodes.ids().filter(|&node| self.nodes[node].phase == Phase::Up).collect();
             self.introduce(&new, repeat);
+            if repeat && self.record.save.is_some() {
+                self.broadcast(Order::Probe(self.record.probe));
+            }
             new.iter().for_each(|&node| self.start(node));
             for node in self.nodes.ids() {
                 if self.seat(node).backups.iter().any(|backup| new.binary_search(backup).is_ok()) {
@@ -275,11 +278,13 @@ impl Coordinator {
             save: self.record.save,
             holders: seat.holders.clone(),
             walked: seat.walked,
+            tasks: seat.tasks,
             announced: self.record.announced,
             wait_for_go: self.record.ran_for.is_none(),
         };
+        let holders = start.holders.iter().map(|&holder| self.instance(holder)).collect();
         self.order(node, Order::Start(start));
-        self.nodes.edit(node, |life| life.phase = Phase::Restoring);
+        self.nodes.edit(node, |life| (life.phase, life.holders) = (Phase::Restoring, holders));
     }
 
     fn order_copies(&mut self, node: NodeId) {
@@ -299,7 +304,10 @@ impl Coordinator {
                 self.order(node, Order::Committed(save));
             }
         }
-        self.order(node, Order::Backups(backups));
+        // Tickets are random, so that an answer to an earlier leader fits none.
+        let ticket = self.draw();
+        self.nodes.edit(node, |life| life.ticket = Some(ticket));
+        self.order(node, Order::Backups { backups, ticket });
         self.saves.interrupt();
     }
 

@@ -26,7 +26,9 @@ impl Coordinator {
             Ordering::Equal => seat.machine != Some(machine),
             Ordering::Greater => true,
         };
-        if ours && unknown(self.seat(instance.node)) {
+        // Another epoch may be an earlier one or a later one, and only the disks can tell.
+        let is_news = if ours { unknown(self.seat(instance.node)) } else { self.survey.unchecked };
+        if is_news {
             self.record_is_stale();
         }
         if self.is_current(instance) {
@@ -76,6 +78,7 @@ impl Coordinator {
             Report::Restored => {
                 // An earlier leader may have started it without the wait, and then it never says that it is ready.
                 self.nodes.edit(node, |life| (life.phase, life.ready) = (Phase::Running, life.ready || life.inherited));
+                self.note_folder_in_use(node);
                 self.recovery.to_copy.insert(node);
                 self.stall.found(node);
             }
@@ -90,8 +93,8 @@ impl Coordinator {
             Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| self.fail(error)),
             Report::Saved(ack) => self.saved(ack),
             Report::SaveFailed { save, disk, error } => self.save_failed(save, disk, error),
-            Report::Copied { save, disks } => {
-                if Some(save) == self.record.save && self.is_written_to(node, &disks) {
+            Report::Copied { save, ticket } => {
+                if Some(save) == self.record.save && Some(ticket) == self.nodes[node].ticket {
                     self.nodes.edit(node, |life| life.short_of_copies = false);
                 }
             }

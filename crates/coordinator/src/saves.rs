@@ -25,6 +25,8 @@ const INTERVAL_IN_SAVES: u32 = 20;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A round that takes this long is given up for a new one, which may take twice as long.
 const ROUND_LIMIT: Duration = Duration::from_secs(120);
+/// The size of a new leader's leap in save numbers. It leaves room for billions of leaders.
+const LEAP_BITS: u32 = 32;
 
 struct Round {
     number: u64,
@@ -56,12 +58,20 @@ pub(crate) struct Saves {
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
     behind: BTreeMap<NodeId, Position>,
     overruns: u32,
+    /// How many numbers the next save skips.
+    leap: u64,
     pub trouble: Option<Trouble>,
 }
 
 impl Saves {
     pub fn new(now: Time) -> Self {
         Self { since: now, unsettled: true, ..Self::default() }
+    }
+
+    /// The record that a leader takes over may be old, and its next numbers used. Two saves with one number would be
+    /// mixed up on the disks, so the leader goes on from a random distance ahead.
+    pub fn leap(&mut self, random: u64) {
+        self.leap = random >> (u64::BITS - LEAP_BITS);
     }
 
     pub fn begin(&mut self, now: Time) {
@@ -114,16 +124,32 @@ impl Coordinator {
             self.saves.interrupt();
         }
         let Some(interval) = self.save_interval() else { return };
-        let worthwhile = self.nodes.tally.tasks_done > self.record.tasks_committed && self.saves.behind.is_empty();
+        let worthwhile = self.nodes.tally.tasks_done > self.record.floor() && self.saves.behind.is_empty();
         if !worthwhile || !self.due(self.saves.not_before.max(self.saves.since + interval)) {
             return;
         }
+        if self.settle() {
+            self.announce();
+        }
+    }
+
+    /// Calls the save's tasks saved once it has all its copies, and every node has answered a probe that came after
+    /// it. A leader with an older record then either meets a node that shows that record up, or finds no node
+    /// running, and searches the disks.
+    pub(crate) fn confirm_save(&mut self) {
+        let steady = self.nodes.all_running() && self.nodes.tally.short_of_copies == 0;
+        if steady && self.record.tasks_in_save() > self.record.tasks_saved && self.settle() {
+            self.record.tasks_saved = self.record.tasks_in_save();
+            self.outbox.record_changed();
+        }
+    }
+
+    /// Probes the nodes if one of them or a disk has changed. Says whether all have answered the newest probe.
+    fn settle(&mut self) -> bool {
         if take(&mut self.saves.unsettled) {
             self.probe();
         }
-        if self.unprobed == 0 {
-            self.announce();
-        }
+        self.unprobed == 0
     }
 
     fn save_interval(&self) -> Option<Duration> {
@@ -150,11 +176,12 @@ impl Coordinator {
             (trouble.since, trouble.disk_since) = (trouble.since + overdue, trouble.disk_since + overdue);
         }
         let after = self.record.save.filter(|save| save.epoch == self.record.epoch).map_or(0, |save| save.number);
-        let number = self.record.announced + 1;
+        let number = self.record.announced + 1 + take(&mut self.saves.leap);
         if number > after + 1 {
             self.broadcast(Order::Abandoned { after, before: number });
         }
         self.record.announced = number;
+        self.survey.inherited = 0;
         self.outbox.record_changed();
         self.broadcast(Order::Save(number));
         self.saves.round = Some(Round { number, acks: BTreeMap::new() });
@@ -163,7 +190,7 @@ impl Coordinator {
     }
 
     /// Whether `disks` are the node's own and its backups'.
-    pub(crate) fn is_written_to(&self, node: NodeId, disks: &[NodeId]) -> bool {
+    fn is_written_to(&self, node: NodeId, disks: &[NodeId]) -> bool {
         disks.contains(&node) && self.seat(node).backups.iter().all(|backup| disks.contains(backup))
     }
 
@@ -215,6 +242,9 @@ impl Coordinator {
     /// Makes `save`, with each node's acknowledgement in order, the one to restart from.
     pub(crate) fn use_save(&mut self, save: SaveId, acks: &[&Ack]) {
         self.record.save = Some(save);
+        // A node that acts on this save then knows a number that shows up any record which doesn't name it.
+        self.probe();
+        self.stall.forget_tries();
         for ack in acks {
             let known = |disk: &NodeId| *disk != ack.node && usize::from(*disk) < acks.len();
             let seat = self.seat_mut(ack.node);

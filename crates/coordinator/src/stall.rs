@@ -33,6 +33,10 @@ impl Stall {
         self.lacks.remove(&node);
     }
 
+    pub fn forget_tries(&mut self) {
+        self.lacks.values_mut().for_each(|lack| lack.tried.clear());
+    }
+
     pub fn lacks(&self, node: NodeId) -> bool {
         self.lacks.contains_key(&node)
     }
@@ -41,21 +45,23 @@ impl Stall {
 impl Coordinator {
     pub(crate) fn missing(&mut self, node: NodeId, tiles: Vec<String>, all_answered: bool) {
         self.nodes.edit(node, |life| life.phase = Phase::Missing);
-        let tried = self.stall.lacks.remove(&node).map(|lack| lack.tried).unwrap_or_default();
+        let mut tried = self.stall.lacks.remove(&node).map(|lack| lack.tried).unwrap_or_default();
+        // A holder that has restarted since may not have been asked, in either of its folders.
+        let asked = self.nodes[node].holders.iter().filter(|&&holder| self.is_current(holder));
+        let disks = asked.map(|holder| holder.node).chain([node]);
+        tried.extend(disks.filter_map(|disk| Some((disk, self.seat(disk).machine?))));
         self.stall.lacks.insert(node, Lack { tiles, all_answered, tried });
     }
 
     /// A machine has returned, perhaps with a missing disk.
     pub(crate) fn retry_stall_now(&mut self) {
         (self.stall.retry_at, self.stall.retries) = (self.stall.since, 0);
-        self.stall.lacks.values_mut().for_each(|lack| lack.tried.clear());
+        self.stall.forget_tries();
         self.survey.unusable.clear();
     }
 
     fn has_no_machine(&self) -> bool {
-        self.nodes.tally.of(Phase::Unplaced) > 0
-            && self.recovery.unheard.is_empty()
-            && !self.hosts.values().any(|host| host.connected)
+        self.nodes.tally.of(Phase::Unplaced) > 0 && !self.hosts.values().any(|host| host.connected)
     }
 
     pub(crate) fn tend_stall(&mut self) {
@@ -90,53 +96,51 @@ impl Coordinator {
         }
     }
 
-    /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether there was one.
+    /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether it tries anew.
     ///
     /// Only one disk of each such save moves at a time. The others carry what has been found so far.
     fn try_other_folders(&mut self) -> bool {
-        let mut lacks = std::mem::take(&mut self.stall.lacks);
-        let disks_of = |node: NodeId| self.seat(node).holders.iter().copied().chain([node]);
+        let lacks = &self.stall.lacks;
         let mut saves_on = BTreeMap::<NodeId, Vec<NodeId>>::new();
-        for (&node, lack) in &mut lacks {
-            lack.tried.extend(disks_of(node).filter_map(|disk| Some((disk, self.seat(disk).machine?))));
-            disks_of(node).for_each(|disk| saves_on.entry(disk).or_default().push(node));
+        for &node in lacks.keys() {
+            for &disk in self.seat(node).holders.iter().chain([&node]) {
+                saves_on.entry(disk).or_default().push(node);
+            }
         }
         let (mut moves, mut askers) = (Vec::new(), BTreeSet::new());
         for (disk, owners) in saves_on {
             let is_untried =
                 |machine: MachineId| owners.iter().any(|node| !lacks[node].tried.contains(&(disk, machine)));
-            let mut folders = self.history[usize::from(disk)].folders.iter().copied();
+            let home = self.seat(disk).machine;
+            let mut folders = home.into_iter().chain(self.history[usize::from(disk)].folders.iter().copied());
             let untried = folders.find(|&machine| self.is_connected(machine) && is_untried(machine));
             if let Some(machine) = untried.filter(|_| owners.iter().all(|node| !askers.contains(node))) {
-                moves.push((disk, machine));
+                moves.extend((Some(machine) != home).then_some((disk, machine)));
                 askers.extend(owners);
             }
         }
-        self.stall.lacks = lacks;
-        // They have to ask the disk again before it counts as tried.
-        askers.into_iter().for_each(|node| self.restart(node, Destination::Here));
-        moves.iter().for_each(|&(disk, machine)| self.restart(disk, Destination::At(machine)));
-        !moves.is_empty()
+        askers.iter().for_each(|&node| self.restart(node, Destination::Here));
+        moves.into_iter().for_each(|(disk, machine)| self.restart(disk, Destination::At(machine)));
+        !askers.is_empty()
     }
 
     /// Restarts the nodes that lack their saves: a folder may have been put back, or another machine may reach a holder.
     fn retry_in_place(&mut self) {
         (self.stall.retry_at, self.stall.retries) = (None, self.stall.retries + 1);
-        let mut lacks = std::mem::take(&mut self.stall.lacks);
-        for (&node, lack) in &mut lacks {
-            lack.tried.clear();
-            let cut_off = !lack.all_answered && self.stall.retries > 1;
+        self.stall.forget_tries();
+        let is_cut_off = |lack: &Lack| !lack.all_answered && self.stall.retries > 1;
+        let lacking: Vec<_> = self.stall.lacks.iter().map(|(&node, lack)| (node, is_cut_off(lack))).collect();
+        for (node, cut_off) in lacking {
             self.restart(node, if cut_off { Destination::Elsewhere } else { Destination::Here });
         }
-        self.stall.lacks = lacks;
     }
 
     fn give_up(&mut self) {
-        if self.record.tasks_committed == 0 && !self.stall.lacks.is_empty() && !self.survey.unusable.is_empty() {
+        if self.record.floor() == 0 && !self.stall.lacks.is_empty() && !self.survey.unusable.is_empty() {
             // The save was only found on the disks, and may never have had its second copy.
             self.log("no save can be restored, and none is known to have committed: starting from zero".into());
             self.stall = Stall::default();
-            (self.record.save, self.record.tasks_found) = (None, 0);
+            self.record.save = None;
             for seat in &mut self.record.seats {
                 (seat.holders, seat.walked, seat.tasks) = (Vec::new(), 0, 0);
             }
@@ -169,11 +173,9 @@ impl Coordinator {
             [] => format!("node {node} (no backup)"),
             holders => format!("node {node} (backed up by node {})", some_of(holders)),
         }));
-        // An empty list alone proves nothing: a node's walk may have been cut short before it met its tiles.
+        // A node's walk may have been cut short before it met its tiles.
         let missing = if !tiles.is_empty() {
             format!("tiles {tiles} are missing")
-        } else if self.stall.lacks.keys().all(|&node| self.seat(node).tasks == 0) {
-            "a place in the list is missing, of nodes that had saved no tile".into()
         } else {
             "tiles are missing, whose names can't be learnt without the saved values of flow.read".into()
         };

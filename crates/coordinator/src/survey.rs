@@ -1,6 +1,10 @@
-//! Choosing a save by what the disks hold, when the record is lost, out of date, or names a save that is gone.
+//! Choosing a save by what the disks hold.
+//!
+//! A record can't show by itself that it is the newest. So until a coordinator has committed a save of its own, it
+//! looks in every folder whenever all nodes restart, and goes on from the newest whole save there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
@@ -16,6 +20,12 @@ pub(crate) struct Survey {
     pub epoch_unused: bool,
     /// Whether this coordinator committed the record's save, which is then surely the newest.
     pub sure: bool,
+    /// This epoch's saves up to this number were announced by earlier leaders, who may have committed them.
+    pub inherited: u64,
+    /// Whether the record is an earlier leader's, and has yet to be held against the disks.
+    pub unchecked: bool,
+    /// Whether nodes have been sent to other folders to list them.
+    wandered: bool,
     /// The manifests in each folder, when a node last came up in it.
     manifests: BTreeMap<(NodeId, MachineId), Vec<Ack>>,
     /// The epoch in which each folder was listed. That epoch's saves may have been abandoned and deleted since.
@@ -77,7 +87,7 @@ fn tasks(acks: &[Ack]) -> u64 {
 
 impl Coordinator {
     pub(crate) fn up(&mut self, node: NodeId, acks: Vec<Ack>) {
-        if acks.iter().any(|ack| ack.save.epoch == self.record.epoch && ack.save.number > self.record.announced) {
+        if acks.iter().any(|ack| self.is_unheard_of(ack)) {
             return self.record_is_stale();
         }
         if let (Phase::Launching, Some(machine)) = (self.nodes[node].phase, self.seat(node).machine) {
@@ -87,6 +97,21 @@ impl Coordinator {
                 self.survey.manifests.insert((node, machine), acks);
                 self.survey.listed_in.insert((node, machine), self.record.epoch);
             }
+        }
+    }
+
+    /// Whether a manifest may be of a later save than the record knows of. Epochs have no order, but tasks do.
+    fn is_unheard_of(&self, ack: &Ack) -> bool {
+        if ack.save.epoch == self.record.epoch {
+            return ack.save.number > self.record.announced;
+        }
+        self.survey.unchecked && self.record.seats.get(usize::from(ack.node)).is_some_and(|seat| ack.tasks > seat.tasks)
+    }
+
+    /// A node that an earlier leader started may have written saves since it listed its folder.
+    pub(crate) fn note_folder_in_use(&mut self, node: NodeId) {
+        if self.nodes[node].inherited && !self.survey.sure {
+            self.survey.unvisited.extend(self.seat(node).machine.map(|machine| (node, machine)));
         }
     }
 
@@ -116,37 +141,48 @@ impl Coordinator {
         if self.survey.sure || !self.config.rules.on(Rule::DisksAreTheTruth) {
             return true;
         }
-        let mut saves = self.survey.whole_saves(self.config.nodes);
-        saves
-            .retain(|acks| tasks(acks) >= self.record.tasks_committed && !self.survey.unusable.contains(&acks[0].save));
-        // With no save on record, this epoch's saves are known not to have committed.
-        saves.retain(|acks| self.record.save.is_some() || acks[0].save.epoch != self.record.epoch);
-        let tasks_safe = self.survey.tasks_safe(&saves);
-        // If none has all its copies, the committed one has lost a copy, and it is no older than the oldest.
-        let tasks_found = saves.iter().map(|acks| tasks(acks)).min().unwrap_or(0);
-        // The record's save had all of its copies, which a newer one may lack.
-        let best = saves.into_iter().max_by_key(|acks| (Some(acks[0].save) == self.record.save, tasks(acks)));
-        let on_record = best.as_ref().is_some_and(|acks| Some(acks[0].save) == self.record.save);
-        let in_doubt = best.is_some() || self.record.ran_for.is_none() || !self.survey.unusable.is_empty();
-        if !on_record && in_doubt && self.visit_other_folders() {
+        if self.visit_other_folders() {
             return false;
         }
+        let saves = self.candidates();
+        let tasks_safe = self.survey.tasks_safe(&saves);
+        let is_on_record = |acks: &[Ack]| Some(acks[0].save) == self.record.save;
+        // The newest may lack a copy. If it can't be restored, the older ones are still there.
+        let best = saves.into_iter().max_by_key(|acks| (tasks(acks), is_on_record(acks)));
         match best {
-            Some(_) if on_record => {}
-            Some(_) if !self.survey.epoch_unused => self.renew_epoch(),
+            Some(acks) if is_on_record(&acks) => {}
+            Some(_) if !self.survey.epoch_unused => {
+                self.renew_epoch();
+                return false;
+            }
             Some(acks) => {
                 self.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
                 self.use_save(acks[0].save, &acks.iter().collect::<Vec<_>>());
-                self.record.tasks_committed = self.record.tasks_committed.max(tasks_safe);
-                self.record.tasks_found = tasks_found;
-                self.return_to_folders_with(acks[0].save);
+                self.record.tasks_committed = self.record.floor().max(tasks_safe);
+                self.survey.wandered = true;
             }
             None if self.record.ran_for.is_none() && self.wait_for_folders() => return false,
             None => {}
         }
-        self.survey.waiting_since = None;
+        (self.survey.waiting_since, self.survey.unchecked) = (None, false);
         self.note_holders();
+        if let (Some(save), true) = (self.record.save, take(&mut self.survey.wandered)) {
+            self.return_to_folders_with(save);
+        }
         self.nodes.all_up()
+    }
+
+    /// The whole saves that the run could go on from.
+    fn candidates(&self) -> Vec<Vec<Ack>> {
+        let is_abandoned = |save: SaveId| {
+            save.epoch == self.record.epoch && save.number > self.survey.inherited && Some(save) != self.record.save
+        };
+        let mut saves = self.survey.whole_saves(self.config.nodes);
+        saves.retain(|acks| {
+            let save = acks[0].save;
+            tasks(acks) >= self.record.floor() && !is_abandoned(save) && !self.survey.unusable.contains(&save)
+        });
+        saves
     }
 
     /// Copies may have been made that the record, or the manifest itself, doesn't know of.
@@ -182,6 +218,7 @@ impl Coordinator {
     fn visit_other_folders(&mut self) -> bool {
         let within_reach = self.survey.unvisited.iter().filter(|&&(_, machine)| self.is_connected(machine));
         let moves: BTreeMap<NodeId, MachineId> = within_reach.copied().collect();
+        self.survey.wandered |= !moves.is_empty();
         moves.iter().for_each(|(&node, &machine)| self.restart(node, Destination::At(machine)));
         !moves.is_empty()
     }

@@ -26,6 +26,8 @@ struct Stage {
     doomed: Vec<NodeId>,
     /// Whether they know the name of none of their tiles.
     nameless: bool,
+    /// Whether copies of a save to new backups never get done.
+    slow_to_copy: bool,
     /// The manifests that every disk holds.
     on_disks: Vec<Ack>,
     actions: Vec<Action>,
@@ -37,8 +39,19 @@ impl Stage {
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
         change(&mut config);
         let run = Coordinator::new(config.clone(), None, Time::ZERO);
-        let (nodes, doomed, nameless, on_disks, actions) = Default::default();
-        let mut stage = Self { config, run, now: Time::ZERO, record: None, nodes, doomed, nameless, on_disks, actions };
+        let (nodes, doomed, nameless, slow_to_copy, on_disks, actions) = Default::default();
+        let mut stage = Self {
+            config,
+            run,
+            now: Time::ZERO,
+            record: None,
+            nodes,
+            doomed,
+            nameless,
+            slow_to_copy,
+            on_disks,
+            actions,
+        };
         stage.connect(machines);
         stage
     }
@@ -89,6 +102,11 @@ impl Stage {
             }
             Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
             Order::Probe(probe) => self.set(node, |status| status.probe = *probe),
+            &Order::Backups { ticket, .. } => {
+                if let Some(save) = self.record.as_ref().and_then(Record::save).filter(|_| !self.slow_to_copy) {
+                    self.note(node, Report::Copied { save, ticket });
+                }
+            }
             Order::Name(tiles) => self.note(node, Report::Names(tiles.iter().map(|&t| (t, format!("t{t}"))).collect())),
             _ => {}
         }
@@ -181,7 +199,7 @@ fn a_save_of_a_thousand_nodes_takes_a_handful_of_actions() {
     stage.actions.clear();
     stage.save(5);
     assert_eq!(stage.view().tasks_saved, 5000);
-    assert!(stage.actions.len() <= 6, "{}", stage.actions.len());
+    assert!(stage.actions.len() <= 8, "{}", stage.actions.len());
 }
 
 #[test]
@@ -288,17 +306,29 @@ fn a_double_loss_stalls_and_goes_on_if_a_disk_returns_and_otherwise_names_the_ti
 }
 
 #[test]
-fn a_loss_without_names_passes_for_harmless_only_if_the_node_had_saved_no_task() {
-    for (tasks, said) in [(0, "had saved no tile"), (5, "tiles are missing")] {
-        let mut stage = Stage::new(4, 2, |config| config.stall_timeout = Duration::from_secs(60));
-        // A save is announced only after some work.
-        stage.work(5);
-        stage.wait(1);
-        stage.save(tasks);
-        (stage.doomed, stage.nameless) = (vec![0], true);
-        stage.kill(0, None);
-        stage.wait(61);
-        stage.assert_failed(3, &[said, "node 0"]);
+fn a_loss_without_names_says_that_the_names_are_lost_too() {
+    let mut stage = Stage::new(4, 2, |config| config.stall_timeout = Duration::from_secs(60));
+    stage.save(5);
+    (stage.doomed, stage.nameless) = (vec![0], true);
+    stage.kill(0, None);
+    stage.wait(61);
+    stage.assert_failed(3, &["tiles are missing, whose names can't be learnt", "node 0"]);
+}
+
+#[test]
+fn a_late_report_of_copies_does_not_count_for_a_backup_that_has_restarted_since() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    stage.slow_to_copy = true;
+    (0..2).for_each(|_| stage.kill(1, None));
+    let tickets = stage.actions.iter().filter_map(|action| match action {
+        Action::Order(_, Instance { node: 0, .. }, Order::Backups { ticket, .. }) => Some(*ticket),
+        _ => None,
+    });
+    let [.., earlier, last] = tickets.collect::<Vec<_>>()[..] else { panic!("node 1 backs node 0 up") };
+    for (ticket, short) in [(earlier, 2), (last, 1)] {
+        stage.say(0, Report::Copied { save: stage.announced().unwrap(), ticket });
+        assert_eq!(stage.view().short_of_copies, short);
     }
 }
 
@@ -316,6 +346,43 @@ fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
     stage.wait(stage.config.stall_timeout.as_secs() * 3);
     stage.assert_failed(3, &["depth-0"]);
     assert_eq!(stage.record.unwrap().tasks_saved(), 16);
+}
+
+#[test]
+fn an_old_record_is_shown_up_by_the_nodes_or_else_by_their_disks() {
+    for nodes_survive in [true, false] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.save(5);
+        let first = stage.announced().unwrap();
+        stage.work(8);
+        stage.wait(1);
+        // This record knows that the second save was announced, and not that it committed.
+        let old = stage.record.clone();
+        stage.save(8);
+        assert_eq!(stage.view().tasks_saved, 16);
+        let second = stage.announced().unwrap();
+        for (save, tasks, node) in [(first, 5, 0), (first, 5, 1), (second, 8, 0), (second, 8, 1)] {
+            let disks = vec![node, 1 - node];
+            stage.on_disks.push(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] });
+        }
+        stage.nodes.retain(|_, _| nodes_survive);
+        stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, old, stage.now);
+        stage.connect(2);
+        assert_eq!((stage.record.as_ref().unwrap().save(), stage.view().tasks_saved), (Some(second), 16));
+    }
+}
+
+#[test]
+fn two_leaders_with_the_same_record_give_out_different_save_numbers() {
+    let numbers = [2, 3].map(|seed| {
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.save(5);
+        stage.run = Coordinator::new(Config { seed, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        stage.connect(2);
+        stage.save(6);
+        stage.announced().unwrap()
+    });
+    assert_ne!(numbers[0], numbers[1]);
 }
 
 #[test]

@@ -87,6 +87,8 @@ pub struct Start {
     pub holders: Vec<NodeId>,
     /// How far this node had walked in `save`. If the save is out of reach, it names its tiles up to here.
     pub walked: Position,
+    /// How many of its tasks are in `save`. With none, it can do without its part.
+    pub tasks: u64,
     /// The highest save number announced so far. The node takes no cut for these.
     pub announced: u64,
     /// Whether the node holds its first task until [`Order::Go`].
@@ -103,7 +105,12 @@ pub enum Order {
     /// All nodes are [`Report::Ready`].
     Go,
     /// Later saves go to these nodes' disks. Copy the committed save to them now, and report [`Report::Copied`].
-    Backups(Vec<NodeId>),
+    Backups {
+        /// The nodes.
+        backups: Vec<NodeId>,
+        /// Tells the answer to this order from a late answer to an earlier one.
+        ticket: u64,
+    },
     /// Take a cut for this save number, and write it. It supersedes any earlier save still being written.
     Save(u64),
     /// This save has committed.
@@ -239,12 +246,12 @@ pub enum Report {
         /// Why.
         error: String,
     },
-    /// The committed save is whole on these disks, after [`Order::Backups`].
+    /// The committed save is whole on all its disks, after [`Order::Backups`].
     Copied {
         /// The save.
         save: SaveId,
-        /// The owner, then its backups.
-        disks: Vec<NodeId>,
+        /// The order's ticket.
+        ticket: u64,
     },
     /// An owner no longer holds a version that this node needs, so replay can't work.
     Gone {

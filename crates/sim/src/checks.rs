@@ -1,6 +1,6 @@
 //! The judges. They know the sequential run, and can look at every disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_coordinator::{Cause, Outcome, Record};
@@ -24,38 +24,27 @@ pub struct Ledger {
     harmed: BTreeMap<NodeId, Micros>,
     /// Whether the registry has ever been given an old record.
     pub registry_lied: bool,
-    /// What the registry doesn't know, from the loss of its record until the next commit.
-    pub amnesia: Option<Amnesia>,
+    /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
+    /// had to do without.
+    pub amnesia: Option<BTreeSet<NodeId>>,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
     announced: BTreeMap<(u64, u64), Micros>,
-    /// The saves whose numbers an old record has given out again, with the most tasks in an earlier save of that
-    /// number. Only the last one's manifests are remembered.
-    reused: BTreeMap<(u64, u64), u64>,
     /// Every manifest that an owner has begun to seal, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     /// The last save to commit, which an old record doesn't name, and its tasks.
     last_committed: Option<(SaveId, u64)>,
-}
-
-/// Why a registry that has lost its record, or has an old one, may be unable to find the last commit.
-#[derive(Clone, Copy, Default)]
-pub struct Amnesia {
-    /// A machine has been out of the leader's reach.
-    pub blind: bool,
-    /// The old record could pass for the true one, because the disks still hold the save that it names.
-    pub misled: bool,
+    /// The highest `tasks_saved` in any record, even one that the registry has forgotten.
+    confirmed: u64,
+    /// The disks of each owner when its save was last called saved. They may not be those that its manifest names.
+    copies: BTreeMap<(u64, u64, NodeId), Vec<NodeId>>,
 }
 
 impl Ledger {
     pub fn harm(&mut self, node: NodeId, until: Micros) {
         let latest = self.harmed.entry(node).or_default();
         *latest = until.max(*latest);
-    }
-
-    pub fn lose_sight_of_a_machine(&mut self) {
-        self.amnesia.iter_mut().for_each(|amnesia| amnesia.blind = true);
     }
 
     fn manifests_of(&self, save: SaveId) -> impl Iterator<Item = &Arc<Manifest>> {
@@ -67,16 +56,28 @@ impl Ledger {
         self.manifests_of(save).map(|manifest| manifest.cut.tasks).sum()
     }
 
-    /// Whether faults have hit every disk of this manifest. Those from before its save began can't have touched it.
-    fn all_disks_hit(&self, manifest: &Manifest) -> bool {
-        let announced = self.announced[&(manifest.save.epoch, manifest.save.number)];
-        manifest.disks.iter().all(|disk| self.harmed.get(disk).is_some_and(|&time| time >= announced))
+    /// Whether faults have hit all disks of this manifest but the `unseen`. Those from before its save began can't
+    /// have touched it.
+    fn is_struck(&self, manifest: &Manifest, unseen: &BTreeSet<NodeId>) -> bool {
+        let SaveId { epoch, number } = manifest.save;
+        let is_hit =
+            |disk: &NodeId| self.harmed.get(disk).is_some_and(|&time| time >= self.announced[&(epoch, number)]);
+        let disks = self.copies.get(&(epoch, number, manifest.node)).unwrap_or(&manifest.disks);
+        disks.iter().all(|disk| is_hit(disk) || unseen.contains(disk))
     }
 
-    /// Whether the run may go on from fewer tasks than its last commit held.
-    fn may_fall_back(&self) -> bool {
-        let is_lost = |(save, _)| self.manifests_of(save).any(|manifest| self.all_disks_hit(manifest));
-        self.amnesia.is_some_and(|amnesia| amnesia.blind || amnesia.misled || self.last_committed.is_some_and(is_lost))
+    /// The fewest tasks that the run may go on from. A registry that has lost its true record must still find what it
+    /// once called saved, unless an owner and all its backups have failed together.
+    fn floor(&self) -> u64 {
+        let Some(unseen) = &self.amnesia else { return self.last_committed.map_or(0, |(_, tasks)| tasks) };
+        let mut saved = self.manifests.values().filter(|manifest| self.stands_for_confirmed(manifest.save));
+        if saved.any(|manifest| self.is_struck(manifest, unseen)) { 0 } else { self.confirmed }
+    }
+
+    /// Whether this is the save that was last called saved, or a later commit, which has deleted it.
+    fn stands_for_confirmed(&self, save: SaveId) -> bool {
+        self.last_committed.is_some_and(|(last, tasks)| save == last && tasks >= self.confirmed)
+            || self.confirmed > 0 && self.tasks_of(save) == self.confirmed
     }
 }
 
@@ -159,12 +160,7 @@ impl World {
 
     pub fn announced(&mut self, epoch: u64, number: u64) {
         if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() {
-            let earlier = self.ledger.tasks_of(SaveId { epoch, number });
-            let most = self.ledger.reused.entry((epoch, number)).or_default();
-            *most = earlier.max(*most);
-            if !self.ledger.registry_lied {
-                self.violation(format!("save number {number} is used twice"));
-            }
+            self.violation(format!("save number {number} is used twice"));
         }
         self.moment(Moment::Announce);
         // This is as good a time as any for the copies that a fault may later put back.
@@ -177,15 +173,17 @@ impl World {
         let last = self.registry.records.last();
         let committed = record.saves() > last.map_or(0, Record::saves);
         let (before, new_save) = (last.map_or(0, Record::tasks_saved), last.and_then(Record::save) != record.save());
-        let was_a_guess = self.ledger.amnesia.is_some() && last.is_some_and(Record::is_guess);
-        if record.tasks_saved() < before && !was_a_guess {
+        if record.tasks_saved() < before {
             self.violation(format!("tasks_saved fell from {before} to {}", record.tasks_saved()));
         }
+        if record.tasks_saved() > before {
+            self.check_confirmation(record);
+        }
+        self.ledger.confirmed = self.ledger.confirmed.max(record.tasks_saved());
         let Some(save) = record.save().filter(|_| new_save) else { return };
-        let tasks = self.ledger.tasks_of(save);
-        let earlier = self.ledger.reused.get(&(save.epoch, save.number)).filter(|_| !committed);
-        self.check_nothing_redone(earlier.map_or(tasks, |&earlier| tasks.max(earlier.min(record.tasks_saved()))));
         if committed {
+            let tasks = self.ledger.tasks_of(save);
+            self.check_nothing_redone(tasks);
             (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
         }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
@@ -194,20 +192,55 @@ impl World {
             return self.violation(format!("save {} committed before every node had sealed it", save.number));
         };
         let verdict = check_save(&self.program, &manifests, self.plan.engine.read_fanout);
-        let verdict = verdict.and_then(|()| if committed { self.check_copies(record, save) } else { Ok(()) });
+        let verdict =
+            verdict.and_then(|()| if committed { self.check_copies(record, save, Record::holders) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
     }
 
-    /// The run goes on from a save of this many tasks.
-    pub fn check_nothing_redone(&mut self, tasks: u64) {
-        let saved = self.ledger.last_committed.map_or(0, |(_, tasks)| tasks);
-        if tasks < saved && !self.ledger.may_fall_back() {
+    /// What is called saved must be durable on each owner's disk and its backups'. Those were settled, and the copies
+    /// made, under the record before.
+    fn check_confirmation(&mut self, record: &Record) {
+        let last = self.registry.records.last().cloned().unwrap_or_default();
+        let Some(save) = last.save().filter(|&save| self.ledger.tasks_of(save) == record.tasks_saved()) else {
+            return self.violation(format!("no save has the {} tasks that are called saved", record.tasks_saved()));
+        };
+        for owner in 0..self.program.nodes {
+            self.ledger.copies.insert((save.epoch, save.number, owner), [&[owner], last.backups(owner)].concat());
+        }
+        let verdict = self.check_copies(&last, save, Record::backups);
+        verdict.unwrap_or_else(|what| self.violation(format!("save {} is called saved, and {what}", save.number)));
+    }
+
+    /// A node is started from this save.
+    pub fn check_start(&mut self, save: Option<SaveId>) {
+        self.check_nothing_redone(save.map_or(0, |save| self.ledger.tasks_of(save)));
+    }
+
+    fn check_nothing_redone(&mut self, tasks: u64) {
+        let saved = self.ledger.floor();
+        if tasks < saved {
             self.violation(format!("{saved} tasks were saved, and the run goes on from {tasks}"));
+        } else if tasks < self.ledger.confirmed {
+            self.tally.note("saves lost with the record and all their copies");
+            self.ledger.confirmed = 0;
         }
     }
 
-    /// Each node's part of a newly committed save must be durable on its own disk and each backup's.
-    fn check_copies(&mut self, record: &Record, save: SaveId) -> Result<(), String> {
+    /// The leader may now have to choose a save without the folders of the machines that it is not connected to.
+    pub fn note_folders_out_of_reach(&mut self) {
+        let away = self.machines.iter().filter(|machine| !machine.connected);
+        if let Some(unseen) = &mut self.ledger.amnesia {
+            unseen.extend(away.flat_map(|machine| machine.folders.keys()));
+        }
+    }
+
+    /// Each node's part of a save must be durable on its own disk and each backup's.
+    fn check_copies(
+        &mut self,
+        record: &Record,
+        save: SaveId,
+        holders: fn(&Record, NodeId) -> &[NodeId],
+    ) -> Result<(), String> {
         let announced = self.ledger.announced[&(save.epoch, save.number)];
         let disks: Vec<Option<Store>> = (0..self.program.nodes)
             .map(|node| {
@@ -220,7 +253,7 @@ impl World {
         // A node may have been moved between the commit and its record.
         let stayed = |node| self.registry.records.last().is_some_and(|last| last.machine(node) == record.machine(node));
         for owner in 0..self.program.nodes {
-            let holders = record.holders(owner);
+            let holders = holders(record, owner);
             if holders.is_empty() && self.program.nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
             }
@@ -291,20 +324,18 @@ impl World {
     /// excuses nothing.
     fn is_destroyed(&self) -> bool {
         let (ledger, disks) = (&self.ledger, self.all_disks());
-        let reported = self.registry.records.last().map_or(0, Record::tasks_saved);
+        let reported = self.registry.records.last().map_or(0, Record::floor);
         let counts = |save: SaveId| match ledger.last_committed {
+            _ if ledger.amnesia.is_some() && ledger.stands_for_confirmed(save) => true,
             Some((committed, tasks)) if tasks >= reported => save == committed,
             _ => ledger.tasks_of(save) == reported,
         };
-        let mut manifests = ledger.manifests.values().filter(|manifest| counts(manifest.save));
-        manifests.any(|manifest| ledger.all_disks_hit(manifest) && !hold(&disks, manifest.node, manifest.save))
-    }
-
-    /// Whether the disks could bear out the registry's record.
-    pub fn record_is_plausible(&self) -> bool {
-        let disks = self.all_disks();
-        let is_held = |save| (0..self.program.nodes).any(|owner| hold(&disks, owner, save));
-        self.registry.records.last().is_some_and(|record| record.save().is_none_or(is_held))
+        // A part without tasks can be done without, but only the record can tell that a lost part had none.
+        let on_record = self.registry.records.last().and_then(Record::save);
+        let is_needed = |manifest: &Manifest| manifest.cut.tasks > 0 || Some(manifest.save) != on_record;
+        let mut manifests = ledger.manifests.values().filter(|manifest| is_needed(manifest) && counts(manifest.save));
+        manifests
+            .any(|manifest| ledger.is_struck(manifest, &BTreeSet::new()) && !hold(&disks, manifest.node, manifest.save))
     }
 
     fn all_disks(&self) -> Vec<Store> {

@@ -334,8 +334,6 @@ impl World {
         self.ledger.registry_lied = true;
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
-        let misled = self.record_is_plausible();
-        self.ledger.amnesia.get_or_insert_default().misled |= misled;
     }
 
     fn drain(&mut self, target: Target) {

@@ -1,7 +1,7 @@
 //! The registry: a durable record, and a leader that drives the coordinator. Consensus itself is not simulated.
 
 use ledgerline_coordinator::{self as coordinator, Action, Config, Coordinator, Instance, MachineId, Record, Time};
-use ledgerline_core::control::{Order, Start};
+use ledgerline_core::control::{Order, Report, Start};
 
 use crate::dice::{MS, Micros};
 use crate::faults::Moment;
@@ -48,9 +48,6 @@ impl World {
             let delay = self.dice.delay(20 * MS);
             if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
         }
-        if self.machines.iter().any(|machine| machine.away_until > self.clock.now) {
-            self.ledger.lose_sight_of_a_machine();
-        }
         self.poll_soon();
     }
 
@@ -92,7 +89,7 @@ impl World {
     pub fn give_up_if_silent(&mut self, machine: usize, session: u64) {
         if self.machines[machine].session == session {
             self.tally.note("machines given up");
-            self.ledger.lose_sight_of_a_machine();
+            self.note_folders_out_of_reach();
             self.inform(coordinator::Event::MachineLost(machine as u64));
         }
     }
@@ -115,6 +112,9 @@ impl World {
 
     pub fn hear(&mut self, machine: usize, session: u64, event: coordinator::Event) {
         if self.machines[machine].connected && self.machines[machine].session == session {
+            if matches!(event, coordinator::Event::Report(_, Report::Up(_))) {
+                self.note_folders_out_of_reach();
+            }
             self.inform(event);
         }
     }
@@ -163,12 +163,15 @@ impl World {
         if let Some(deadline) = deadline {
             self.poll_by(deadline.as_nanos().div_ceil(1000) as Micros);
         }
+        if !actions.is_empty() && self.nodes.iter().flatten().any(|node| node.awaits_start()) {
+            self.note_folders_out_of_reach();
+        }
         actions.into_iter().for_each(|action| self.act(action));
     }
 
     fn act(&mut self, action: Action) {
-        if let Action::Order(_, _, Order::Start(Start { save: None, .. })) = action {
-            self.check_nothing_redone(0);
+        if let Action::Order(_, _, Order::Start(Start { save, .. })) = action {
+            self.check_start(save);
         }
         match action {
             Action::Persist(record) => {

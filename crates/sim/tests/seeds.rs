@@ -13,6 +13,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "roll-backs",
         "saves chosen by the disks",
         "saves missing",
+        "saves without tasks done without",
         "versions gone",
         "versions relayed",
         "versions spilled",

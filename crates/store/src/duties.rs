@@ -1,12 +1,13 @@
 //! Which of a node's saves must be copied where, and what to report when a copy ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ledgerline_core::control::Report;
+use ledgerline_core::control::{Report, Start};
 use ledgerline_core::manifest::{Ack, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 
-use crate::{Caller, StoreError};
+use crate::{Caller, RestoreError, StoreError};
 
 /// One run of a [`crate::Copying`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,7 @@ struct Writing {
 pub struct Duties {
     me: Caller,
     backups: Vec<NodeId>,
+    ticket: u64,
     /// The newest committed save that the own disk holds.
     committed: Option<SaveId>,
     /// Where that save was restored from.
@@ -68,6 +70,7 @@ impl Duties {
         Self {
             me,
             backups: Vec::new(),
+            ticket: 0,
             committed: None,
             holders: Vec::new(),
             first_begun: None,
@@ -80,15 +83,24 @@ impl Duties {
         }
     }
 
-    /// The save that the node starts from is whole on its own disk.
-    pub fn restored(&mut self, save: SaveId, holders: &[NodeId]) {
-        self.committed = Some(save);
-        self.holders = holders.to_vec();
+    /// How restoring the save of `start` ended. Returns the manifest to start from, or none if it is missing and held
+    /// no task: the node then makes its tiles again, as at the start of the list.
+    pub fn restored(
+        &mut self,
+        start: &Start,
+        outcome: Result<Arc<Manifest>, RestoreError>,
+    ) -> Result<Option<Arc<Manifest>>, RestoreError> {
+        if start.tasks == 0 && matches!(outcome, Err(RestoreError::Missing { .. })) {
+            return Ok(None);
+        }
+        let manifest = outcome?;
+        (self.committed, self.holders) = (Some(manifest.save), start.holders.clone());
+        Ok(Some(manifest))
     }
 
     /// Later saves go to these disks, and the committed one must be copied to them, whatever they held before.
-    pub fn backups(&mut self, backups: Vec<NodeId>) {
-        self.backups = backups;
+    pub fn backups(&mut self, backups: Vec<NodeId>, ticket: u64) {
+        (self.backups, self.ticket) = (backups, ticket);
         self.backups.retain(|backup| *backup != self.me.node);
         self.first_to_backups = None;
         self.cancel(self.committed);
@@ -178,7 +190,7 @@ impl Duties {
         if let Some(save) = self.committed
             && self.owed.take_if(|owed| owed.is_empty()).is_some()
         {
-            self.actions.push(Action::Report(Report::Copied { save, disks: self.disks() }));
+            self.actions.push(Action::Report(Report::Copied { save, ticket: self.ticket }));
         }
         // The committed save goes first, being the one at risk, but one that keeps failing holds up no newer save.
         let owed = self.committed.iter().zip(&self.owed);

@@ -108,9 +108,8 @@ impl Keeper {
     /// Makes the save of `start`, if it has one, whole on the own disk, in one round of tries.
     pub fn restore(&self, start: &Start) -> Result<Option<Arc<Manifest>>, RestoreError> {
         let Some(save) = start.save else { return Ok(None) };
-        let manifest = self.fetch(save, &start.holders)?;
-        self.decide(|duties| duties.restored(save, &start.holders));
-        Ok(Some(manifest))
+        let outcome = self.fetch(save, &start.holders);
+        self.decide(|duties| duties.restored(start, outcome))
     }
 
     /// Reads and checks a version of the restored save. If it has been damaged since, it comes from another disk.
@@ -125,8 +124,8 @@ impl Keeper {
     }
 
     /// Later saves go to these nodes' disks, and the committed one is copied to them now.
-    pub fn backups(&self, backups: Vec<NodeId>) {
-        self.decide(|duties| duties.backups(backups));
+    pub fn backups(&self, backups: Vec<NodeId>, ticket: u64) {
+        self.decide(|duties| duties.backups(backups, ticket));
     }
 
     /// This save has committed, so earlier ones are deleted.

@@ -37,6 +37,8 @@ pub(super) struct Reads {
     pub log: Vec<u8>,
     /// How long the log is once all walked reads are in it.
     walked: usize,
+    /// Up to this position, owners may have let go of values that an earlier incarnation had read.
+    forgotten: Position,
     /// Children's wants of values that are not in the log yet, each with its offset.
     pub wanted: Vec<(Name, NodeId, u64)>,
 }
@@ -54,6 +56,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         &self.reads.log
     }
 
+    /// The node had `walked` this far in a save that held none of its tasks, and starts without it. It gets the values
+    /// that it had read from their owners' logs.
+    pub fn forgot_save(&mut self, walked: Position) {
+        self.reads.forgotten = walked;
+    }
+
     /// Takes in a read, which is `logged` if the restored save includes it.
     pub(super) fn read(&mut self, position: Position, input: Use, logged: bool) {
         let offset = self.reads.walked as u64;
@@ -66,7 +74,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if rank == 0 && self.config.rules.on(Rule::ReadsAreOwed) {
             (1..nodes.min(fanout + 1)).for_each(|child| self.owe(input.name, at(child), position));
         }
-        let debt = (rank > fanout).then(|| {
+        let from_log = rank > fanout || (rank > 0 && position <= self.reads.forgotten);
+        let debt = from_log.then(|| {
             let key = self.copy_of(&input);
             let copy = &mut self.versions[key];
             if copy.needs == 0 && !logged {
@@ -75,7 +84,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             (key, copy.owed_until)
         });
         self.take_in(position, (!logged).then_some(Kind::Read), &[input]);
-        if let Some((key, owed_until)) = debt {
+        if let Some((key, owed_until)) = debt.filter(|_| rank > fanout) {
             self.versions[key].owed_until = owed_until;
         }
     }

@@ -98,7 +98,7 @@ impl Node {
             }
             Order::Start(start) => self.update(|state| _ = state.start.get_or_insert(start)),
             Order::Go => self.update(|state| state.go = true),
-            Order::Backups(backups) => self.keeper.backups(backups),
+            Order::Backups { backups, ticket } => self.keeper.backups(backups, ticket),
             Order::Save(number) => self.update(|state| state.engine.cut(number)),
             Order::Abandoned { after, before } => self.keeper.abandoned(after, before),
             Order::Committed(save) => {

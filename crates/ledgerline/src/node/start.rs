@@ -135,8 +135,10 @@ impl Node {
         };
         let cut = manifest.as_ref().map(|manifest| &manifest.cut);
         let mut engine = Engine::new(config(&self.launch), cut, start.announced);
-        if let Some(Err(error)) = manifest.as_ref().map(|manifest| self.load_save(manifest, &mut engine)) {
-            self.disk_failed("read the restored save", error);
+        match manifest.as_ref().map(|manifest| self.load_save(manifest, &mut engine)) {
+            Some(Ok(())) => {}
+            Some(Err(error)) => self.disk_failed("read the restored save", error),
+            None => engine.forgot_save(start.walked),
         }
         self.lock().engine = engine;
         self.open_links();

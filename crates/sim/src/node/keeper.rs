@@ -197,21 +197,21 @@ impl Node {
     }
 
     fn restored(&mut self, world: &mut World, outcome: Result<Arc<Manifest>, RestoreError>) {
-        match outcome {
+        let start = self.start.as_ref().expect("a restore follows the order to start");
+        match self.keeper.duties.restored(start, outcome) {
             Ok(_) if self.keeper.misses > 0 => self.report(world, Report::Found),
             Ok(manifest) => {
-                world.tally.note("saves restored");
-                self.keeper.duties.restored(manifest.save, self.start.as_ref().map_or(&[], |start| &start.holders));
-                self.begin(world, Some(&manifest));
+                world.tally.note(if manifest.is_some() {
+                    "saves restored"
+                } else {
+                    "saves without tasks done without"
+                });
+                self.begin(world, manifest.as_deref());
             }
             Err(RestoreError::Missing { tiles, all_answered }) => {
                 let own =
                     (0..world.program.tiles.len() as TileId).filter(|&tile| world.program.owner(tile) == self.me.node);
-                let mut tiles: Vec<String> =
-                    tiles.unwrap_or_else(|| own.collect()).iter().map(TileId::to_string).collect();
-                if tiles.is_empty() {
-                    tiles.push(format!("none of node {}", self.me.node));
-                }
+                let tiles = tiles.unwrap_or_else(|| own.collect()).iter().map(TileId::to_string).collect();
                 let report = Report::Missing { tiles, all_answered };
                 if self.keeper.last_miss.replace(report.clone()).as_ref() != Some(&report) {
                     world.tally.note("saves missing");

@@ -145,7 +145,7 @@ impl Node {
             }
             Order::Start(_) => {}
             Order::Go => self.go = true,
-            Order::Backups(backups) => self.keeper.duties.backups(backups),
+            Order::Backups { backups, ticket } => self.keeper.duties.backups(backups, ticket),
             Order::Save(number) => self.tasks.iter_mut().for_each(|tasks| tasks.engine.cut(number)),
             Order::Committed(save) => {
                 self.tasks.iter_mut().for_each(|tasks| tasks.engine.committed(save.number));
@@ -201,6 +201,10 @@ impl Node {
             self.reported = status.clone();
             self.report(world, Report::Status(status));
         }
+    }
+
+    pub fn awaits_start(&self) -> bool {
+        self.start.is_none()
     }
 
     /// Whether it was restarted alone, and has tasks left.

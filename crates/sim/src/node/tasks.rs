@@ -185,6 +185,9 @@ impl Node {
             buffers: Vec::new(),
             receive_bound: world.plan.engine.receive_buffer.max(world.program.largest_remote_inputs(me)),
         };
+        if let (None, Some(start)) = (manifest, &self.start) {
+            tasks.engine.forgot_save(start.walked);
+        }
         for entry in manifest.iter().flat_map(|manifest| &manifest.entries) {
             let content = match entry.digest.map(|_| self.keeper.store.load(entry)) {
                 None => Content::Stamp,

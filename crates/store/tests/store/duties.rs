@@ -1,14 +1,20 @@
 //! Which copies run, and what is reported.
 
-use ledgerline_core::control::Report;
+use ledgerline_core::control::{Report, Start};
 use ledgerline_store::*;
 
 use crate::pair::*;
 
 fn duties(backups: &[u16]) -> Duties {
     let mut duties = Duties::new(Caller { epoch: EPOCH, node: OWNER, incarnation: 1 });
-    duties.backups(backups.to_vec());
+    duties.backups(backups.to_vec(), 1);
     duties
+}
+
+fn restore(duties: &mut Duties, number: u64) {
+    let start =
+        Start { save: Some(id(number)), holders: vec![2], walked: 1, tasks: 1, announced: 0, wait_for_go: false };
+    duties.restored(&start, Ok(manifest(id(number), Vec::new()))).unwrap();
 }
 
 fn write(duties: &mut Duties, number: u64) {
@@ -55,7 +61,7 @@ fn a_superseded_copy_is_cancelled_and_its_late_success_counts_for_nothing() {
 fn the_committed_save_goes_first_but_its_failures_hold_up_no_newer_one() {
     let mut duties = duties(&[1]);
     assert_eq!(duties.poll(), []);
-    duties.restored(id(3), &[2]);
+    restore(&mut duties, 3);
     write(&mut duties, 5);
     let [old] = jobs(&mut duties);
     assert_eq!(old.save, id(3));
@@ -65,28 +71,26 @@ fn the_committed_save_goes_first_but_its_failures_hold_up_no_newer_one() {
     let [report, Action::Copy(again)] = &duties.poll()[..] else { panic!("expected a report and a copy") };
     assert_eq!((report, again.save, again.failures), (&saved(5), id(3), 1));
     duties.committed(id(5));
-    assert_eq!(
-        duties.poll(),
-        [Action::Cancel(*again), Action::Report(Report::Copied { save: id(5), disks: vec![0, 1] })]
-    );
+    assert_eq!(duties.poll(), [Action::Cancel(*again), Action::Report(Report::Copied { save: id(5), ticket: 1 })]);
 }
 
 #[test]
 fn a_backup_chosen_during_a_save_is_sent_it_after_the_commit() {
     let mut duties = duties(&[]);
     write(&mut duties, 1);
-    duties.backups(vec![2]);
+    duties.backups(vec![2], 2);
     assert_eq!(duties.poll(), [saved(1)]);
     duties.committed(id(1));
     let [job] = jobs(&mut duties);
+    assert_eq!((job.save, job.to), (id(1), 2));
     duties.copied(job, Ok(()));
-    assert_eq!(duties.poll(), [Action::Report(Report::Copied { save: id(1), disks: vec![0, 2] })]);
+    assert_eq!(duties.poll(), [Action::Report(Report::Copied { save: id(1), ticket: 2 })]);
 }
 
 #[test]
 fn damage_on_the_own_disk_fails_the_save_and_starts_a_repair() {
     let mut duties = duties(&[1]);
-    duties.restored(id(3), &[2]);
+    restore(&mut duties, 3);
     let [_] = jobs(&mut duties);
     duties.begin(4);
     duties.written(4, Err(StoreError::Damaged));

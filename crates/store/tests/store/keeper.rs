@@ -63,7 +63,7 @@ fn node(node: NodeId, incarnation: u32, answers: bool) -> Node {
 impl Node {
     fn back_up_to(&self, backup: &Node) {
         // In this order, a copy may have to wait for the address.
-        self.keeper.backups(vec![backup.peer.node]);
+        self.keeper.backups(vec![backup.peer.node], backup.peer.node.into());
         self.keeper.peers(&[backup.peer]);
     }
 
@@ -112,12 +112,13 @@ fn a_replacement_restores_from_the_backup_and_makes_a_new_copy() {
     assert_eq!(owner.keeper.backup_bytes(), (20 << 20) + 19_998 * 8);
 
     let (heir, new_backup) = (node(OWNER, 2, true), node(2, 1, true));
-    let start = Start { save: Some(id(1)), holders: vec![BACKUP], walked: 0, announced: 1, wait_for_go: false };
+    let start =
+        Start { save: Some(id(1)), holders: vec![BACKUP], walked: 0, tasks: 1, announced: 1, wait_for_go: false };
     assert!(matches!(heir.keeper.restore(&start), Err(RestoreError::Missing { tiles: None, all_answered: false })));
     heir.keeper.peers(&[backup.peer]);
     heir.back_up_to(&new_backup);
     let manifest = heir.keeper.restore(&start).unwrap().unwrap();
-    assert_eq!(heir.report(), Report::Copied { save: id(1), disks: vec![OWNER, 2] });
+    assert_eq!(heir.report(), Report::Copied { save: id(1), ticket: 2 });
     damage(&heir.tiles_file());
     let loaded: Vec<_> =
         manifest.entries.iter().map(|entry| heir.keeper.load(entry).unwrap().bytes().to_vec()).collect();
