@@ -128,7 +128,7 @@ impl Coordinator {
         }
     }
 
-    /// Empties draining machines, and spreads a run that a loss has squeezed on to one machine.
+    /// Empties draining machines, and spreads a run that a loss has squeezed on to too few.
     /// A move loses a disk for a while, so it waits until every save has all of its copies.
     pub(crate) fn tend_hosts(&mut self) {
         let steady = self.nodes.all_running() && self.nodes.tally.short_of_copies == 0 && !self.nodes.all_computed();
@@ -136,14 +136,27 @@ impl Coordinator {
             return;
         }
         let in_use: Vec<&Host> = self.hosts.values().filter(|host| !host.nodes.is_empty()).collect();
-        let is_vacant = |host: &Host| host.welcomes(self.now) && host.nodes.is_empty() && host.share > 0;
-        let leaving: Vec<NodeId> = match in_use[..] {
-            [only] if !only.draining && self.hosts.values().any(is_vacant) => {
-                only.nodes.iter().copied().skip(1).step_by(2).collect()
+        let draining = in_use.iter().filter(|host| host.draining);
+        let mut leaving: Vec<NodeId> = draining.flat_map(|host| &host.nodes).copied().collect();
+        if leaving.is_empty() && in_use.len() < self.machines_needed() {
+            // A run that began this narrow was given no more. One that was squeezed may take any machine.
+            let squeezed = self.record.seats.iter().any(|seat| seat.incarnation > 0);
+            let vacant = self.hosts.values().filter(|host| host.nodes.is_empty() && (squeezed || host.share > 0));
+            let vacant: Vec<&Host> = vacant.filter(|host| host.connected && !host.draining).collect();
+            if vacant.iter().any(|host| host.welcomes(self.now)) {
+                let fullest = in_use.iter().max_by_key(|host| host.nodes.len());
+                leaving.extend(fullest.iter().flat_map(|host| host.nodes.iter().skip(1).step_by(2)));
+            } else if let Some(time) = vacant.iter().map(|host| host.shunned_until).min() {
+                self.recovery.hosts_changed = true;
+                self.wake_at(time);
             }
-            _ => in_use.iter().filter(|host| host.draining).flat_map(|host| &host.nodes).copied().collect(),
-        };
+        }
         self.move_some(leaving);
+    }
+
+    /// How many machines the run must span for each save's copies to be on different ones.
+    pub(crate) fn machines_needed(&self) -> usize {
+        usize::from(self.config.copies.max(2)).min(self.config.nodes.into())
     }
 
     /// Moves as many of `nodes` as it can without taking two copies of one save out of reach.

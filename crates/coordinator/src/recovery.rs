@@ -6,6 +6,7 @@ use std::mem::take;
 use ledgerline_core::control::{Counters, Order, Peer, Start};
 use ledgerline_core::{NodeId, Rule};
 
+use crate::hosts::Host;
 use crate::nodes::{Life, Phase};
 use crate::{Action, Coordinator, MachineId, Time, placement};
 
@@ -194,11 +195,15 @@ impl Coordinator {
             self.nodes.ids().filter(|&other| backups.contains(&other) || self.seat(other).backups.contains(&node));
         let partners: BTreeSet<MachineId> = partners.filter_map(|other| self.seat(other).machine).collect();
         let usable = self.hosts.iter().filter(|(_, host)| host.connected);
+        // Safety comes before room: if the run spans too few machines, some save has two copies on one.
+        let is_shared = |host: &Host| host.nodes.iter().any(|&other| other != node);
+        let too_narrow = usable.clone().filter(|(_, host)| is_shared(host)).count() < self.machines_needed();
         let best = usable.min_by_key(|&(id, host)| {
             let overload = host.nodes.len() as i64 - i64::from(host.room.unwrap_or(host.share));
             (
                 !host.welcomes(self.now),
                 Some(*id) == home,
+                too_narrow && is_shared(host),
                 overload >= 0,
                 batch.get(id).map_or(0, Vec::len),
                 overload,

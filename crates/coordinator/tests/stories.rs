@@ -1,6 +1,6 @@
 //! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
@@ -249,6 +249,24 @@ fn a_lost_machines_nodes_spread_out_and_keep_off_their_backups_machines() {
     homes.dedup();
     assert_eq!(homes.len(), 4);
     assert!(nodes.iter().all(|node| nodes[usize::from(node.backups[0])].machine != node.machine));
+}
+
+#[test]
+fn a_small_run_keeps_its_copies_on_different_machines_even_where_there_is_no_room() {
+    for copies in [2, 3] {
+        let mut stage = Stage::new(copies.into(), copies.into(), |config| config.copies = copies);
+        let spans = |stage: &Stage| BTreeSet::from_iter(stage.view().nodes.into_iter().map(|node| node.machine)).len();
+        let spare = |id| Event::MachineUp(Machine { id, ..Machine::default() });
+        stage.save(5);
+        stage.happen(Event::Room(1, 16));
+        stage.happen(spare(7));
+        stage.happen(Event::MachineLost(0));
+        assert_eq!((spans(&stage), stage.incarnations()[..2].to_vec()), (copies.into(), vec![1, 0]));
+        stage.happen(Event::MachineLost(7));
+        assert_eq!(spans(&stage), usize::from(copies) - 1);
+        stage.happen(spare(8));
+        assert_eq!(spans(&stage), copies.into());
+    }
 }
 
 #[test]

@@ -210,7 +210,7 @@ fn large_copies_into_scattered_and_unaligned_room_read_back_right() {
 #[test]
 fn a_tiles_file_that_is_cut_short_before_its_copy_is_blamed() {
     let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
-    owner.keeper.backups(vec![BACKUP]);
+    owner.keeper.backups(vec![BACKUP], 1);
     owner.save(1, vec![item(1, 0, &tile(1, 3 << 20))]);
     fs::File::options().write(true).open(owner.tiles_file()).unwrap().set_len(300_000).unwrap();
     owner.keeper.peers(&[backup.peer]);
