@@ -26,7 +26,7 @@ struct Done {
     ticket: Ticket,
     outputs: Outputs,
     /// Memory set aside for an audit.
-    borrowed: u64,
+    audit_bytes: u64,
     took: Duration,
 }
 
@@ -72,11 +72,11 @@ impl Node {
                 }
                 (Some(_), _) => self.flush(),
             }
-            let Done { ticket, outputs, borrowed, took } = self.perform(worker, &mut runner, work, audit);
+            let Done { ticket, outputs, audit_bytes, took } = self.perform(worker, &mut runner, work, audit);
             state = self.lock();
             state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
-            if borrowed > 0 {
-                state.engine.give_back(borrowed);
+            if audit_bytes > 0 {
+                state.engine.give_back(audit_bytes);
             }
             state.engine.finish(ticket, outputs);
         }
@@ -122,13 +122,13 @@ impl Node {
         self.wake_worker.wait(state);
     }
 
-    fn perform(&self, worker: u32, runner: &mut Runner, work: Work<Kernel>, borrowed: u64) -> Done {
+    fn perform(&self, worker: u32, runner: &mut Runner, work: Work<Kernel>, audit_bytes: u64) -> Done {
         let (ticket, (outputs, took)) = match work {
-            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(worker, runner, &kernel, job, borrowed > 0)),
+            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(worker, runner, &kernel, job, audit_bytes > 0)),
             Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, &buffer))),
         };
-        Done { ticket, outputs, borrowed, took }
+        Done { ticket, outputs, audit_bytes, took }
     }
 
     fn run(&self, worker: u32, runner: &mut Runner, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
