@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
+use ledgerline_files::{create_durably, sync};
 use twox_hash::XxHash3_64;
 
 const FILE: &str = "raft.log";
@@ -126,16 +127,14 @@ fn write_batch(dir: &Path, file: &mut Option<File>, batch: &[Job]) -> io::Result
 }
 
 fn replace(dir: &Path, body: &[u8], trusted: bool) -> io::Result<File> {
-    let dir = std::path::absolute(dir)?;
-    let new_folders = dir.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(&dir)?;
+    create_durably(dir)?;
     let draft = dir.join(FILE).with_extension("new");
     let file = File::create(&draft)?;
     let stamp = trusted.then_some(birth(&file)?);
     let head = postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?;
     write_record(&file, &[&head, body].concat())?;
     fs::rename(draft, dir.join(FILE))?;
-    dir.ancestors().take(new_folders + 1).try_for_each(|folder| File::open(folder)?.sync_all())?;
+    sync(dir)?;
     Ok(file)
 }
 
