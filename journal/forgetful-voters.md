@@ -63,12 +63,32 @@ took 11 to 25 ms (5 tries). From stopping the leader to the next commit took 2.0
 election in 30 idle seconds. Heartbeats are 150 ms apart, and a follower stands after 2.0 to 2.4 s, with a pre-vote.
 openraft offers the heartbeat interval as the time-out of an append. One sync of a slow disk exceeds that, so we use 3 s.
 
+## Old images
+
+A restored block image shows no sign of its age, and neither does a rotted *last* record, which looks like a torn write.
+At first such a disk was believed after the grace, so an entry was lost if the silent voter held its only other copy.
+
+After a reboot this can't be decided. Say C goes down, B's disk is imaged, A and B commit an entry, A dies and B is
+put back. The disks of B and C are then byte for byte those of a power cut at the moment of the image that A didn't survive. One
+history must wait and the other may go on.
+
+| option | verdict |
+| --- | --- |
+| believe the disk after the grace | what we had. It can lose a confirmed submission |
+| always wait for a silent voter | safe, but with one voter of three dead, a mere restart of an agent would stop the cluster |
+| distrust a disk that is behind another's | misses the history above, and stalls on honest lag |
+| the boot id, stamped in the file | proves nothing against a file system that is rolled back while the machine is up |
+| **a hash of the file in `/dev/shm`** | built. It settles every restart without a reboot, and the rest wait unless one old image can do no harm |
+
+The price is that three voters that all reboot need all three back, or an admin's `--trust-disk`. Five still go on
+with one dead. We chose a stall with a message over a lost confirmation. A member moves its bookmark only once it is proven. It
+rewrites its file at every start, so otherwise a second start would find an old image proven.
+
+The test of an image used to watch for a leader only within the grace. It now watches past it, with and without a reboot.
+
 ## The limits that remain
 
-- A disk that is old and shows no sign of it (a restored block image, or a rotted *last* record, which looks like a torn
-  write) is believed if a voter also stays silent for the whole grace. If that voter held the only other copy of an
-  entry, the entry is lost. That is two faults in three voters. It can't be told from two honest restarts after the third
-  machine was destroyed, and that case has to come back.
+- Two images put back at once, or a machine put back with its memory, are still believed while another voter is silent.
 - With one voter of three wiped and another dead, the group waits for the dead one. It does not guess.
 - If all voters answer, the group goes on from the best log among them, even when two of three disks were wiped.
 - A backup from the time when its member was the only voter knows of nobody to ask. If its seeds are silent and no

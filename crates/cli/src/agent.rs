@@ -31,6 +31,9 @@ pub struct Args {
     /// Make a new cluster, unless this machine or an agent of --join knows of one. Give it to one machine only
     #[arg(long)]
     found: bool,
+    /// Vouch that --dir was not put back from an image, so that the registry goes on without a voter that is gone
+    #[arg(long)]
+    trust_disk: bool,
     /// This machine's name in the cluster [default: its host name]
     #[arg(long, value_parser = name)]
     name: Option<String>,
@@ -133,6 +136,7 @@ async fn configure(args: Args) -> Result<Config> {
         node_ports: args.node_ports,
         join: args.join,
         found: args.found,
+        trust_disk: args.trust_disk,
         size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
         policy: agent::Policy { voters, silence, replace_voter, keep_files },
     })

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::records::{self, Job, Placement};
-use crate::survey::Standing;
+use crate::bookmark::Bookmark;
+use crate::records::{self, Job, Placement, Writer};
+use crate::survey::{Standing, Trust};
 use crate::{Entry, LogId, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +51,7 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     snapshot: Option<(SnapshotMeta, SnapshotBytes)>,
     #[serde(skip)]
-    trusted: bool,
+    trust: Trust,
     /// Whether this process has written the file, so that it may append to it.
     #[serde(skip)]
     written: bool,
@@ -87,7 +88,7 @@ impl State {
                     self.snapshot = Some((meta, bytes));
                 }
             }
-            Change::Trust => self.trusted = true,
+            Change::Trust => self.trust = Trust::Proven,
         }
     }
 
@@ -113,29 +114,25 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn open(dir: &Path) -> io::Result<Self> {
+    /// Reads the file in `dir`. With `vouched`, one that shows no sign of being old is taken not to be.
+    pub fn open(dir: &Path, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
         let load = || {
-            let loaded = records::load(dir)?;
+            let loaded = records::load(dir, &bookmark)?;
             let mut state = State::parse(&loaded.bytes).map_err(io::Error::other)?;
-            state.trusted = loaded.trusted;
+            state.trust = if vouched && loaded.trust == Trust::Plausible { Trust::Proven } else { loaded.trust };
             // With no entry the founding or joining was cut short. Any vote is recovered by the survey.
-            io::Result::Ok(if state.membership().is_some() { state } else { State::default() })
+            io::Result::Ok((if state.membership().is_some() { state } else { State::default() }, loaded.mark))
         };
-        let state = load().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
-        Ok(Self { state: Arc::new(Mutex::new(state)), writer: records::spawn_writer(dir.to_owned())? })
+        let (state, mark) =
+            load().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
+        let writer = records::spawn_writer(Writer::new(dir.to_owned(), mark, bookmark))?;
+        Ok(Self { state: Arc::new(Mutex::new(state)), writer })
     }
 
     pub fn standing(&self, id: u64) -> Standing {
         let state = self.state.lock();
         let last = state.last_log_id().max(state.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id));
-        Standing {
-            id,
-            group: state.group,
-            vote: state.vote,
-            last,
-            membership: state.membership(),
-            trusted: state.trusted,
-        }
+        Standing { id, group: state.group, vote: state.vote, last, membership: state.membership(), trust: state.trust }
     }
 
     /// Joins `group` unless the disk already belongs to one, and says whether it now belongs to `group`.
@@ -184,7 +181,7 @@ impl Disk {
         state.written = true;
         let (bytes, placement) = match appended {
             Some(bytes) => (bytes, Placement::Append),
-            None => (postcard::to_stdvec(&*state), Placement::Replace { trusted: state.trusted }),
+            None => (postcard::to_stdvec(&*state), Placement::Replace(state.trust)),
         };
         let job = Job { bytes: bytes.map_err(io::Error::other)?, placement, done };
         self.writer.send(job).map_err(|_| io::Error::other("the thread that writes the registry's file has died"))

@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::bookmark::Bookmark;
 use crate::disk::Disk;
 use crate::member::{Local, Raft};
 use crate::{Address, Config, Encoded, Error, Machine, Member, Status, Types, survey};
@@ -38,8 +39,9 @@ impl<M: Machine> Clone for Group<M> {
 impl<M: Machine> Group<M> {
     /// Opens a member. On an empty disk it stays idle until a leader adds it, or until [`Group::found`].
     pub async fn open(config: Config) -> io::Result<Self> {
-        let dir = config.dir.clone();
-        let disk = tokio::task::spawn_blocking(move || Disk::open(&dir)).await??;
+        let (dir, vouched) = (config.dir.clone(), config.trust_disk);
+        let bookmark = Bookmark::new(&config.bookmarks, config.id, &dir)?;
+        let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, bookmark, vouched)).await??;
         let local = Arc::new(Local::new(config, disk));
         let (mut task, running) = (JoinSet::new(), local.clone());
         task.spawn(async move {

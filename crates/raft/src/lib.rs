@@ -3,6 +3,7 @@
 //! Raft assumes that a disk never forgets. Real ones get wiped, damaged and restored from backups, so a member that
 //! starts asks the others what it may have forgotten before it takes part. `survey.rs` has the rule.
 
+mod bookmark;
 mod disk;
 mod group;
 mod machine;
@@ -50,6 +51,10 @@ pub struct Config {
     pub address: SocketAddr,
     /// A folder that no other live process uses. It is made on the first write.
     pub dir: PathBuf,
+    /// A folder in memory, which outlives a process but not a reboot, and is never restored with `dir`.
+    pub bookmarks: PathBuf,
+    /// Whether someone has made sure that `dir` was not restored from an image.
+    pub trust_disk: bool,
     /// A dialer with a machine's credentials.
     pub dialer: Dialer,
     /// Other agents, which may know the group better than this disk does.

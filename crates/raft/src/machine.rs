@@ -135,7 +135,9 @@ mod tests {
     impl StoreBuilder<Types, Disk, Replica<()>, TempDir> for Fresh {
         async fn build(&self) -> Result<(TempDir, Disk, Replica<()>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
-            let disk = Disk::open(dir.path()).unwrap();
+            let disk =
+                Disk::open(dir.path(), crate::bookmark::Bookmark::new(dir.path(), 0, dir.path()).unwrap(), false)
+                    .unwrap();
             Ok((dir, disk.clone(), Replica::new(disk)))
         }
     }

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use crate::disk::{Change, Disk};
 use crate::machine::Replica;
 use crate::network::{Network, REQUEST_LIMIT, Request, Rpc};
-use crate::survey::{Floor, RETRY, survey};
+use crate::survey::{Floor, RETRY, Trust, survey};
 use crate::{Address, Config, LogId, Machine, Snapshot, Status, Types, Vote, voters};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
@@ -140,7 +140,7 @@ impl<M: Machine> Local<M> {
         };
         tokio::select! { () = reached => {}, () = lower => {} }
         let standing = self.disk.standing(self.config.id);
-        if !standing.trusted {
+        if standing.trust != Trust::Proven {
             self.disk.commit(Change::Trust).await?;
         }
         *self.floor.lock() = None;

@@ -5,12 +5,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
 use ledgerline_files::{create_durably, sync};
 use twox_hash::XxHash3_64;
+
+use crate::bookmark::{Bookmark, Mark, advance};
+use crate::survey::Trust;
 
 const FILE: &str = "raft.log";
 const MAGIC: &[u8; 4] = b"LLrf";
@@ -24,20 +28,23 @@ const OLDEST_FORMAT: u8 = 1;
 pub(crate) struct Loaded {
     /// The bodies of the good records before the first bad one, joined.
     pub bytes: Vec<u8>,
-    /// Whether there is no sign that anything is missing: the file was trusted, is undamaged, and is not a copy.
-    pub trusted: bool,
+    /// The mark after those records.
+    pub mark: Mark,
+    pub trust: Trust,
 }
 
-pub(crate) fn load(dir: &Path) -> io::Result<Loaded> {
+pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     let path = dir.join(FILE);
     let file = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Loaded::default()),
         other => other?,
     };
-    let (mut bodies, mut rest) = (Vec::new(), &file[..]);
+    let marks = bookmark.read(fs::metadata(&path)?.uid());
+    let (mut bodies, mut rest, mut mark, mut reached) = (Vec::new(), &file[..], 0, false);
     while let Some((body, after)) = split_record(rest) {
         bodies.extend_from_slice(body);
-        rest = after;
+        (rest, mark) = (after, advance(mark, body));
+        reached |= marks.is_some_and(|marks| marks.contains(&mark));
     }
     // The first record is never torn, as it is synced before the file gets its name.
     let damaged = bodies.is_empty() || (1..rest.len()).any(|start| split_record(&rest[start..]).is_some());
@@ -55,7 +62,13 @@ pub(crate) fn load(dir: &Path) -> io::Result<Loaded> {
         return Err(io::Error::new(ErrorKind::InvalidData, why));
     }
     let (stamp, bytes): (Option<u128>, _) = postcard::take_from_bytes(bodies).map_err(io::Error::other)?;
-    Ok(Loaded { bytes: bytes.to_vec(), trusted: !damaged && stamp == Some(birth(&File::open(path)?)?) })
+    let looks_sound = !damaged && stamp == Some(birth(&File::open(path)?)?);
+    let trust = match (looks_sound, marks) {
+        (true, Some(_)) if reached => Trust::Proven,
+        (true, None) => Trust::Plausible,
+        _ => Trust::Unsound,
+    };
+    Ok(Loaded { bytes: bytes.to_vec(), mark, trust })
 }
 
 /// When a file was made, or 0 where the file system doesn't say. A copy has another birth time than its original.
@@ -80,7 +93,7 @@ fn write_record(mut file: &File, body: &[u8]) -> io::Result<()> {
 /// How a [`Job`]'s bytes relate to the file.
 pub(crate) enum Placement {
     Append,
-    Replace { trusted: bool },
+    Replace(Trust),
 }
 
 /// One write. The first of a process must replace the file, which also drops a torn tail.
@@ -92,15 +105,15 @@ pub(crate) struct Job {
 }
 
 /// Starts the thread that does jobs in order, those that queue up under one sync. It ends with the sender.
-pub(crate) fn spawn_writer(dir: PathBuf) -> io::Result<mpsc::Sender<Job>> {
+pub(crate) fn spawn_writer(mut writer: Writer) -> io::Result<mpsc::Sender<Job>> {
     let (sender, jobs) = mpsc::channel::<Job>();
     std::thread::Builder::new().name("raft-disk".into()).spawn(move || {
-        let (mut file, mut health) = (None, Ok(()));
+        let mut health = Ok(());
         while let Ok(first) = jobs.recv() {
             let batch: Vec<Job> = [first].into_iter().chain(jobs.try_iter()).collect();
             // After a failed write or sync the file's contents are unknown, so every later job fails too.
             health = health.and_then(|()| {
-                write_batch(&dir, &mut file, &batch).map_err(|error| format!("{}: {error}", dir.join(FILE).display()))
+                writer.write(&batch).map_err(|error| format!("{}: {error}", writer.dir.join(FILE).display()))
             });
             batch.into_iter().for_each(|job| (job.done)(health.clone().map_err(io::Error::other)));
         }
@@ -108,69 +121,127 @@ pub(crate) fn spawn_writer(dir: PathBuf) -> io::Result<mpsc::Sender<Job>> {
     Ok(sender)
 }
 
-fn write_batch(dir: &Path, file: &mut Option<File>, batch: &[Job]) -> io::Result<()> {
-    let (mut body, mut replacement) = (Vec::new(), None);
-    for job in batch {
-        if let Placement::Replace { trusted } = job.placement {
-            body.clear();
-            replacement = Some(trusted);
-        }
-        body.extend_from_slice(&job.bytes);
-    }
-    match (replacement, &file) {
-        (Some(trusted), _) => *file = Some(replace(dir, &body, trusted)?),
-        (None, _) if body.is_empty() => {}
-        (None, Some(file)) => write_record(file, &body)?,
-        (None, None) => return Err(io::Error::other("a record was appended before the file was written")),
-    }
-    Ok(())
+/// Writes the file, and moves the bookmark once the file is proven to have forgotten nothing.
+pub(crate) struct Writer {
+    dir: PathBuf,
+    file: Option<File>,
+    mark: Mark,
+    bookmark: Bookmark,
+    proven: bool,
 }
 
-fn replace(dir: &Path, body: &[u8], trusted: bool) -> io::Result<File> {
-    create_durably(dir)?;
-    let draft = dir.join(FILE).with_extension("new");
-    let file = File::create(&draft)?;
-    let stamp = trusted.then_some(birth(&file)?);
-    let head = postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?;
-    write_record(&file, &[&head, body].concat())?;
-    fs::rename(draft, dir.join(FILE))?;
-    sync(dir)?;
-    Ok(file)
+impl Writer {
+    /// A writer of the file in `dir`, which ends at `mark`.
+    pub fn new(dir: PathBuf, mark: Mark, bookmark: Bookmark) -> Self {
+        Self { dir, file: None, mark, bookmark, proven: false }
+    }
+
+    fn write(&mut self, batch: &[Job]) -> io::Result<()> {
+        let (mut body, mut replacement) = (Vec::new(), None);
+        for job in batch {
+            if let Placement::Replace(trust) = job.placement {
+                body.clear();
+                replacement = Some(trust);
+            }
+            body.extend_from_slice(&job.bytes);
+        }
+        match replacement {
+            Some(trust) => self.replace(&body, trust),
+            None if body.is_empty() => Ok(()),
+            None => self.append(&body),
+        }
+    }
+
+    fn append(&mut self, body: &[u8]) -> io::Result<()> {
+        let unwritten = || io::Error::other("a record was appended before the file was written");
+        write_record(self.file.as_ref().ok_or_else(unwritten)?, body)?;
+        self.reach(advance(self.mark, body));
+        Ok(())
+    }
+
+    fn replace(&mut self, body: &[u8], trust: Trust) -> io::Result<()> {
+        let dir = &self.dir;
+        create_durably(dir)?;
+        let draft = dir.join(FILE).with_extension("new");
+        let file = File::create(&draft)?;
+        let stamp = (trust != Trust::Unsound).then_some(birth(&file)?);
+        let body = [&postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?, body].concat();
+        write_record(&file, &body)?;
+        let mark = advance(0, &body);
+        self.proven = trust == Trust::Proven;
+        if self.proven {
+            self.bookmark.write([self.mark, mark]);
+        }
+        fs::rename(draft, dir.join(FILE))?;
+        sync(dir)?;
+        self.file = Some(file);
+        self.reach(mark);
+        Ok(())
+    }
+
+    fn reach(&mut self, mark: Mark) {
+        self.mark = mark;
+        if self.proven {
+            self.bookmark.write([mark, mark]);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn bookmark(dir: &Path) -> Bookmark {
+        Bookmark::new(dir, 1, dir).unwrap()
+    }
+
+    fn load(dir: &Path) -> io::Result<Loaded> {
+        super::load(dir, &bookmark(dir))
+    }
+
     /// Writes the records "first", "second" and "third", and returns the file's bytes.
-    fn three_records(dir: &Path) -> Vec<u8> {
-        let file = replace(dir, b"first", true).unwrap();
-        write_record(&file, b"second").unwrap();
-        write_record(&file, b"third").unwrap();
+    fn three_records(dir: &Path, trust: Trust) -> Vec<u8> {
+        let mut writer = Writer::new(dir.into(), 0, bookmark(dir));
+        writer.replace(b"first", trust).unwrap();
+        writer.append(b"second").unwrap();
+        writer.append(b"third").unwrap();
         fs::read(dir.join(FILE)).unwrap()
+    }
+
+    #[test]
+    fn the_bookmark_tells_a_torn_write_from_a_lost_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let whole = three_records(dir.path(), Trust::Proven);
+        let torn = [&whole[..], MAGIC].concat();
+        for (bytes, trust) in
+            [(&whole[..], Trust::Proven), (&torn, Trust::Proven), (&whole[..whole.len() - 25], Trust::Unsound)]
+        {
+            fs::write(dir.path().join(FILE), bytes).unwrap();
+            assert_eq!(load(dir.path()).unwrap().trust, trust);
+        }
     }
 
     #[test]
     fn a_torn_last_record_is_dropped_and_the_file_stays_trusted() {
         let dir = tempfile::tempdir().unwrap();
-        let whole = three_records(dir.path());
+        let whole = three_records(dir.path(), Trust::Plausible);
         for cut in 1..=25 {
             fs::write(dir.path().join(FILE), &whole[..whole.len() - cut]).unwrap();
             let loaded = load(dir.path()).unwrap();
-            assert_eq!((&loaded.bytes[..], loaded.trusted), (&b"firstsecond"[..], true));
+            assert_eq!((&loaded.bytes[..], loaded.trust), (&b"firstsecond"[..], Trust::Plausible));
         }
     }
 
     #[test]
     fn a_flipped_bit_before_the_last_record_loses_trust_and_never_changes_a_byte() {
         let dir = tempfile::tempdir().unwrap();
-        let whole = three_records(dir.path());
+        let whole = three_records(dir.path(), Trust::Plausible);
         for at in 0..whole.len() - 25 {
             let mut damaged = whole.clone();
             damaged[at] ^= 4;
             fs::write(dir.path().join(FILE), damaged).unwrap();
             let loaded = load(dir.path()).unwrap();
-            assert!(!loaded.trusted && b"first".starts_with(&loaded.bytes), "byte {at}");
+            assert!(loaded.trust == Trust::Unsound && b"first".starts_with(&loaded.bytes), "byte {at}");
         }
     }
 

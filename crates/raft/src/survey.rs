@@ -33,8 +33,19 @@ pub(crate) struct Standing {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
     pub membership: Option<Membership>,
-    /// False for a disk that was empty, damaged or a copy, until its member has caught up.
-    pub trusted: bool,
+    pub trust: Trust,
+}
+
+/// What is known about whether a disk has forgotten anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trust {
+    /// It was empty, damaged, a copy, or behind its bookmark.
+    #[default]
+    Unsound,
+    /// It looks sound, as an old image would too. Its machine has rebooted, so there is no bookmark.
+    Plausible,
+    /// It has reached its bookmark, or its member has caught up since it started.
+    Proven,
 }
 
 /// The most that a member can have promised or stored.
@@ -47,6 +58,8 @@ pub(crate) struct Floor {
 enum Verdict {
     Go,
     GoAfter(Duration),
+    /// It could go on if none of the plausible disks were old.
+    Doubt,
     Wait,
 }
 
@@ -54,6 +67,7 @@ enum Verdict {
 pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn() -> Vec<SocketAddr>) -> Floor {
     let mut answers = BTreeMap::from([(own.id, own.clone())]);
     let (mut last_verdict, mut since) = (Verdict::Wait, Instant::now());
+    let mut explained = own.trust != Trust::Plausible;
     loop {
         let known = newest_membership(&answers).cloned();
         let silent = known.iter().flat_map(voters).filter(|voter| !answers.contains_key(&voter.id));
@@ -70,6 +84,9 @@ pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn()
         match now {
             Verdict::Go => break,
             Verdict::GoAfter(wait) if since.elapsed() >= wait => break,
+            Verdict::Doubt if since.elapsed() >= GRACE && !std::mem::replace(&mut explained, true) => {
+                explain_doubt(&answers);
+            }
             _ if newest_membership(&answers) != known.as_ref() => {}
             _ => tokio::time::sleep(RETRY).await,
         }
@@ -80,24 +97,42 @@ pub(crate) async fn survey(network: &Network, own: Standing, contacts: impl Fn()
     }
 }
 
+fn explain_doubt(answers: &BTreeMap<u64, Standing>) {
+    let silent =
+        newest_membership(answers).into_iter().flat_map(voters).filter(|voter| !answers.contains_key(&voter.id));
+    let silent: Vec<String> = silent.map(|voter| voter.address.to_string()).collect();
+    eprintln!(
+        "the registry waits for the voter at {}. This machine has rebooted, so only that voter can show that this disk \
+         was not put back from an older image. Bring it back. If it is gone for good and this disk was not put back, \
+         restart this agent once with --trust-disk",
+        silent.join(" or ")
+    );
+}
+
 fn newest_membership(answers: &BTreeMap<u64, Standing>) -> Option<&Membership> {
     answers.values().filter_map(|answer| answer.membership.as_ref()).max_by_key(|membership| *membership.log_id())
 }
 
 /// Decides whether `answers`, which include the member's own, are enough.
 ///
-/// With a voter silent, the rest go on if every majority includes a trusted disk that has answered. A disk that is
-/// known to be unsound is thus never relied on. One that is old and shows no sign of it is, after the grace.
+/// With a voter silent, the rest go on if every majority includes a proven disk that has answered, or two plausible
+/// ones. So no single old disk is ever relied on, whether or not it shows its age.
 fn verdict(own: &Standing, membership: &Membership, answers: &BTreeMap<u64, Standing>) -> Verdict {
-    let sound = |id: &&u64| answers.get(id).is_some_and(|answer| answer.trusted);
-    let meets_every_majority = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(sound).count() >= voters.len();
+    let meets_every_majority = |old_images: usize| {
+        membership.get_joint_config().iter().all(|voters| {
+            let count = |trust| voters.iter().filter(|id| answers.get(id).is_some_and(|it| it.trust == trust)).count();
+            2 * (count(Trust::Proven) + count(Trust::Plausible).saturating_sub(old_images)) >= voters.len()
+        })
+    };
     if membership.voter_ids().eq([own.id]) {
         // It has nobody to ask, but the group may have grown since this disk was current.
-        Verdict::GoAfter(if own.trusted { LISTEN } else { GRACE })
+        Verdict::GoAfter(if own.trust == Trust::Unsound { GRACE } else { LISTEN })
     } else if membership.voter_ids().all(|id| answers.contains_key(&id)) {
         Verdict::Go
-    } else if !membership.get_joint_config().iter().all(meets_every_majority) {
+    } else if !meets_every_majority(0) {
         Verdict::Wait
+    } else if !meets_every_majority(1) {
+        Verdict::Doubt
     } else if membership.voter_ids().any(|id| id == own.id) {
         Verdict::GoAfter(GRACE)
     } else {
@@ -111,13 +146,18 @@ mod tests {
     use super::*;
     use crate::Address;
 
-    /// One letter for each voter: `t` trusted, `u` untrusted, `-` silent. Member `own` is asking.
+    /// One letter for each voter: `t` proven, `p` plausible, `u` unsound, `-` silent. Member `own` is asking.
     fn judge(own: u64, voters: &str) -> Verdict {
-        let standing = |id, trusted| Standing { id, group: None, vote: None, last: None, membership: None, trusted };
+        let standing = |id, trust| Standing { id, group: None, vote: None, last: None, membership: None, trust };
         let nodes: BTreeMap<_, _> = (0..voters.len() as u64).map(|id| (id, Address::default())).collect();
         let heard = (0..).zip(voters.chars()).filter(|&(_, letter)| letter != '-');
-        let answers = heard.map(|(id, letter)| (id, standing(id, letter == 't'))).collect();
-        verdict(&standing(own, false), &Membership::new(None, nodes.into()), &answers)
+        let trust = |letter| match letter {
+            't' => Trust::Proven,
+            'p' => Trust::Plausible,
+            _ => Trust::Unsound,
+        };
+        let answers = heard.map(|(id, letter)| (id, standing(id, trust(letter)))).collect();
+        verdict(&standing(own, Trust::Unsound), &Membership::new(None, nodes.into()), &answers)
     }
 
     #[test]
@@ -133,5 +173,14 @@ mod tests {
         }
         assert_eq!(judge(9, "tt-"), Verdict::Go);
         assert_eq!(judge(9, "t--"), Verdict::Wait);
+    }
+
+    #[test]
+    fn no_majority_rests_on_one_disk_that_may_be_an_old_image() {
+        assert_eq!(judge(0, "ppp"), Verdict::Go);
+        assert_eq!(judge(0, "pppp-"), Verdict::GoAfter(GRACE));
+        for voters in ["pp-", "pt-", "ptt--", "uppp-"] {
+            assert_eq!(judge(0, voters), Verdict::Doubt, "{voters}");
+        }
     }
 }

@@ -79,14 +79,26 @@ impl Cluster {
     }
 
     async fn start(&self, id: usize) {
-        self.start_with_seeds(id, &[]).await;
+        self.start_with(id, &[], false).await;
     }
 
-    async fn start_with_seeds(&self, id: usize, seeds: &[usize]) {
+    fn bookmarks(&self, id: usize) -> PathBuf {
+        self.dir.path().join(format!("memory-{id}"))
+    }
+
+    /// Empties a stopped member's machine's memory.
+    fn reboot(&self, id: usize) {
+        fs::remove_dir_all(self.bookmarks(id)).unwrap();
+    }
+
+    async fn start_with(&self, id: usize, seeds: &[usize], trust_disk: bool) {
+        fs::create_dir_all(self.bookmarks(id)).unwrap();
         let config = Config {
             id: id as u64,
             address: self.hosts[id].address,
             dir: self.file(id).parent().unwrap().into(),
+            bookmarks: self.bookmarks(id),
+            trust_disk,
             dialer: Dialer::new(&self.credentials).unwrap(),
             seeds: seeds.iter().map(|&seed| self.hosts[seed].address).collect(),
         };
@@ -212,7 +224,7 @@ async fn the_group_comes_back_after_two_or_all_restart_even_if_one_never_does() 
 
 /// Item 2 commits on members 0 and 1 only. Member 1's disk then forgets it while 0 is down. In plain Raft, 1 and 2
 /// would now elect a leader that lacks it.
-async fn forgetful_voter(seconds: u32, spoil: impl Fn(PathBuf, Vec<u8>)) {
+async fn forgetful_voter(rebooted: bool, spoil: impl Fn(PathBuf, Vec<u8>)) {
     let cluster = Cluster::new(3, 3).await;
     cluster.push(1).await;
     cluster.holds(1, 1).await;
@@ -223,9 +235,16 @@ async fn forgetful_voter(seconds: u32, spoil: impl Fn(PathBuf, Vec<u8>)) {
     cluster.stop(0).await;
     cluster.stop(1).await;
     spoil(cluster.file(1), old);
+    if rebooted {
+        cluster.reboot(1);
+        // A start that waits must not make the disk pass for proven at the next.
+        cluster.start(1).await;
+        cluster.stays_leaderless(1).await;
+        cluster.stop(1).await;
+    }
     cluster.start(1).await;
     cluster.start(2).await;
-    cluster.stays_leaderless(seconds).await;
+    cluster.stays_leaderless(PAST_THE_GRACE).await;
     cluster.start(0).await;
     assert_eq!(cluster.list().await, [1, 2, 3]);
     eventually(async || cluster.group(1).status().borrow().caught_up.then_some(())).await;
@@ -238,12 +257,12 @@ const PAST_THE_GRACE: u32 = 15;
 
 #[tokio::test]
 async fn a_voter_with_an_empty_disk_waits_for_the_voter_that_remembers() {
-    forgetful_voter(PAST_THE_GRACE, |file, _| fs::remove_file(file).unwrap()).await;
+    forgetful_voter(false, |file, _| fs::remove_file(file).unwrap()).await;
 }
 
 #[tokio::test]
 async fn a_voter_with_a_damaged_disk_waits_for_the_voter_that_remembers() {
-    forgetful_voter(PAST_THE_GRACE, |file, old| {
+    forgetful_voter(false, |file, old| {
         let mut bytes = fs::read(&file).unwrap();
         bytes[old.len() + 1] ^= 1;
         fs::write(file, bytes).unwrap();
@@ -253,9 +272,7 @@ async fn a_voter_with_a_damaged_disk_waits_for_the_voter_that_remembers() {
 
 #[tokio::test]
 async fn a_voter_restored_from_a_file_copy_waits_for_the_voter_that_remembers() {
-    // Without birth times a copy is as hard to spot as a restored disk image.
-    let spotted = tempfile::tempfile().unwrap().metadata().unwrap().created().is_ok();
-    forgetful_voter(if spotted { PAST_THE_GRACE } else { 4 }, |file, old| {
+    forgetful_voter(false, |file, old| {
         // Birth times move in ticks of a few milliseconds.
         std::thread::sleep(Duration::from_millis(20));
         fs::remove_file(&file).unwrap();
@@ -265,8 +282,26 @@ async fn a_voter_restored_from_a_file_copy_waits_for_the_voter_that_remembers() 
 }
 
 #[tokio::test]
-async fn a_voter_restored_from_a_disk_image_waits_out_the_grace() {
-    forgetful_voter(4, |file, old| fs::write(file, old).unwrap()).await;
+async fn a_voter_restored_from_a_disk_image_waits_for_the_voter_that_remembers() {
+    let put_back = |file, old| fs::write(file, old).unwrap();
+    tokio::join!(forgetful_voter(false, put_back), forgetful_voter(true, put_back));
+}
+
+#[tokio::test]
+async fn after_a_reboot_of_all_with_one_lost_five_voters_go_on_and_three_need_their_disks_vouched_for() {
+    let comes_back = async |voters: usize, vouched: bool| {
+        let cluster = Cluster::new(voters, voters).await;
+        cluster.push(1).await;
+        for id in 0..voters {
+            cluster.stop(id).await;
+            cluster.reboot(id);
+        }
+        for id in 1..voters {
+            cluster.start_with(id, &[], vouched).await;
+        }
+        assert_eq!(cluster.list().await, [1]);
+    };
+    tokio::join!(comes_back(5, false), comes_back(3, true));
 }
 
 #[tokio::test]
@@ -275,7 +310,7 @@ async fn a_wiped_founder_neither_founds_again_nor_leads_its_first_membership() {
     cluster.push(1).await;
     cluster.stop(0).await;
     fs::remove_file(cluster.file(0)).unwrap();
-    cluster.start_with_seeds(0, &[0, 1, 2]).await;
+    cluster.start_with(0, &[0, 1, 2], false).await;
     cluster.group(0).found().await.unwrap();
     cluster.push(2).await;
     cluster.holds(0, 2).await;

@@ -46,6 +46,8 @@ const REVOKED_WAIT: Duration = Duration::from_secs(5);
 const REOPEN: Duration = Duration::from_secs(2);
 /// A machine that has lost its disk waits this long before it founds a cluster, so that a live one can claim it.
 const FOUNDING_DELAY: Duration = Duration::from_secs(1);
+/// Where a voter notes how far its disk has got. It is in memory, so no image of the disk includes it.
+const BOOKMARKS: &str = "/dev/shm";
 
 /// How to run an agent.
 pub struct Config {
@@ -65,6 +67,8 @@ pub struct Config {
     pub join: Vec<String>,
     /// Whether to make a new cluster, if neither this disk nor any of `join` knows of one.
     pub found: bool,
+    /// Whether the admin has made sure that this disk was not put back from an image.
+    pub trust_disk: bool,
     /// What the machine offers to runs.
     pub size: Size,
     /// How this agent acts while it leads.
@@ -252,7 +256,9 @@ impl Agent {
         }
         seeds.retain(|&seed| seed != address);
         let alone = seeds.is_empty();
-        let config = ledgerline_raft::Config { id: machine_id(name), address, dir, dialer: self.dialer.clone(), seeds };
+        let (id, bookmarks, trust_disk) = (machine_id(name), BOOKMARKS.into(), self.config.trust_disk);
+        let dialer = self.dialer.clone();
+        let config = ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds };
         let group = Group::open(config).await?;
         self.group.send_replace(Some(group.clone()));
         if founding {
