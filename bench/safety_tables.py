@@ -20,11 +20,11 @@ EXTRAS = "peak disk, MiB", "fewest saves"
 
 # At length 1 each takes about 13 s, and so spans five saves 2 s apart even if a loss interrupts one.
 WORKLOADS: dict[str, Callable[[Bench, int], Words]] = {
-    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 1200 + 3200 * length),
-    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={144 * length} work=150000"),
+    "flood": lambda bench, length: scenario(bench, "flood", generated(bench, 4096, 4096), 1300 + 2200 * length),
+    "basin": lambda bench, length: listed(bench, f"basin cols=20 rows=16 sweeps={126 * length} work=150000"),
     "cholesky": lambda bench, length: listed(bench, f"cholesky n=24 work={8_500_000 * length}"),
     "ensemble": lambda bench, length: listed(bench, f"ensemble steps={190 * length} work=500000"),
-    "transpose": lambda bench, length: listed(bench, f"transpose rounds={360 * length} work=50000"),
+    "transpose": lambda bench, length: listed(bench, f"transpose rounds={320 * length} work=50000"),
 }
 
 
@@ -93,7 +93,7 @@ def compare(bench: Bench, length: int, settings: Sequence[str]) -> None:
 
 def saving(bench: Bench) -> None:
     header("Default saves", "workload", "without saves, s", "% longer", "fewest saves", "MiB sent a save")
-    compare(bench, 4, [NODES])
+    compare(bench, 5, [NODES])
 
 
 def saving_often(bench: Bench) -> None:
