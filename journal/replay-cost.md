@@ -38,8 +38,24 @@ versions are over half of a node's peak memory. Five runs each, in turn:
 | before | 2.70 (2.47 to 4.17) | 131 to 194 | 0 or 1 |
 | saving early | 2.48 (2.43 to 2.55) | 37 to 41 | 6 |
 
-The budget stays at 256 MiB: no run of `basin`, `cholesky` or `ensemble` had to roll back, and `transpose` would need
-over 400 MiB to gain from it.
+## A budget that follows memory
+
+The budget was first 256 MiB, and `transpose` then rolled back in 6 of 10 losses. Three remedies were built. These are CPU
+seconds by `perf` over all 8 nodes, two runs each, of about 78 in all. The machine was too crowded for wall times.
+
+| way | saves | keepers and spill, CPU s | peak MiB a node |
+| --- | --- | --- | --- |
+| 256 MiB, overflowing | 6 | about 1.5 | 308, 309 |
+| commit "Try saving as soon as half of the replay budget is used" | 16, 20 | 4.5, 6.0 | 307, 252 |
+| commit "Try spilling kept versions that are over the replay budget, in place of early saves" | 6, 5 | about 3.3, 3.7 | 304, 315 |
+| a budget of 1 GiB | 5, 4 | about 1.1 | 498, 470 |
+
+Early saves cost the most, and in one run still reached the budget. Spilling costs less, but takes a disk's bandwidth and
+breaks the bound of two saves on disk. The larger budget costs memory, and the first touch of it: about 3 CPU seconds here,
+of which the overflowing budget already paid a part. No losses were run with the first two.
+
+So the cap went, and the budget is a quarter of `--memory`. No fixed figure could be right: what must be kept is traffic times
+the interval, and the default interval grows with the state.
 
 ## The interval
 
@@ -66,4 +82,26 @@ saves last longer on busy cores, and a loss costs more the longer they last.
 Compression does not pay. On a flood's saved file, LZ4 shrank it 1.21 times at 1.3 GB/s and zstd 1.34 times at 0.3 GB/s, which
 is more CPU than the bytes saved would have cost. Dry blocks, which would shrink well, are zeros and already free.
 
-Untried: `sendfile` from the owner's file on loopback, where the sending thread is about 30% of a save's CPU.
+## What did help
+
+Call stacks showed that hashing was under a tenth of a save. The rest was the kernel clearing, copying and tracking pages.
+These are the keepers' CPU ms for each MiB of the flood, both copies, from one run of five or six saves each.
+
+| step | backup's thread | sending thread | all |
+| --- | --- | --- | --- |
+| before | 0.58 | 0.37 | 1.34 |
+| `O_DIRECT` on the backup, gathered with `memcpy` | 0.90 | 0.41 | 1.70 |
+| gathered in a huge page with non-temporal stores | 0.46 | 0.31 | 1.10 |
+| `sendfile` | 0.57 | 0.11 | 1.03 |
+| Reno chosen before `connect` | 0.37 | 0.09 | 0.87 |
+
+On `basin`, three runs each in turn, it went from 1.42 (1.41 to 1.47) to 0.96 (0.90 to 0.98).
+
+- `O_DIRECT` first made it worse: the copy into the 2 MiB buffer took 0.34 ms a MiB. In a small test the same copy took
+  either 0.03 or 0.4 from one trial to the next, and 0.04 every time with non-temporal stores. The likely cause is that the
+  host reads the buffer on another die, whose cache then holds the lines.
+- `sendfile` moved cost to the receiver, inside the kernel's transmit path. Loopback sockets were switched from BBR to Reno
+  after they had connected, and still seemed to set a timer for each packet, which is dear in a virtual machine.
+- The owner still writes through the page cache, because its tasks wait for that write and the copy is read from there.
+
+Between machines the link is encrypted, so only the backup's part of the gain applies. That was not measured by itself.

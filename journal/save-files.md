@@ -22,7 +22,8 @@ page-aligned tiles, and the copy to the backup would then have to come from the 
 
 One file also removed compaction. Pack files keep dead bytes for as long as one tile in them lives. Here a version's room
 is a reference-counted value that manifests and readers hold, and the spill file uses the same allocator. The price is
-that the page cache holds two saves for each owner, which the kernel can reclaim.
+that the page cache holds two of the node's own saves, which the kernel can reclaim. Backups later moved to `O_DIRECT`, since
+no task waits for them: see [what saves cost](replay-cost.md).
 
 ## What the tests found
 
@@ -36,6 +37,21 @@ that the page cache holds two saves for each owner, which the kernel can reclaim
 A disk can't tell an abandoned save from one that committed unheard: a node takes its cut for the next save on a peer's
 word, which may come before the coordinator's news of the last. Keeping the newest few would be a guess, so the coordinator
 names the abandoned range in an order of its own.
+
+## Is it really two saves?
+
+The flood's disks had peaked 10 to 25% above two average saves. To see why, a script read every manifest of a run and the
+size of each tiles file, 50 times a second. There were two causes.
+
+- Saves differ. The flood's are 68 MiB a node, but one near the run's end reached 87 to 102. Those of `basin` and `transpose`
+  hold up to 22 and 32 MiB of overwritten versions. With saves 2 s apart, with and without a loss, no file passed the sum of
+  its two largest saves by more than about 1%.
+- A third save was real, but rare. With saves back to back, one file of 16 reached 204 MiB for saves of 68, though it
+  never had three manifests. A node takes its cut on a peer's word, and can begin to write before it hears of the last commit.
+
+The verdict could have travelled with the peer's word and with each offer, at the price of two more fields on the wire. But it
+has always been sent already, so a disk with two saves now just waits for it. The wait ends after 2 s, because tasks may be
+waiting for the pinned versions, and a run must go on without its coordinator.
 
 ## Reading back unchanged bytes
 
