@@ -190,7 +190,7 @@ pub struct Status {
     pub progress: Option<u32>,
     /// Whether nothing will happen here until a peer's message arrives.
     pub idle: bool,
-    /// Messages sent on links that have not broken since, [weighed](weigh) and summed modulo 2^64.
+    /// Messages sent on links that have not broken since, weighed by link and summed modulo 2^64.
     pub sent: u64,
     /// The same for messages received. Two probes that find all nodes idle, unchanged, and with equal sums of
     /// `sent` and `received`, prove a deadlock.
@@ -203,12 +203,6 @@ pub struct Status {
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.
     pub replay_broken: bool,
-}
-
-/// What `messages` from one node to another add to [`Status::sent`] and [`Status::received`]. Each direction of each
-/// link has its own weight, so that the counts of a link that is broken at one end only can't cancel out.
-pub fn weigh(from: NodeId, to: NodeId, messages: u64) -> u64 {
-    messages.wrapping_mul(crate::stamp::scramble(u64::from(from) << 16 | u64::from(to)) | 1)
 }
 
 /// From a node to the coordinator.

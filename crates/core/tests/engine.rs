@@ -41,7 +41,7 @@ impl Cluster {
             for group in 0..u64::from(nodes) {
                 walk.declare(bytes, group.into(), 0, &mut batch, || None).unwrap();
             }
-            Node { walk, batch, engine: Engine::new(config, None, 0) }
+            Node { walk, batch, engine: Engine::new(config, 0) }
         };
         Self { nodes: (0..nodes).map(node).collect(), sent: vec![0; nodes.into()] }
     }

@@ -31,7 +31,7 @@ pub struct Ledger {
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
     announced: BTreeMap<(u64, u64), Micros>,
-    /// Every manifest that an owner has begun to seal, by epoch, number and owner.
+    /// Every manifest that an owner has filed, by epoch, number and owner.
     pub manifests: BTreeMap<(u64, u64, NodeId), Arc<Manifest>>,
     /// The last save to commit, which an old record doesn't name, and its tasks.
     last_committed: Option<(SaveId, u64)>,

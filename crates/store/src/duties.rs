@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_core::control::{Report, Start};
-use ledgerline_core::manifest::{Ack, Manifest};
+use ledgerline_core::manifest::{Ack, Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 
 use crate::{Caller, RestoreError, StoreError};
@@ -18,8 +19,15 @@ pub struct Job {
     pub save: SaveId,
     /// Where to.
     pub to: NodeId,
-    /// How many times in a row this copy has failed. Wait a little longer for each before starting.
+    /// How many times in a row this copy has failed.
     pub failures: u32,
+}
+
+impl Job {
+    /// How long to wait before starting. It doubles with each failure, from 100 ms to 3.2 s.
+    pub fn delay(&self) -> Duration {
+        self.failures.checked_sub(1).map_or(Duration::ZERO, |before| Duration::from_millis(100 << before.min(5)))
+    }
 }
 
 /// What [`Duties`] wants done.
@@ -36,7 +44,7 @@ pub enum Action {
 }
 
 /// The newest save that this incarnation has begun, until it is reported.
-struct Writing {
+struct Begun {
     save: SaveId,
     /// Set once it is sealed on the own disk.
     ack: Option<Ack>,
@@ -53,7 +61,7 @@ pub struct Duties {
     /// Where that save was restored from.
     holders: Vec<NodeId>,
     first_begun: Option<u64>,
-    writing: Option<Writing>,
+    writing: Option<Begun>,
     /// From [`Duties::backups`] until it is answered: the backups not known to hold the committed save, with how
     /// often each has failed.
     owed: Option<BTreeMap<NodeId, u32>>,
@@ -107,14 +115,15 @@ impl Duties {
         self.owe_all();
     }
 
-    /// A save is about to be written, and supersedes any other. Returns the disks for its manifest.
-    pub fn begin(&mut self, number: u64) -> Vec<NodeId> {
+    /// A save is about to be written, and supersedes any other. Returns its manifest, with no entries yet.
+    pub fn begin(&mut self, number: u64, cut: Cut) -> Manifest {
         self.stop_writing();
         self.first_begun.get_or_insert(number);
         self.first_to_backups.get_or_insert(number);
         let save = SaveId { epoch: self.me.epoch, number };
-        self.writing = Some(Writing { save, ack: None, lacking: self.backups.iter().copied().collect() });
-        self.disks()
+        self.writing = Some(Begun { save, ack: None, lacking: self.backups.iter().copied().collect() });
+        let disks = [&[self.me.node], &self.backups[..]].concat();
+        Manifest { save, node: self.me.node, disks, cut, entries: Vec::new() }
     }
 
     /// Whether a save that was begun is still worth writing.
@@ -123,7 +132,7 @@ impl Duties {
     }
 
     /// How writing a save to the own disk ended.
-    pub fn written(&mut self, number: u64, outcome: Result<&Manifest, StoreError>) {
+    pub fn written(&mut self, number: u64, outcome: Result<Arc<Manifest>, StoreError>) {
         match (self.writing.as_mut().filter(|writing| writing.save.number == number), outcome) {
             (None, _) => {}
             (Some(writing), Ok(manifest)) => writing.ack = Some(manifest.ack()),
@@ -209,10 +218,6 @@ impl Duties {
             }
         }
         std::mem::take(&mut self.actions)
-    }
-
-    fn disks(&self) -> Vec<NodeId> {
-        [&[self.me.node], &self.backups[..]].concat()
     }
 
     fn owe_all(&mut self) {

@@ -19,14 +19,12 @@ use ledgerline_wire::node::{Hello, Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 
 use crate::borrowing::Borrowing;
-use crate::{Action, Caller, Copying, Duties, Exchange, Item, Job, RealFs, RestoreError, Restoring, Store, StoreError};
+use crate::{Action, Caller, Copying, Duties, Exchange, Item, Job, RealFs, RestoreError, Restoring, Store, Writing};
 use lane::{Lane, spawn};
 use link::Links;
 
 /// Within a node's folder, the folder of saves.
 const FOLDER: &str = "saves";
-/// The wait before a failed copy is tried again. It doubles with each failure, up to 32 times this.
-const RETRY: Duration = Duration::from_millis(100);
 /// The longest that a save waits for an older one to be deleted. Tasks may be waiting too, and they must go on even if
 /// the coordinator is out of reach.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
@@ -170,40 +168,26 @@ impl Keeper {
         items: Vec<(Item, P)>,
         release: impl FnMut(P) + Send + 'static,
     ) {
-        let disks = self.decide(|duties| duties.begin(number));
-        let Caller { epoch, node, .. } = self.0.store.me;
-        let entries = Vec::with_capacity(items.len());
-        let manifest = Manifest { save: SaveId { epoch, number }, node, disks, cut, entries };
+        let manifest = self.decide(|duties| duties.begin(number, cut));
         self.on(&self.0.writer, move |keeper| keeper.write(manifest, items, release));
     }
 
-    fn write<P>(&self, mut manifest: Manifest, items: Vec<(Item, P)>, mut release: impl FnMut(P)) {
+    fn write<P>(&self, manifest: Manifest, items: Vec<(Item, P)>, mut release: impl FnMut(P)) {
         let number = manifest.save.number;
         self.wait_for_room(manifest.node, manifest.save);
-        let mut draft = self.0.store.draft();
-        let mut outcome = Ok(());
+        let mut writing = Writing::new(&self.0.store, manifest);
         for (item, pin) in items {
-            match outcome.and_then(|()| self.still_wanted(number)) {
-                Ok(()) => outcome = draft.put(item).map(|entry| manifest.entries.push(entry)),
-                failed => {
-                    outcome = failed;
-                    drop(item);
-                }
-            }
+            writing.put(item, self.is_wanted(number));
             release(pin);
         }
-        // A save that has failed gives up its room before the next one takes any.
-        let draft = outcome.map(|()| draft);
         self.on(&self.0.syncer, move |keeper| {
-            let manifest = Arc::new(manifest);
-            let wanted = draft.and_then(|draft| keeper.still_wanted(number).map(|()| draft));
-            let sealed = wanted.and_then(|draft| keeper.0.store.seal(draft, manifest.clone()));
-            keeper.decide(|duties| duties.written(number, sealed.map(|()| &*manifest)));
+            let sealed = writing.seal(&keeper.0.store, keeper.is_wanted(number));
+            keeper.decide(|duties| duties.written(number, sealed));
         });
     }
 
-    fn still_wanted(&self, number: u64) -> Result<(), StoreError> {
-        if self.0.state.lock().duties.is_writing(number) { Ok(()) } else { Err(StoreError::Obsolete) }
+    fn is_wanted(&self, number: u64) -> bool {
+        self.0.state.lock().duties.is_writing(number)
     }
 
     /// The values that `flow.read` had returned by `save`, as far as some other nodes know them.
@@ -221,8 +205,7 @@ impl Keeper {
     }
 
     fn copy(&self, job: Job) {
-        let delay = if job.failures == 0 { Duration::ZERO } else { RETRY * (1 << (job.failures - 1).min(5)) };
-        let start = Instant::now() + delay;
+        let start = Instant::now() + job.delay();
         let outcome = self.0.links.converse(&self.0.store, Copying::new(job.save, job.to), Some(job.id), |node| {
             let (mut state, changed) = (self.0.state.lock(), &self.0.changed);
             changed.wait_while_until(&mut state, |state| state.jobs.contains(&job.id), start);

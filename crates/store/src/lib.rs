@@ -4,7 +4,7 @@
 //! drives the same code as a real node:
 //!
 //! - a [`Store`] is one node's disk. It holds the node's own saves and those of the nodes that it backs up;
-//! - a [`Draft`] is a save being written, and [`Store::handle`] answers other nodes' [`Request`]s;
+//! - [`Writing`] puts a save on the own disk, in a [`Draft`], and [`Store::handle`] answers other nodes' [`Request`]s;
 //! - [`Copying`] and [`Restoring`] are the two conversations that a node has with other disks;
 //! - [`Duties`] says which copies to run, and what to report when they end.
 //!
@@ -28,6 +28,7 @@ mod space;
 mod spill;
 mod store;
 mod writer;
+mod writing;
 
 pub use copying::Copying;
 pub use draft::{Draft, Item};
@@ -41,3 +42,4 @@ pub use restoring::Restoring;
 pub use session::Session;
 pub use spill::{Spill, Spilled};
 pub use store::Store;
+pub use writing::Writing;

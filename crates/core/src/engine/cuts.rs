@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::records::{Backing, Key, State, Version};
-use super::{Action, Engine, Pin};
-use crate::manifest::{Cut, Entry};
+use super::{Action, Config, Engine, Pin};
+use crate::control::Start;
+use crate::manifest::{Cut, Entry, Manifest};
 use crate::{Buffer, Name, NodeId, Position, Rule};
 
 /// One version of a save.
@@ -62,8 +63,37 @@ fn bytes_are_needed<K, S>(version: &Version<K, S>) -> bool {
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
-    /// Takes in one version of the restored save. Bytes in memory must pass [`Engine::has_room`].
-    pub fn restore(&mut self, entry: &Entry, content: Content<S>) {
+    /// An engine that begins where `start` says, from the `manifest` that has been restored for it, if any.
+    ///
+    /// It takes in the whole save now, because a later commit deletes it. `load` reads a version, and `spill` puts one
+    /// that doesn't fit in memory into the spill file.
+    pub fn resume<E>(
+        config: Config,
+        start: &Start,
+        manifest: Option<&Manifest>,
+        mut load: impl FnMut(&Entry) -> Result<Arc<Buffer>, E>,
+        mut spill: impl FnMut(&Buffer) -> Result<S, E>,
+    ) -> Result<Self, E> {
+        let Some(manifest) = manifest else {
+            let mut engine = Self::new(config, start.announced);
+            engine.reads.forgotten = start.walked;
+            return Ok(engine);
+        };
+        let mut engine = Self::after(config, manifest.cut.clone(), start.announced);
+        // One tile's room stays free, for those that pass through memory on their way to the spill file.
+        let passing = manifest.entries.iter().map(|entry| u64::from(entry.bytes)).max().unwrap_or(0);
+        for entry in &manifest.entries {
+            let content = match entry.digest.map(|_| load(entry)).transpose()? {
+                None => Content::Stamp,
+                Some(buffer) if engine.has_room(u64::from(entry.bytes) + passing) => Content::Memory(buffer),
+                Some(buffer) => Content::Spilled(spill(&buffer)?),
+            };
+            engine.restore(entry, content);
+        }
+        Ok(engine)
+    }
+
+    fn restore(&mut self, entry: &Entry, content: Content<S>) {
         let key = self.versions.insert(entry.name, entry.bytes, self.config.me, State::Held);
         self.versions[key].stamp = entry.stamp;
         self.memory.largest_tile = self.memory.largest_tile.max(entry.bytes.into());

@@ -42,7 +42,7 @@ fn eviction_cost<K, S>(version: &Version<K, S>) -> impl Ord + use<K, S> {
 
 impl<K: Clone, S: Clone> Engine<K, S> {
     /// Whether `bytes` more would fit in memory as it is.
-    pub fn has_room(&self, bytes: u64) -> bool {
+    pub(super) fn has_room(&self, bytes: u64) -> bool {
         self.memory.held + self.memory.in_flight + bytes <= self.config.memory
     }
 

@@ -24,7 +24,7 @@ use records::{Key, Tasks, Versions};
 pub use schedule::{Ticket, Work};
 pub use transfers::{Message, Route};
 
-use crate::control::Counters;
+use crate::control::{Counters, Status};
 use crate::manifest::Cut;
 use crate::walk::Reached;
 use crate::{Buffer, Name, NodeId, Position, Rules, TileId};
@@ -128,10 +128,12 @@ pub struct Engine<K, S> {
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
-    /// An engine that starts from `restored`, or from nothing. It takes no cut for saves up to `announced`.
-    /// Give it each of the save's versions with [`Engine::restore`] before anything else.
-    pub fn new(config: Config, restored: Option<&Cut>, announced: u64) -> Self {
-        let restored = restored.cloned().unwrap_or_default();
+    /// An engine that starts from nothing. It takes no cut for saves up to `announced`.
+    pub fn new(config: Config, announced: u64) -> Self {
+        Self::after(config, Cut::default(), announced)
+    }
+
+    fn after(config: Config, restored: Cut, announced: u64) -> Self {
         Self {
             reached: Reached::default(),
             versions: Versions::default(),
@@ -182,6 +184,21 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     pub fn is_idle(&self) -> bool {
         let working = self.has_work() || !self.schedule.running.is_empty() || self.schedule.side_jobs > 0;
         !working && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
+    }
+
+    /// What the engine knows of the node's status. The driver adds its walker's and [its links'](crate::link::Link::report)
+    /// part. A node is `starved` if it has a worker with nothing to do.
+    pub fn status(&self, starved: bool) -> Status {
+        Status {
+            counters: self.counters(),
+            walked: self.walked(),
+            prefix: self.prefix(),
+            idle: self.is_idle(),
+            waits_for: if starved { self.waits_for() } else { Vec::new() },
+            replay_bytes: self.replay_bytes(),
+            replay_broken: self.replay_is_broken(),
+            ..Status::default()
+        }
     }
 
     /// The counters that the engine knows. The driver adds traffic and time.

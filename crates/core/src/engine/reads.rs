@@ -37,8 +37,9 @@ pub(super) struct Reads {
     pub log: Vec<u8>,
     /// How long the log is once all walked reads are in it.
     walked: usize,
-    /// Up to this position, owners may have let go of values that an earlier incarnation had read.
-    forgotten: Position,
+    /// How far the node had walked in a save that held none of its tasks, if it starts without that save. Owners may
+    /// have let go of the values that it had read, so it gets those from their logs.
+    pub forgotten: Position,
     /// Children's wants of values that are not in the log yet, each with its offset.
     pub wanted: Vec<(Name, NodeId, u64)>,
 }
@@ -54,12 +55,6 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// where each is.
     pub fn reads(&self) -> &[u8] {
         &self.reads.log
-    }
-
-    /// The node had `walked` this far in a save that held none of its tasks, and starts without it. It gets the values
-    /// that it had read from their owners' logs.
-    pub fn forgot_save(&mut self, walked: Position) {
-        self.reads.forgotten = walked;
     }
 
     /// Takes in a read, which is `logged` if the restored save includes it.

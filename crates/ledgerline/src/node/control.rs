@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::{Counters, Mark, Order, Report, Status};
+use ledgerline_core::control::{Mark, Order, Report, Status};
 use ledgerline_wire::frame;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -135,32 +135,18 @@ impl Node {
     }
 
     fn status(&'static self) -> Status {
-        let status = self.change_links(|links| {
-            let (sent, received) = links.messages(self.launch.node);
+        let mut status = self.change_links(|links| {
             let state = self.lock();
-            let engine = &state.engine;
-            let walk_waits = state.walker_waits.is_some_and(|wait| !matches!(wait, Wait::Start | Wait::Go));
-            let starved = !engine.has_work() && state.sleeping_workers + usize::from(state.polling_worker) > 0;
-            Status {
-                probe: 0,
-                counters: Counters {
-                    transfers: links.transfers,
-                    transfer_bytes: links.transfer_bytes,
-                    ..engine.counters()
-                },
-                walked: engine.walked(),
-                prefix: engine.prefix(),
-                progress: Some(self.progress.load(Relaxed)).filter(|&millionths| millionths != u32::MAX),
-                idle: walk_waits && engine.is_idle() && links.are_quiet(),
-                sent,
-                received,
-                waits_for: if starved { engine.waits_for() } else { Vec::new() },
-                unreachable: links.unreachable(),
-                replay_bytes: engine.replay_bytes(),
-                replay_broken: engine.replay_is_broken(),
-            }
+            let starved = !state.engine.has_work() && state.sleeping_workers + usize::from(state.polling_worker) > 0;
+            let mut status = state.engine.status(starved);
+            status.idle &= state.walker_waits.is_some_and(|wait| !matches!(wait, Wait::Start | Wait::Go));
+            drop(state);
+            links.report(self.launch.node, &mut status);
+            status
         });
-        let (backup_bytes, busy_micros) = (self.keeper.backup_bytes(), self.busy_nanos.load(Relaxed) / 1000);
-        Status { counters: Counters { backup_bytes, busy_micros, ..status.counters }, ..status }
+        status.progress = Some(self.progress.load(Relaxed)).filter(|&millionths| millionths != u32::MAX);
+        status.counters.backup_bytes = self.keeper.backup_bytes();
+        status.counters.busy_micros = self.busy_nanos.load(Relaxed) / 1000;
+        status
     }
 }

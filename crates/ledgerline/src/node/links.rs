@@ -1,41 +1,27 @@
-//! This node's connections to its peers.
-//!
-//! A pair of nodes has one connection, opened on first use, or two if both dialled at once. A node writes to the
-//! first that it has and reads from all. When any of them breaks it closes them all, so the peer notices too, and
-//! both engines repeat whatever is still open.
+//! This node's sockets to its peers. Each peer's [`Link`] decides when they are opened, used and closed.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
-use ledgerline_core::control::{Peer, weigh};
+use ledgerline_core::control::{Peer, Status};
 use ledgerline_core::engine::{Message, Pin};
+use ledgerline_core::link::{Admission, Dial, Dialled, Link};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_wire::node::{Hello, Stream};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
-use smallvec::SmallVec;
 
 use super::codec::{Inbox, Outbox};
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the engine hears of what has arrived.
 const READS_A_TURN: usize = 4;
-/// A peer is reported as unreachable after this many failed dials in a row.
-const UNREACHABLE_AFTER: u32 = 2;
 
 /// What the engine has to hear, in order.
 pub(super) enum News {
     Message(NodeId, Message),
     Reset(NodeId),
-}
-
-/// A connection to open, on a thread of its own.
-#[derive(Clone, Copy)]
-pub(super) struct Dial {
-    pub peer: Peer,
-    pub after: Duration,
-    generation: u64,
 }
 
 struct Connection {
@@ -48,17 +34,8 @@ struct Connection {
 
 #[derive(Default)]
 struct Remote {
-    /// The newest incarnation heard of, from the coordinator or from the peer itself.
-    incarnation: Option<Incarnation>,
-    address: Option<std::net::SocketAddr>,
-    connections: SmallVec<[usize; 2]>,
+    link: Link,
     outbox: Outbox,
-    /// Counts resets, so that a dial from before one is ignored.
-    generation: u64,
-    dialling: bool,
-    failed_dials: u32,
-    sent: u64,
-    received: u64,
 }
 
 pub(super) struct Links {
@@ -72,8 +49,8 @@ pub(super) struct Links {
     /// Pins of versions that have been written, or dropped.
     pub done: Vec<Pin>,
     pub dials: Vec<Dial>,
-    pub transfers: u64,
-    pub transfer_bytes: u64,
+    transfers: u64,
+    transfer_bytes: u64,
 }
 
 impl Links {
@@ -94,15 +71,14 @@ impl Links {
 
     /// The coordinator says where a peer is.
     pub fn learn(&mut self, peer: Peer) {
-        if self.admit(peer.node, peer.incarnation) {
-            self.remotes[usize::from(peer.node)].address = Some(peer.address);
+        if self.admit(peer.node, peer.incarnation, Some(peer.address)) {
             self.write(peer.node);
         }
     }
 
     /// A peer has connected.
     pub fn accepted(&mut self, hello: Hello, stream: Stream) {
-        if self.admit(hello.node, hello.incarnation) {
+        if self.admit(hello.node, hello.incarnation, None) {
             self.add(hello.node, stream);
         }
     }
@@ -110,26 +86,17 @@ impl Links {
     /// A dial has ended.
     pub fn dialled(&mut self, dial: Dial, outcome: io::Result<Stream>) {
         let peer = dial.peer.node;
-        let remote = &mut self.remotes[usize::from(peer)];
-        if remote.generation != dial.generation {
-            return;
-        }
-        remote.dialling = false;
-        match outcome {
-            Ok(stream) => self.add(peer, stream),
-            Err(_) if remote.connections.is_empty() => {
-                remote.failed_dials += 1;
-                self.reset(peer);
-            }
-            Err(_) => {}
+        match (self.remotes[usize::from(peer)].link.dialled(dial, outcome.is_ok()), outcome) {
+            (Dialled::Use, Ok(stream)) => self.add(peer, stream),
+            (Dialled::Reset, _) => self.reset(peer),
+            _ => {}
         }
     }
 
     /// Queues a message. [`Links::write_queued`] sends it.
     pub fn queue(&mut self, peer: NodeId, message: Message, pin: Option<Pin>) {
         let remote = &mut self.remotes[usize::from(peer)];
-        // An answer belongs to the link that its want came on. The reader will ask again on the next.
-        if remote.connections.is_empty() && !matches!(message, Message::Want(..) | Message::Progress { .. }) {
+        if !remote.link.takes(&message) {
             return self.done.extend(pin);
         }
         if let Message::Have(_, buffer) = &message {
@@ -140,7 +107,6 @@ impl Links {
             self.unwritten.push(peer);
         }
         remote.outbox.push(message, pin, &mut self.done);
-        remote.sent += 1;
     }
 
     pub fn write_queued(&mut self) {
@@ -160,32 +126,23 @@ impl Links {
         }
     }
 
-    /// Whether nothing is waiting to be written, or to be told to the engine.
-    pub fn are_quiet(&self) -> bool {
-        self.news.is_empty() && self.remotes.iter().all(|remote| remote.outbox.is_empty())
-    }
-
-    /// The weighed counts of messages sent and received by node `me`, on links that have not been reset since.
-    pub fn messages(&self, me: NodeId) -> (u64, u64) {
-        (0..).zip(&self.remotes).fold((0, 0), |(sent, received), (peer, remote)| {
-            (sent.wrapping_add(weigh(me, peer, remote.sent)), received.wrapping_add(weigh(peer, me, remote.received)))
-        })
-    }
-
-    pub fn unreachable(&self) -> Vec<NodeId> {
-        let failing = |remote: &Remote| remote.failed_dials >= UNREACHABLE_AFTER && !remote.outbox.is_empty();
-        (0..).zip(&self.remotes).filter(|(_, remote)| failing(remote)).map(|(node, _)| node).collect()
+    /// Adds the links' part to the status of node `me`.
+    pub fn report(&self, me: NodeId, status: &mut Status) {
+        (status.counters.transfers, status.counters.transfer_bytes) = (self.transfers, self.transfer_bytes);
+        status.idle &= self.news.is_empty();
+        for (peer, remote) in (0..).zip(&self.remotes) {
+            remote.link.report(me, peer, !remote.outbox.is_empty(), status);
+        }
     }
 
     /// Says whether this incarnation is the peer's newest. A newer one than was known replaces the old.
-    fn admit(&mut self, peer: NodeId, incarnation: Incarnation) -> bool {
+    fn admit(&mut self, peer: NodeId, incarnation: Incarnation, address: Option<SocketAddr>) -> bool {
         let Some(remote) = self.remotes.get_mut(usize::from(peer)) else { return false };
-        let known = *remote.incarnation.get_or_insert(incarnation);
-        if incarnation > known {
-            (remote.incarnation, remote.address, remote.failed_dials) = (Some(incarnation), None, 0);
+        let admission = remote.link.admit(incarnation, address);
+        if admission == Admission::Newer {
             self.reset(peer);
         }
-        incarnation >= known
+        admission != Admission::Older
     }
 
     fn add(&mut self, peer: NodeId, stream: Stream) {
@@ -198,9 +155,7 @@ impl Links {
             return self.reset(peer);
         }
         entry.insert(Connection { peer, stream, inbox: Inbox::default(), backed_up: false });
-        let remote = &mut self.remotes[usize::from(peer)];
-        remote.connections.push(token);
-        remote.failed_dials = 0;
+        self.remotes[usize::from(peer)].link.connected(token);
         // TLS may already have read past the handshake, and epoll can't see that.
         self.ready(token, EventFlags::IN | EventFlags::OUT);
     }
@@ -209,7 +164,7 @@ impl Links {
         let Connection { peer, stream, inbox, .. } = &mut self.connections[token];
         let mut deliver = |message| {
             self.news.push(News::Message(*peer, message));
-            self.remotes[usize::from(*peer)].received += 1;
+            self.remotes[usize::from(*peer)].link.received();
         };
         // Epoll will name a plain socket again while it has more. What TLS has buffered must be drained now.
         let encrypted = stream.is_encrypted();
@@ -222,15 +177,9 @@ impl Links {
 
     fn write(&mut self, peer: NodeId) {
         let remote = &mut self.remotes[usize::from(peer)];
-        let Some(&token) = remote.connections.first() else {
-            if let (Some(incarnation), Some(address)) = (remote.incarnation, remote.address)
-                && !remote.outbox.is_empty()
-                && !std::mem::replace(&mut remote.dialling, true)
-            {
-                // After a reset, a short pause lets the peer finish closing its side.
-                let pause = if remote.generation == 0 { 0 } else { 4 << remote.failed_dials.min(7) };
-                let peer = Peer { node: peer, incarnation, address };
-                self.dials.push(Dial { peer, after: Duration::from_millis(pause), generation: remote.generation });
+        let Some(&token) = remote.link.connections().first() else {
+            if !remote.outbox.is_empty() {
+                self.dials.extend(remote.link.dial(peer));
             }
             return;
         };
@@ -249,16 +198,13 @@ impl Links {
 
     fn reset(&mut self, peer: NodeId) {
         let remote = &mut self.remotes[usize::from(peer)];
-        for token in remote.connections.drain(..) {
+        for token in remote.link.reset() {
             // A kernel may have forked a child that shares the socket, so closing it would not be enough.
             let connection = self.connections.remove(token);
             _ = epoll::delete(self.epoll, connection.stream.socket());
             _ = connection.stream.socket().shutdown(std::net::Shutdown::Both);
         }
         remote.outbox.clear(&mut self.done);
-        remote.generation += 1;
-        remote.dialling = false;
-        (remote.sent, remote.received) = (0, 0);
         self.news.push(News::Reset(peer));
     }
 }

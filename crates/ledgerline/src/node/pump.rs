@@ -16,12 +16,13 @@ use std::time::{Duration, Instant};
 
 use ledgerline_core::NodeId;
 use ledgerline_core::engine::{Message, Pin};
+use ledgerline_core::link::Dial;
 use ledgerline_wire::node::{self as wire, Identity, Purpose};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
-use super::links::{Dial, Links, News};
+use super::links::{Links, News};
 use super::{Node, PLENTY_READY, SMALL_STACK, UNKNOWN_TASK_TIME};
 
 /// While threads put off sending, the pump's thread looks this often, in case one is held up.

@@ -9,8 +9,7 @@ use std::time::Instant;
 
 use ledgerline_core::Rules;
 use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, LISTENER_FD, Launch, NODE_ENV, Report};
-use ledgerline_core::engine::{Config, Content};
-use ledgerline_core::manifest::Manifest;
+use ledgerline_core::engine::Config;
 use ledgerline_core::walk::Walk;
 use ledgerline_store::{Keeper, RestoreError, Spill};
 use ledgerline_wire::frame;
@@ -87,7 +86,7 @@ fn config(launch: &Launch) -> Config {
 impl Node {
     fn new(launch: Launch, agent: &'static Agent) -> io::Result<Self> {
         // Until the save is restored, the engine is an empty one that takes no cuts.
-        let engine = Engine::new(config(&launch), None, u64::MAX);
+        let engine = Engine::new(config(&launch), u64::MAX);
         let state = State {
             engine,
             walker_waits: None,
@@ -134,12 +133,10 @@ impl Node {
             }
         };
         let cut = manifest.as_ref().map(|manifest| &manifest.cut);
-        let mut engine = Engine::new(config(&self.launch), cut, start.announced);
-        match manifest.as_ref().map(|manifest| self.load_save(manifest, &mut engine)) {
-            Some(Ok(())) => {}
-            Some(Err(error)) => self.disk_failed("read the restored save", error),
-            None => engine.forgot_save(start.walked),
-        }
+        let load = |entry: &_| self.keeper.load(entry).map(Arc::new);
+        let spill = |buffer: &_| self.disk.spill.put(buffer).map(Arc::new);
+        let engine = Engine::resume(config(&self.launch), &start, manifest.as_deref(), load, spill)
+            .unwrap_or_else(|error| self.disk_failed("read the restored save", error));
         self.lock().engine = engine;
         self.open_links();
         for index in 0..settings.workers.max(1) + borrowed_workers {
@@ -147,20 +144,5 @@ impl Node {
         }
         self.agent.report(Report::Restored);
         (Walk::new(node, nodes, cut), Box::new(Walker::new(self, start.wait_for_go)))
-    }
-
-    /// Reads the whole save now, because a later commit deletes it.
-    fn load_save(&self, manifest: &Manifest, engine: &mut Engine) -> io::Result<()> {
-        // One tile's room stays free, for those that pass through memory on their way to the spill file.
-        let passing = manifest.entries.iter().map(|entry| u64::from(entry.bytes)).max().unwrap_or(0);
-        for entry in &manifest.entries {
-            let content = match entry.digest.map(|_| self.keeper.load(entry)).transpose()? {
-                None => Content::Stamp,
-                Some(buffer) if engine.has_room(u64::from(entry.bytes) + passing) => Content::Memory(Arc::new(buffer)),
-                Some(buffer) => Content::Spilled(Arc::new(self.disk.spill.put(&buffer)?)),
-            };
-            engine.restore(entry, content);
-        }
-        Ok(())
     }
 }

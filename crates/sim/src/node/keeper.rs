@@ -7,12 +7,12 @@ use ledgerline_core::control::{Peer, Report};
 use ledgerline_core::engine::{Content, Item, Pin};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId, TileId};
-use ledgerline_store::{Action, Caller, Copying, Draft, Duties, Exchange, Job};
-use ledgerline_store::{Request, Response, RestoreError, Restoring, Session, Step, Store, StoreError};
+use ledgerline_store::{Action, Caller, Copying, Duties, Exchange, Job};
+use ledgerline_store::{Request, Response, RestoreError, Restoring, Session, Step, Store, Writing};
 
 use super::tasks::{Spilled, copy};
 use super::{Input, Node};
-use crate::dice::{MS, SECOND};
+use crate::dice::{MS, Micros, SECOND};
 use crate::faults::Moment;
 use crate::net::{Conn, Packet, Purpose};
 use crate::world::{Event, World};
@@ -21,21 +21,19 @@ use crate::world::{Event, World};
 pub enum Chore {
     /// The writer takes its next step.
     Write,
-    /// The syncer seals the oldest written save.
-    Seal,
+    /// The syncer does the oldest thing that it has been given.
+    Sync,
     Copy(Job),
     Restore,
 }
 
 struct Save {
-    manifest: Manifest,
+    writing: Writing,
     items: VecDeque<(Item<Spilled>, Option<Pin>)>,
-    draft: Option<Draft>,
-    outcome: Result<(), StoreError>,
 }
 
-enum Write {
-    Save(Box<Save>),
+enum Sync {
+    Seal(Box<Writing>),
     Committed(SaveId),
     Abandoned(u64, u64),
 }
@@ -49,8 +47,8 @@ enum Talk {
 pub struct Keeper {
     pub store: Store,
     pub duties: Duties,
-    writes: VecDeque<Write>,
-    written: VecDeque<Save>,
+    writes: VecDeque<Save>,
+    syncs: VecDeque<Sync>,
     /// The jobs that have yet to start.
     jobs: Vec<Job>,
     /// The conversations that wait for an answer, with whom from.
@@ -63,8 +61,8 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(store: Store, me: Caller) -> Self {
-        let (writes, written, jobs, talks, sessions) = Default::default();
-        Self { store, duties: Duties::new(me), writes, written, jobs, talks, sessions, misses: 0, last_miss: None }
+        let (writes, syncs, jobs, talks, sessions) = Default::default();
+        Self { store, duties: Duties::new(me), writes, syncs, jobs, talks, sessions, misses: 0, last_miss: None }
     }
 
     pub fn uses(&self, conn: Conn) -> bool {
@@ -76,7 +74,7 @@ impl Node {
     pub(super) fn keep(&mut self, world: &mut World, chore: Chore) {
         match chore {
             Chore::Write => self.write(world),
-            Chore::Seal => self.seal(world),
+            Chore::Sync => self.sync(world),
             Chore::Copy(job) if self.keeper.jobs.contains(&job) => {
                 self.keeper.jobs.retain(|other| *other != job);
                 self.converse(world, Talk::Copy(job, Copying::new(job.save, job.to)), None);
@@ -87,78 +85,74 @@ impl Node {
     }
 
     pub(super) fn save(&mut self, world: &mut World, number: u64, cut: Cut, items: Vec<(Item<Spilled>, Option<Pin>)>) {
-        let (save, disks) = (SaveId { epoch: self.me.epoch, number }, self.keeper.duties.begin(number));
-        let manifest = Manifest { save, node: self.me.node, disks, cut, entries: Vec::new() };
-        self.queue(world, Write::Save(Box::new(Save { manifest, items: items.into(), draft: None, outcome: Ok(()) })));
+        let writing = Writing::new(&self.keeper.store, self.keeper.duties.begin(number, cut));
+        self.keeper.writes.push_back(Save { writing, items: items.into() });
+        if self.keeper.writes.len() == 1 {
+            world.later(self.pid, world.plan.disk, Input::Keeper(Chore::Write));
+        }
         self.do_duties(world);
     }
 
     pub(super) fn committed(&mut self, world: &mut World, save: SaveId) {
         self.keeper.duties.committed(save);
-        self.queue(world, Write::Committed(save));
+        self.sync_later(world, Sync::Committed(save));
     }
 
     pub(super) fn abandoned(&mut self, world: &mut World, after: u64, before: u64) {
         self.keeper.duties.abandoned(after, before);
-        self.queue(world, Write::Abandoned(after, before));
+        self.sync_later(world, Sync::Abandoned(after, before));
     }
 
-    fn queue(&mut self, world: &mut World, write: Write) {
-        self.keeper.writes.push_back(write);
-        if self.keeper.writes.len() == 1 {
-            world.later(self.pid, world.plan.disk, Input::Keeper(Chore::Write));
-        }
+    fn sync_later(&mut self, world: &mut World, sync: Sync) {
+        self.keeper.syncs.push_back(sync);
+        world.later(self.pid, world.plan.disk, Input::Keeper(Chore::Sync));
     }
 
     fn write(&mut self, world: &mut World) {
-        match self.keeper.writes.pop_front() {
-            Some(Write::Committed(save)) => self.keeper.store.committed(save),
-            Some(Write::Abandoned(after, before)) => self.keeper.store.abandoned(after, before),
-            Some(Write::Save(mut save)) => {
-                (0..world.dice.pick(&[1, 4, 20])).for_each(|_| self.write_item(&mut save));
-                if save.items.is_empty() {
-                    self.keeper.written.push_back(*save);
-                    world.later(self.pid, world.plan.disk, Input::Keeper(Chore::Seal));
-                } else {
-                    self.keeper.writes.push_front(Write::Save(save));
-                }
-            }
-            None => {}
+        let Some(mut save) = self.keeper.writes.pop_front() else { return };
+        (0..world.dice.pick(&[1, 4, 20])).for_each(|_| self.write_item(&mut save));
+        if save.items.is_empty() {
+            self.sync_later(world, Sync::Seal(Box::new(save.writing)));
+        } else {
+            self.keeper.writes.push_front(save);
         }
         if !self.keeper.writes.is_empty() {
             world.later(self.pid, world.plan.disk, Input::Keeper(Chore::Write));
         }
     }
 
-    fn write_item(&mut self, save: &mut Save) {
-        let draft = save.draft.get_or_insert_with(|| self.keeper.store.draft());
-        let Some((Item { name, stamp, bytes, content }, pin)) = save.items.pop_front() else { return };
+    fn write_item(&mut self, Save { writing, items }: &mut Save) {
+        let Some((Item { name, stamp, bytes, content }, pin)) = items.pop_front() else { return };
         // The simulator has no spill file, so what is spilled reaches the store as bytes in memory.
         let content = match content {
             Content::Stamp => Content::Stamp,
             Content::Memory(buffer) => Content::Memory(buffer),
             Content::Spilled(place) => Content::Memory(Arc::new(copy(&place))),
         };
-        let item = Item { name, stamp, bytes, content };
-        if save.outcome.is_ok() && self.keeper.duties.is_writing(save.manifest.save.number) {
-            save.outcome = draft.put(item).map(|entry| save.manifest.entries.push(entry));
-        } else {
-            drop(item);
-        }
+        let wanted = self.keeper.duties.is_writing(writing.manifest().save.number);
+        writing.put(Item { name, stamp, bytes, content }, wanted);
         if let (Some(pin), Some(tasks)) = (pin, &mut self.tasks) {
             tasks.engine.release(pin);
         }
     }
 
-    fn seal(&mut self, world: &mut World) {
-        let Some(Save { manifest, draft: Some(draft), outcome, .. }) = self.keeper.written.pop_front() else { return };
-        let (SaveId { epoch, number }, manifest) = (manifest.save, Arc::new(manifest));
-        if self.keeper.duties.is_writing(number) {
-            if outcome.is_ok() {
-                world.ledger.manifests.insert((epoch, number, self.me.node), manifest.clone());
+    fn sync(&mut self, world: &mut World) {
+        let Keeper { store, duties, syncs, .. } = &mut self.keeper;
+        match syncs.pop_front() {
+            Some(Sync::Committed(save)) => store.committed(save),
+            Some(Sync::Abandoned(after, before)) => store.abandoned(after, before),
+            Some(Sync::Seal(writing)) => {
+                let save = writing.manifest().save;
+                let sealed = writing.seal(store, duties.is_writing(save.number));
+                duties.written(save.number, sealed);
+                // Even a seal that fails may have filed the manifest.
+                let filed = store.manifest(self.me.node, save);
+                world
+                    .ledger
+                    .manifests
+                    .extend(filed.map(|manifest| ((save.epoch, save.number, self.me.node), manifest)));
             }
-            let sealed = outcome.and_then(|()| self.keeper.store.seal(draft, manifest.clone()));
-            self.keeper.duties.written(number, sealed.map(|()| &*manifest));
+            None => {}
         }
     }
 
@@ -167,7 +161,7 @@ impl Node {
             match action {
                 Action::Copy(job) => {
                     self.keeper.jobs.push(job);
-                    let pause = if job.failures == 0 { world.plan.disk } else { (50 * MS) << job.failures.min(5) };
+                    let pause = world.plan.disk + job.delay().as_micros() as Micros;
                     world.later(self.pid, pause, Input::Keeper(Chore::Copy(job)));
                 }
                 Action::Cancel(job) => {
@@ -281,7 +275,7 @@ impl Node {
     }
 
     pub(super) fn accept_saves(&mut self, world: &mut World, conn: Conn, caller: Caller) {
-        if self.is_fenced(world, caller) {
+        if caller.epoch != self.me.epoch {
             world.tally.note("zombies refused");
             return world.close(conn, self.pid);
         }
@@ -295,11 +289,16 @@ impl Node {
         }
     }
 
-    /// Ends this node's conversations with a peer's older incarnations. The store itself refuses their writes.
-    pub(super) fn fence(&mut self, world: &mut World, peer: Peer) {
+    /// Ends this node's conversations with a peer that has `moved`. The store itself refuses the old one's writes.
+    pub(super) fn fence(&mut self, world: &mut World, peer: Peer, moved: bool) {
         self.keeper.store.fence(peer.node, peer.incarnation);
-        let stale: Vec<Conn> =
-            self.keeper.talks.iter().filter(|(_, (node, _))| *node == peer.node).map(|(&conn, _)| conn).collect();
+        let stale: Vec<Conn> = self
+            .keeper
+            .talks
+            .iter()
+            .filter(|(_, (node, _))| moved && *node == peer.node)
+            .map(|(&conn, _)| conn)
+            .collect();
         for conn in stale {
             world.close(conn, self.pid);
             self.answered(world, conn, None);

@@ -5,15 +5,17 @@ mod keeper;
 mod links;
 mod tasks;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use keeper::Keeper;
 use ledgerline_coordinator::Instance;
-use ledgerline_core::control::{Order, Peer, Report, Start, Status, weigh};
-use ledgerline_core::{Name, NodeId, Rule};
+use ledgerline_core::Name;
+use ledgerline_core::control::{Order, Peer, Report, Start, Status};
+use ledgerline_core::link::Dial;
 use ledgerline_store::{Caller, MemFs, Store};
-use links::Link;
+use links::Remote;
 use tasks::{Done, Tasks};
 
 use crate::dice::{MS, Micros};
@@ -46,7 +48,8 @@ pub struct Node {
     /// How many times slower than usual it is.
     sloth: u64,
     peers: Vec<Option<Peer>>,
-    links: Vec<Link>,
+    remotes: Vec<Remote>,
+    dials: BTreeMap<Conn, Dial>,
     keeper: Keeper,
     start: Option<Start>,
     go: bool,
@@ -81,7 +84,8 @@ impl Node {
             borrowed_workers,
             sloth: world.dice.pick(&[1, 1, 1, 4]),
             peers: vec![None; world.program.nodes.into()],
-            links: (0..world.program.nodes).map(|_| Link::default()).collect(),
+            remotes: (0..world.program.nodes).map(|_| Remote::default()).collect(),
+            dials: BTreeMap::new(),
             keeper: Keeper::new(store, me),
             start: None,
             go: false,
@@ -125,7 +129,7 @@ impl Node {
             Input::Keeper(chore) => self.keep(world, chore),
             input if self.tasks.is_none() => self.early.push(input),
             Input::Packet(conn, Packet::Hello(caller, Purpose::Tiles)) => self.accept_tiles(world, conn, caller),
-            Input::Packet(conn, Packet::Welcome) => self.welcomed(world, conn),
+            Input::Packet(conn, Packet::Welcome) => self.dialled(world, conn, true),
             Input::Packet(conn, Packet::Tiles(message)) => self.receive(world, conn, message),
             Input::Packet(conn, Packet::Closed) | Input::Broken(conn) => self.link_broke(world, conn),
             Input::Walk => self.walk(world),
@@ -164,24 +168,15 @@ impl Node {
 
     /// Takes note of where a node is, and cuts its older incarnations off.
     fn meet(&mut self, world: &mut World, peer: Peer) {
-        let known = &mut self.peers[usize::from(peer.node)];
-        if known.is_some_and(|known| known.incarnation >= peer.incarnation) {
-            return;
-        }
-        *known = Some(peer);
-        if peer.node == self.me.node {
-            self.exited |= peer.incarnation > self.me.incarnation && world.rules.on(Rule::Fencing);
-        } else {
-            self.fence(world, peer);
-            self.admit(world, peer.node, peer.incarnation);
+        let admission = self.remotes[usize::from(peer.node)].link.admit(peer.incarnation, Some(peer.address));
+        if self.admit(world, peer.node, admission) {
             self.write_queued(world, peer.node);
         }
-    }
-
-    /// Whether the handshake of `caller` is refused.
-    fn is_fenced(&self, world: &World, caller: Caller) -> bool {
-        let replaced = self.peers[usize::from(caller.node)].is_some_and(|peer| peer.incarnation > caller.incarnation);
-        caller.epoch != self.me.epoch || replaced && world.rules.on(Rule::Fencing)
+        let known = &mut self.peers[usize::from(peer.node)];
+        if known.is_none_or(|known| known.incarnation <= peer.incarnation) {
+            let moved = known.replace(peer).is_some_and(|known| known.incarnation < peer.incarnation);
+            self.fence(world, peer, moved);
+        }
     }
 
     fn report(&self, world: &mut World, report: Report) {
@@ -191,11 +186,8 @@ impl Node {
     fn report_status(&mut self, world: &mut World, always: bool) {
         let mut status = self.tasks.as_ref().map(|tasks| tasks.status(self.go)).unwrap_or_default();
         status.probe = self.probe;
-        status.idle &= self.links.iter().all(Link::is_quiet);
-        for (node, link) in (0 as NodeId..).zip(&self.links) {
-            status.sent = status.sent.wrapping_add(weigh(self.me.node, node, link.sent));
-            status.received = status.received.wrapping_add(weigh(node, self.me.node, link.received));
-            status.unreachable.extend(link.is_unreachable().then_some(node));
+        for (peer, remote) in (0..).zip(&self.remotes) {
+            remote.link.report(self.me.node, peer, !remote.queued.is_empty(), &mut status);
         }
         if always || status != self.reported {
             self.reported = status.clone();

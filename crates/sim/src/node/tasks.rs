@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use ledgerline_core::control::{Mark, Report, Status};
-use ledgerline_core::engine::{self, Action, Content, Engine, Message, Pin, Ticket, Work};
+use ledgerline_core::engine::{self, Action, Engine, Message, Pin, Ticket, Work};
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::walk::{self, Batch, Group, Walk};
@@ -72,16 +72,8 @@ impl Tasks {
             Walker::Reading(range) => engine.reads().len() < range.end,
             walker => *walker != Walker::Walking,
         };
-        Status {
-            counters: engine.counters(),
-            walked: engine.walked(),
-            prefix: engine.prefix(),
-            idle: walker_waits && engine.is_idle(),
-            waits_for: if self.busy_workers == 0 { engine.waits_for() } else { Vec::new() },
-            replay_bytes: engine.replay_bytes(),
-            replay_broken: engine.replay_is_broken(),
-            ..Status::default()
-        }
+        let status = engine.status(self.busy_workers == 0);
+        Status { idle: status.idle && walker_waits, ..status }
     }
 
     pub fn receive(&mut self, world: &mut World, peer: NodeId, message: Message) {
@@ -174,29 +166,25 @@ impl Node {
     /// The save is whole on the node's own disk, if there is one: loads it, and starts to walk.
     pub(super) fn begin(&mut self, world: &mut World, manifest: Option<&Manifest>) {
         let (me, cut) = (self.me.node, manifest.map(|manifest| &manifest.cut));
-        let announced = self.start.as_ref().map_or(0, |start| start.announced);
+        let start = self.start.as_ref().expect("a node begins on its order to start");
+        let mut buffers = Vec::new();
+        let load =
+            |entry: &_| self.keeper.store.load(entry).map(Arc::new).inspect(|it| buffers.push(Arc::downgrade(it)));
+        let config = engine::Config { me, ..world.plan.engine.clone() };
+        let engine = match Engine::resume(config, start, manifest, load, |buffer| Ok(Rc::new(copy(buffer)))) {
+            Ok(engine) => engine,
+            Err(error) => return self.give_up(world, error.to_string()),
+        };
         let mut tasks = Tasks {
-            engine: Engine::new(engine::Config { me, ..world.plan.engine.clone() }, cut, announced),
+            engine,
             walk: Walk::new(me, world.program.nodes, cut),
             batch: Batch::default(),
             walker: Walker::Walking,
             busy_workers: 0,
             results: Vec::new(),
-            buffers: Vec::new(),
+            buffers,
             receive_bound: world.plan.engine.receive_buffer.max(world.program.largest_remote_inputs(me)),
         };
-        if let (None, Some(start)) = (manifest, &self.start) {
-            tasks.engine.forgot_save(start.walked);
-        }
-        for entry in manifest.iter().flat_map(|manifest| &manifest.entries) {
-            let content = match entry.digest.map(|_| self.keeper.store.load(entry)) {
-                None => Content::Stamp,
-                Some(Ok(buffer)) if tasks.engine.has_room(entry.bytes.into()) => Content::Memory(tasks.watch(buffer)),
-                Some(Ok(buffer)) => Content::Spilled(Rc::new(buffer)),
-                Some(Err(error)) => return self.give_up(world, error.to_string()),
-            };
-            tasks.engine.restore(entry, content);
-        }
         if self.go {
             world.later(self.pid, world.plan.walk, Input::Walk);
         } else {

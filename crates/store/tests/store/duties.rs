@@ -18,8 +18,8 @@ fn restore(duties: &mut Duties, number: u64) {
 }
 
 fn write(duties: &mut Duties, number: u64) {
-    duties.begin(number);
-    duties.written(number, Ok(&manifest(id(number), Vec::new())));
+    duties.begin(number, Default::default());
+    duties.written(number, Ok(manifest(id(number), Vec::new())));
 }
 
 fn jobs<const N: usize>(duties: &mut Duties) -> [Job; N] {
@@ -47,9 +47,9 @@ fn a_superseded_copy_is_cancelled_and_its_late_success_counts_for_nothing() {
     let mut duties = duties(&[1]);
     write(&mut duties, 1);
     let [old] = jobs(&mut duties);
-    duties.begin(2);
+    duties.begin(2, Default::default());
     assert_eq!(duties.poll(), [Action::Cancel(old)]);
-    duties.written(2, Ok(&manifest(id(2), Vec::new())));
+    duties.written(2, Ok(manifest(id(2), Vec::new())));
     let [new] = jobs(&mut duties);
     duties.copied(old, Ok(()));
     assert_eq!(duties.poll(), []);
@@ -92,7 +92,7 @@ fn damage_on_the_own_disk_fails_the_save_and_starts_a_repair() {
     let mut duties = duties(&[1]);
     restore(&mut duties, 3);
     let [_] = jobs(&mut duties);
-    duties.begin(4);
+    duties.begin(4, Default::default());
     duties.written(4, Err(StoreError::Damaged));
     let failed = Report::SaveFailed { save: 4, disk: OWNER, error: StoreError::Damaged.to_string() };
     assert_eq!(duties.poll(), [Action::Repair(id(3), vec![1, 2]), Action::Report(failed)]);
