@@ -13,11 +13,14 @@ use crate::{Cause, Coordinator, MachineId, Outcome, Time};
 /// The wait before the first new try. It doubles after each one that found no other folder to look in.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 struct Lack {
     tiles: Vec<String>,
     all_answered: bool,
     /// The folders that have been tried since the node began to lack its save.
     tried: BTreeSet<(NodeId, MachineId)>,
+    /// Whether a holder was silent in one of those tries, so that its folder may yet have the save.
+    met_silence: bool,
 }
 
 #[derive(Default)]
@@ -34,7 +37,7 @@ impl Stall {
     }
 
     pub fn forget_tries(&mut self) {
-        self.lacks.values_mut().for_each(|lack| lack.tried.clear());
+        self.lacks.values_mut().for_each(|lack| (lack.tried, lack.met_silence) = Default::default());
     }
 
     pub fn lacks(&self, node: NodeId) -> bool {
@@ -45,12 +48,12 @@ impl Stall {
 impl Coordinator {
     pub(crate) fn missing(&mut self, node: NodeId, tiles: Vec<String>, all_answered: bool) {
         self.nodes.edit(node, |life| life.phase = Phase::Missing);
-        let mut tried = self.stall.lacks.remove(&node).map(|lack| lack.tried).unwrap_or_default();
+        let Lack { mut tried, met_silence, .. } = self.stall.lacks.remove(&node).unwrap_or_default();
         // A holder that has restarted since may not have been asked, in either of its folders.
         let asked = self.nodes[node].holders.iter().filter(|&&holder| self.is_current(holder));
         let disks = asked.map(|holder| holder.node).chain([node]);
         tried.extend(disks.filter_map(|disk| Some((disk, self.seat(disk).machine?))));
-        self.stall.lacks.insert(node, Lack { tiles, all_answered, tried });
+        self.stall.lacks.insert(node, Lack { tiles, all_answered, tried, met_silence: met_silence || !all_answered });
     }
 
     /// A machine has returned, perhaps with a missing disk.
@@ -86,7 +89,8 @@ impl Coordinator {
         let retry = !homeless && (timed_out || self.due(retry_at));
         // While a holder is silent, the likeliest cure is a moment's wait.
         let waiting_is_vain = !homeless && self.stall.lacks.values().any(|lack| lack.all_answered);
-        if (retry || waiting_is_vain) && self.try_other_folders() || waiting_is_vain && self.doubt_save() {
+        let is_gone = !homeless && self.stall.lacks.values().any(|lack| lack.all_answered && !lack.met_silence);
+        if (retry || waiting_is_vain) && self.try_other_folders() || is_gone && self.doubt_save() {
             return;
         }
         if timed_out {
