@@ -130,8 +130,9 @@ fn narrow_runs_on_a_large_cluster_cost_the_leader_a_few_frames_for_each_machine(
     let (began, saved, frames) = (load("seconds"), saves().sum::<f64>(), load("frames_in"));
     wait_for("more saves", || (saves().sum::<f64>() >= saved + 20.0).then_some(()));
     let (frames, saves, seconds) = (load("frames_in") - frames, saves().sum::<f64>() - saved, load("seconds") - began);
-    // A machine's 8 nodes report 80 times a second. A slow test only raises this bound.
-    assert!(frames <= 2.0 * (4.0 * seconds + saves + 8.0), "{frames} frames in {seconds} s and {saves} saves");
+    // A machine's 8 nodes report 80 times a second, and twice for each save: that it is written, and that they
+    // know of its commit. A slow test only raises this bound.
+    assert!(frames <= 2.0 * (4.0 * seconds + 2.0 * saves + 8.0), "{frames} frames in {seconds} s and {saves} saves");
 }
 
 #[test]
