@@ -29,6 +29,8 @@ pub(crate) struct Stall {
     since: Option<Time>,
     retry_at: Option<Time>,
     retries: u32,
+    /// Whether the search that follows the time-out has begun.
+    searched_last: bool,
 }
 
 impl Stall {
@@ -93,7 +95,13 @@ impl Coordinator {
         if (retry || waiting_is_vain) && self.try_other_folders() || is_gone && self.doubt_save() {
             return;
         }
-        if timed_out {
+        let has_left_folders = || self.history.iter().any(|history| history.folders.len() > 1);
+        if timed_out && !self.stall.lacks.is_empty() && !self.stall.searched_last && has_left_folders() {
+            // A node keeps asking the folders in use, but one of the others may have been put back unseen.
+            self.log("searching all folders once more before giving up".into());
+            self.stall.searched_last = true;
+            self.retry_in_place();
+        } else if timed_out {
             self.give_up();
         } else if retry {
             self.retry_in_place();

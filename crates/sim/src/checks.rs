@@ -37,6 +37,8 @@ pub struct Ledger {
     last_committed: Option<(SaveId, u64)>,
     /// The highest `tasks_saved` in any record, even one that the registry has forgotten.
     confirmed: u64,
+    /// A fault can also bring a copy back. One that does so in the middle of the last search may be missed.
+    destroyed_at_last_search: bool,
     /// The disks of each owner when its save was last called saved. They may not be those that its manifest names.
     copies: BTreeMap<(u64, u64, NodeId), Vec<NodeId>>,
 }
@@ -267,9 +269,12 @@ impl World {
     }
 
     /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
+    /// And its last search for a missing save must find whatever the disks hold by then.
     pub fn check_log(&mut self, line: &str) {
         if line.starts_with("all nodes are idle") {
             self.violation(format!("deadlock: {line}"));
+        } else if line.starts_with("searching all folders once more") {
+            self.ledger.destroyed_at_last_search = self.is_destroyed();
         }
     }
 
@@ -289,7 +294,7 @@ impl World {
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),
             Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }
-                if !missing_tiles.is_empty() && self.is_destroyed() =>
+                if !missing_tiles.is_empty() && (self.ledger.destroyed_at_last_search || self.is_destroyed()) =>
             {
                 return self.tally.note("runs stopped with every copy destroyed");
             }
