@@ -67,10 +67,15 @@ mod tests {
         let cut = Cut { reads: vec![7], ..Cut::default() };
         let lent = Arc::new(Manifest { save, node: 2, disks: Vec::new(), cut, entries: Vec::new() });
         let (mut borrowing, mut asked) = (Borrowing::new(save, (1..=6).collect()), Vec::new());
-        while let Step::Send(node, _) = borrowing.poll(&store) {
-            asked.push(node);
-            borrowing.answer(&store, (node == 2).then(|| Response::Manifest(Some(lent.clone()))));
-        }
-        assert_eq!((asked, borrowing.longest), (vec![6, 5, 4, 3, 2], vec![7]));
+        let log = loop {
+            match borrowing.poll(&store) {
+                Step::Send(node, _) => asked.push(node),
+                Step::Wait(node) => {
+                    borrowing.answer(&store, (node == 2).then(|| Response::Manifest(Some(lent.clone()))))
+                }
+                Step::Done(log) => break log,
+            }
+        };
+        assert_eq!((asked, log), (vec![6, 5, 4, 3, 2], vec![7]));
     }
 }
