@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytemuck::Pod;
 use foldhash::HashMap;
@@ -81,12 +81,39 @@ const FIRST_CREDIT: Duration = Duration::from_micros(100);
 /// A rerun also allocates, copies and compares the outputs: about this many nanoseconds a byte.
 const AUDIT_NANOS_PER_BYTE: f64 = 0.3;
 
+/// The audit of a task this long holds up the nodes that wait for it.
+const NOTICED: Duration = Duration::from_micros(200);
+
 /// What a thread knows of one kernel.
+#[derive(Default)]
 struct Record {
     /// A slowly falling maximum of its recent times.
     recent: Duration,
     /// Seconds that its audits may still take. Each kernel earns its own, so a rare one is not crowded out.
     credit: f64,
+    /// What it has earned since `paid_in`.
+    unpaid: f64,
+    /// The clock's second when it was last paid, once it has been audited.
+    paid_in: Option<u64>,
+}
+
+impl Record {
+    /// Takes in a task that was not audited.
+    ///
+    /// Long tasks are paid when the clock's second turns, so all nodes audit at the same moment. Nodes that wait for
+    /// each other then lose the audit's share once, and not once for each node.
+    fn earn(&mut self, took: Duration, share: f64) {
+        self.recent = took.max(self.recent - self.recent / 4);
+        self.unpaid += took.as_secs_f64() * share;
+        let is_due = |paid_in: &mut u64| std::mem::replace(paid_in, clock_second()) != *paid_in;
+        if took < NOTICED || self.paid_in.as_mut().is_none_or(is_due) {
+            self.credit += std::mem::take(&mut self.unpaid);
+        }
+    }
+}
+
+fn clock_second() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
 }
 
 /// Runs kernels on the thread that made it.
@@ -141,7 +168,7 @@ impl Runner {
             Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
         };
         let took = began.elapsed();
-        let first = || Record { recent: Duration::ZERO, credit: FIRST_CREDIT.as_secs_f64() };
+        let first = || Record { credit: FIRST_CREDIT.as_secs_f64(), ..Record::default() };
         let record = self.records.entry(kernel.name).or_insert_with(first);
         if due && !audited {
             // Without this charge a kernel whose copies cost more than foreseen would be copied at every task.
@@ -149,9 +176,9 @@ impl Runner {
         }
         if audited {
             record.credit -= took.saturating_sub(record.recent).max(took / 2).as_secs_f64();
+            record.paid_in.get_or_insert_with(clock_second);
         } else {
-            record.credit += took.as_secs_f64() * self.audit;
-            record.recent = took.max(record.recent - record.recent / 4);
+            record.earn(took, self.audit);
         }
         Ok((outputs, took))
     }
