@@ -90,11 +90,16 @@ fn within(name: &str, value: f64, least: f64, most: f64) -> Result<()> {
 fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
     const LARGEST: (usize, usize) = (256, 512);
     const FEWEST_ROWS: usize = 64;
+    const FEWEST_ROWS_IN_32: usize = 56;
     let (down, across) = (rows.div_ceil(LARGEST.0), cols.div_ceil(LARGEST.1));
     if down * across >= 128 {
         return LARGEST;
     }
     let even = (down..down + 16).find(|down| (down * across).is_multiple_of(16)).unwrap_or(down);
+    // Twice as many have a tenth more halo to compute, and keep 32 threads busy.
+    if even * across == 16 && rows.div_ceil(2 * even) >= FEWEST_ROWS_IN_32 {
+        return (rows.div_ceil(2 * even), cols.div_ceil(across));
+    }
     (rows.div_ceil(even).max(FEWEST_ROWS), cols.div_ceil(across))
 }
 
