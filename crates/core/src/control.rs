@@ -59,12 +59,34 @@ pub struct Launch {
     pub dir: PathBuf,
     /// A folder that all nodes share, into which exported bytes go straight. Without one they go into the part file.
     pub staging: Option<PathBuf>,
-    /// Whether the machine has a core for every worker, so that an idle one may poll for a moment before it sleeps.
-    pub spin: bool,
+    /// How much room the node's threads have.
+    pub cores: Cores,
     /// Extra workers, for a restarted node to use until the next save commits.
     pub borrowed_workers: u32,
     /// How to work.
     pub settings: Settings,
+}
+
+/// How a machine's cores compare with its nodes' threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cores {
+    /// Workers share cores, so an idle one sleeps at once.
+    Shared,
+    /// Every worker has a core, and an idle one polls for a moment. There may be one for the sockets too.
+    Spare,
+    /// Every worker has a core, and there is none for the sockets.
+    Taken,
+}
+
+impl Cores {
+    /// For `nodes` nodes of `workers` workers each, which have `cores` cores to themselves.
+    pub fn of(cores: u32, nodes: u32, workers: u32) -> Self {
+        match (cores / nodes).checked_sub(workers) {
+            None => Self::Shared,
+            Some(0) => Self::Taken,
+            Some(_) => Self::Spare,
+        }
+    }
 }
 
 /// Where a node is.

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::PART_FILE;
+use ledgerline_core::control::{Cores, PART_FILE};
 use ledgerline_files::{about, create_durably};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -229,10 +229,11 @@ impl Runs {
                 create_durably(&dir).map_err(about(&dir))?;
                 let (exec, pins) = spec.package.lay_out(&dir.join("files"), &agent.store)?;
                 // An agent that offers other than its machine's cores shares them with something.
-                let spin = agent.config.size.cores == Size::of_this_machine().cores;
+                let has_machine = agent.config.size.cores == Size::of_this_machine().cores;
+                let cores = if has_machine { Cores::Spare } else { Cores::Shared };
                 let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
                 let silence = agent.config.policy.silence;
-                Ok(Arc::new(Setup { exec, pins, logs, staging: None, secret, nodes, spin, settings, silence }))
+                Ok(Arc::new(Setup { exec, pins, logs, staging: None, secret, nodes, cores, settings, silence }))
             })
             .await
         };

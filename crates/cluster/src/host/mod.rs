@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, Shared};
 use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Order, Report, Settings};
+use ledgerline_core::control::{Cores, Order, Report, Settings};
 use ledgerline_wire::frame;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -37,7 +37,7 @@ pub(crate) struct Setup {
     pub staging: Option<PathBuf>,
     pub secret: [u8; 32],
     pub nodes: NodeId,
-    pub spin: bool,
+    pub cores: Cores,
     pub settings: Settings,
     /// How long a node may stay stopped before it is killed.
     pub silence: Duration,

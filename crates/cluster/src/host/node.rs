@@ -166,7 +166,7 @@ impl Node {
             incarnation,
             dir: self.dir.clone(),
             staging: setup.staging.clone(),
-            spin: setup.spin,
+            cores: setup.cores,
             borrowed_workers: self.borrowed_workers,
             settings: setup.settings.clone(),
         }

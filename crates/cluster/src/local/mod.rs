@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
-use ledgerline_core::control::PART_FILE;
+use ledgerline_core::control::{Cores, PART_FILE};
 use ledgerline_files::{about, create_durably};
 use ledgerline_results::{self as results, Folder, Report};
 use tokio::io::AsyncWriteExt;
@@ -133,7 +133,7 @@ impl Launcher {
             staging: Some(out.staging().into()),
             secret: random(),
             nodes: plan.nodes,
-            spin: nodes.saturating_mul(settings.workers) <= size.cores,
+            cores: Cores::of(size.cores, nodes, settings.workers),
             settings,
             silence: request.silence,
         };

@@ -137,7 +137,7 @@ impl Node {
     fn status(&'static self) -> Status {
         let mut status = self.change_links(|links| {
             let state = self.lock();
-            let starved = !state.engine.has_work() && state.sleeping_workers + usize::from(state.polling_worker) > 0;
+            let starved = !state.engine.has_work() && state.sleeping_workers.len() + state.polling_workers > 0;
             let mut status = state.engine.status(starved);
             status.idle &= state.walker_waits.is_some_and(|wait| !matches!(wait, Wait::Start | Wait::Go));
             drop(state);

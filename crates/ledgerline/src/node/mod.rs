@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::{Launch, Report};
+use ledgerline_core::control::{Cores, Launch, Report};
 use ledgerline_core::engine::{Action, Fault};
 use ledgerline_core::walk::Batch;
 use ledgerline_core::{TileId, job::Writer};
@@ -63,7 +63,8 @@ struct Node {
     /// What the walk has found and the engine has yet to take in.
     batch: Mutex<Batch<Kernel>>,
     state: Mutex<State>,
-    wake_worker: Condvar,
+    /// One for each worker.
+    wake_workers: Vec<Condvar>,
     wake_walker: Condvar,
     /// Makes the walker's waits. Python's lets go of the GIL, which the kernels that it waits for need.
     wait_wrapper: OnceLock<WaitWrapper>,
@@ -84,9 +85,10 @@ struct State {
     engine: Engine,
     /// What the walker sleeps for, if it does.
     walker_waits: Option<Wait>,
-    sleeping_workers: usize,
-    /// Whether a worker is polling, and so will notice new work by itself.
-    polling_worker: bool,
+    /// The last to fall asleep is woken first: its core is the likeliest to be awake, with the tiles in its cache.
+    sleeping_workers: Vec<u32>,
+    /// How many workers are polling, and so will notice new work by themselves.
+    polling_workers: usize,
     awake_workers: usize,
     /// Whether the walker waits for a worker to take in its batch.
     batch_offered: bool,
@@ -149,7 +151,7 @@ impl Node {
             return state;
         }
         let began = Instant::now();
-        while self.launch.spin && began.elapsed() < LOCK_SPIN {
+        while self.launch.cores != Cores::Shared && began.elapsed() < LOCK_SPIN {
             if !self.state.is_locked()
                 && let Some(state) = self.state.try_lock()
             {
@@ -187,12 +189,12 @@ impl Node {
         if self.has_work.load(Relaxed) != has_work {
             self.has_work.store(has_work, Relaxed);
         }
-        if has_work && state.sleeping_workers > 0 && !state.polling_worker {
+        if has_work && !state.sleeping_workers.is_empty() && state.polling_workers == 0 {
             if state.awake_workers >= state.useful_workers() {
                 // The pump's thread will see if the tasks have turned long.
                 self.pump.remind();
-            } else if self.wake_worker.notify_one() {
-                state.sleeping_workers -= 1;
+            } else if let Some(worker) = state.sleeping_workers.pop() {
+                self.wake_workers[worker as usize].notify_one();
                 state.awake_workers += 1;
             }
         }

@@ -27,10 +27,12 @@ use super::{Node, PLENTY_READY, SMALL_STACK, UNKNOWN_TASK_TIME};
 
 /// While threads put off sending, the pump's thread looks this often, in case one is held up.
 const TICK: Duration = Duration::from_millis(1);
-/// After a worker has polled, the pump's thread leaves the sockets to it for this long.
-const LEASE: Duration = Duration::from_micros(400);
+/// After a worker has polled, the pump's thread leaves the sockets to it for at least this long.
+const SHORTEST_LEASE: Duration = Duration::from_micros(400);
+/// A peer's want, or a write that found no room, waits at most this long for a worker.
+const LONGEST_LEASE: Duration = Duration::from_millis(4);
 /// Messages gather for about this long while a thread has short things to do.
-const GATHER: Duration = Duration::from_micros(50);
+pub(super) const GATHER: Duration = Duration::from_micros(50);
 
 const WAKER: u64 = u64::MAX;
 
@@ -45,6 +47,8 @@ pub(super) struct Pump {
     links: Mutex<Traffic>,
     /// Set by a thread that found the links locked, for the holder to see.
     again: AtomicBool,
+    /// Held by the one worker that looks at the sockets. Others would get the same events, and sleep on the links' lock.
+    poller: Mutex<()>,
     ticking: AtomicU8,
     /// Whether the pump's thread waits on the sockets with no time-out.
     dozing: AtomicBool,
@@ -71,6 +75,7 @@ impl Pump {
             thread: OnceLock::new(),
             links: Mutex::new(Traffic { links: Links::new(epoll.as_fd(), nodes), outgoing: Vec::new(), open: false }),
             again: AtomicBool::new(false),
+            poller: Mutex::new(()),
             ticking: AtomicU8::new(NOT_TICKING),
             dozing: AtomicBool::new(false),
             lease_ends: AtomicU64::new(0),
@@ -143,14 +148,14 @@ impl Node {
         result
     }
 
-    /// Sends what is due, unless the caller will be back after `busy_for` and more can gather by then. A caller
-    /// with a `backlog` of work leaves the sending to the pump's thread, if that has a core.
-    pub(super) fn flush_within(&'static self, busy_for: Duration, backlog: Duration) {
+    /// Sends what is due, unless the caller will be back after `busy_for` and more can gather by then. With
+    /// `leave_to_pump`, the pump's thread does the sending.
+    pub(super) fn flush_within(&'static self, busy_for: Duration, leave_to_pump: bool) {
         let now = self.clock(Instant::now());
         let waited = Duration::from_nanos(now.saturating_sub(self.pump.last_flush.load(Relaxed)));
         if waited.saturating_add(busy_for) < GATHER {
             self.pump.remind();
-        } else if backlog > GATHER && self.launch.spin {
+        } else if leave_to_pump {
             self.pump.last_flush.store(now, Relaxed);
             self.pump.wake();
         } else {
@@ -167,10 +172,13 @@ impl Node {
         }
     }
 
-    /// Serves the sockets that are ready, without waiting. For an idle worker.
-    pub(super) fn poll_sockets(&'static self, now: Instant) {
-        self.pump.lease_ends.store(self.clock(now + LEASE), Relaxed);
-        self.serve_sockets(Some(Duration::ZERO));
+    /// Serves the sockets that are ready, without waiting. For an idle worker, who wants them left to it during
+    /// a task of about `away_for`.
+    pub(super) fn poll_sockets(&'static self, now: Instant, away_for: Duration) {
+        self.pump.lease_ends.store(self.clock(now + (away_for * 3).clamp(SHORTEST_LEASE, LONGEST_LEASE)), Relaxed);
+        if let Some(_alone) = self.pump.poller.try_lock() {
+            self.serve_sockets(Some(Duration::ZERO));
+        }
     }
 
     fn pump_for_ever(&'static self) -> ! {

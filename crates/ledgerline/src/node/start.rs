@@ -90,8 +90,8 @@ impl Node {
         let state = State {
             engine,
             walker_waits: None,
-            sleeping_workers: 0,
-            polling_worker: false,
+            sleeping_workers: Vec::new(),
+            polling_workers: 0,
             awake_workers: 0,
             task_time: super::UNKNOWN_TASK_TIME,
             batch_offered: false,
@@ -106,7 +106,9 @@ impl Node {
             keeper: Keeper::open(&launch, |report| agent.report(report))?,
             batch: Mutex::default(),
             state: Mutex::new(state),
-            wake_worker: Condvar::new(),
+            wake_workers: (0..launch.settings.workers.max(1) + launch.borrowed_workers)
+                .map(|_| Condvar::new())
+                .collect(),
             wait_wrapper: OnceLock::new(),
             wake_walker: Condvar::new(),
             has_work: AtomicBool::new(false),

@@ -69,7 +69,7 @@ impl Walker {
         let to_send = state.engine.has_messages();
         drop(state);
         if to_send {
-            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, Duration::ZERO);
+            node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, false);
         }
         if let Some(wait) = wait {
             node.wait_for(wait);

@@ -3,23 +3,29 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::Report;
+use ledgerline_core::control::{Cores, Report};
 use ledgerline_core::engine::{Ticket, Work};
 use ledgerline_core::job::{Job, Outputs, Writer};
 use ledgerline_core::{Buffer, Name};
 use parking_lot::MutexGuard;
 
+use super::pump::GATHER;
 use super::{Node, PLENTY_READY, State, UNKNOWN_TASK_TIME, crash};
 use crate::kernel::{Failure, Kernel, Runner};
 
 /// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
 pub(super) const STACK: usize = 64 << 20;
 
-/// How long an idle worker with a core of its own polls before it sleeps.
-const POLL_FOR: Duration = Duration::from_millis(1);
+/// An idle worker with a core of its own polls for as long as this many of its tasks take, and then sleeps. What it
+/// waits for is most often a task like them, and a late start delays all the nodes that wait for it in turn.
+const POLL_FOR_TASKS: u32 = 8;
+const SHORTEST_POLL: Duration = Duration::from_millis(1);
+const LONGEST_POLL: Duration = Duration::from_millis(10);
 
 /// With this much to send, a worker that has more to do leaves the copying to the pump's thread.
 const SEND_HERE_UP_TO: u64 = 256 << 10;
+
+type Locked = MutexGuard<'static, State>;
 
 /// Finished work, which the engine has yet to hear of.
 struct Done {
@@ -35,13 +41,15 @@ impl Node {
     pub(super) fn work(&'static self, worker: u32) {
         let borrowed = worker >= self.launch.settings.workers.max(1);
         let mut runner = Runner::new(self.launch.settings.audit);
+        // About how long this worker's tasks take. A few short ones between long ones don't hide those.
+        let mut pace = Duration::ZERO;
         let mut state = self.lock();
         state.awake_workers += 1;
         while !borrowed || self.borrowing.load(Relaxed) {
-            if state.awake_workers > state.useful_workers() && !state.polling_worker {
+            if state.awake_workers > state.useful_workers() && state.polling_workers == 0 {
                 self.dispatch(&mut state);
                 self.pump.remind();
-                self.sleep(&mut state);
+                self.sleep(&mut state, worker);
                 continue;
             }
             if state.batch_offered
@@ -59,8 +67,9 @@ impl Node {
             self.dispatch(&mut state);
             let to_send = state.engine.has_messages().then(|| state.engine.bytes_to_send());
             let backlog = state.task_time * state.engine.ready_tasks().min(1000) as u32;
+            let leave_to_pump = backlog > GATHER && self.pump_has_core(&state);
             let Some(work) = work else {
-                state = self.idle(state, to_send.is_some());
+                state = self.idle(state, worker, pace);
                 continue;
             };
             drop(state);
@@ -68,11 +77,12 @@ impl Node {
                 (None, _) => {}
                 (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
                 (Some(_), Work::Run(_, Some(kernel), _)) => {
-                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), backlog);
+                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), leave_to_pump);
                 }
                 (Some(_), _) => self.flush(),
             }
             let Done { ticket, outputs, audit_bytes, took } = self.perform(worker, &mut runner, work, audit);
+            pace = took.max(pace / 2);
             state = self.lock();
             state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
             if audit_bytes > 0 {
@@ -85,41 +95,63 @@ impl Node {
     }
 
     /// Sends what is due, and waits until there may be work.
-    fn idle(&'static self, mut state: MutexGuard<'static, State>, to_send: bool) -> MutexGuard<'static, State> {
-        let poll = self.launch.spin && !std::mem::replace(&mut state.polling_worker, true);
+    fn idle(&'static self, mut state: Locked, worker: u32, pace: Duration) -> Locked {
+        let patience = (pace * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL);
+        // Several workers that all polled for short tasks would fight over each one.
+        let poll = self.launch.cores != Cores::Shared && (state.polling_workers == 0 || patience > SHORTEST_POLL);
+        // Without a core of its own, the pump's thread could serve the sockets only by interrupting a kernel.
+        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { pace };
+        let (to_send, mut work_came) = (state.engine.has_messages(), false);
+        state.polling_workers += usize::from(poll);
         if to_send || poll {
             drop(state);
             if to_send {
                 self.flush();
             }
-            let began = Instant::now();
-            let mut now = began;
-            while poll && !self.has_work.load(Relaxed) && now - began < POLL_FOR {
-                self.poll_sockets(now);
-                // The machine may be busier than its agent knows, and the awaited thread may need this very core.
-                std::thread::yield_now();
-                now = Instant::now();
-            }
-            if poll {
-                self.pump.pass_on_reminder();
-            }
+            work_came = poll && self.poll(patience, away_for);
             state = self.lock();
-            state.polling_worker &= !poll;
+            state.polling_workers -= usize::from(poll);
         }
-        if !state.engine.has_work() {
-            if poll {
+        // A worker that another has beaten to a task will poll again.
+        if !work_came && !state.engine.has_work() {
+            if poll && state.polling_workers == 0 {
                 self.pump.end_lease();
             }
-            self.sleep(&mut state);
+            self.sleep(&mut state, worker);
         }
         state
     }
 
+    /// Serves the sockets until there is work, or for at most `patience`. Says whether work came.
+    fn poll(&'static self, patience: Duration, away_for: Duration) -> bool {
+        let began = Instant::now();
+        let work_came = loop {
+            let (has_work, now) = (self.has_work.load(Relaxed), Instant::now());
+            if has_work || now - began >= patience {
+                break has_work;
+            }
+            self.poll_sockets(now, away_for);
+            // The machine may be busier than its agent knows, and the awaited thread may need this very core.
+            std::thread::yield_now();
+        };
+        self.pump.pass_on_reminder();
+        work_came
+    }
+
     /// Sleeps until [`Node::dispatch`] counts this worker as awake again.
-    fn sleep(&self, state: &mut MutexGuard<State>) {
+    fn sleep(&self, state: &mut Locked, worker: u32) {
         state.awake_workers -= 1;
-        state.sleeping_workers += 1;
-        self.wake_worker.wait(state);
+        state.sleeping_workers.push(worker);
+        self.wake_workers[worker as usize].wait(state);
+    }
+
+    /// Whether the pump's thread can run beside the kernels.
+    fn pump_has_core(&self, state: &State) -> bool {
+        match self.launch.cores {
+            Cores::Shared => false,
+            Cores::Spare => true,
+            Cores::Taken => !state.sleeping_workers.is_empty(),
+        }
     }
 
     fn perform(&self, worker: u32, runner: &mut Runner, work: Work<Kernel>, audit_bytes: u64) -> Done {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use ledgerline_core::control::{Launch, Peer, Report, Settings, Start};
+use ledgerline_core::control::{Cores, Launch, Peer, Report, Settings, Start};
 use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Buffer, NodeId, Rules};
@@ -42,7 +42,7 @@ fn node(node: NodeId, incarnation: u32, answers: bool) -> Node {
         incarnation,
         dir: dir.path().to_owned(),
         staging: None,
-        spin: false,
+        cores: Cores::Shared,
         borrowed_workers: 0,
         settings,
     };
