@@ -49,7 +49,7 @@ impl Basin {
             water: Grid::empty(flow, "water", layout),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
-            dealer: Dealer::new(flow, model)?,
+            dealer: Dealer::new(flow, model),
             tree: Tree::new("survey"),
             spell: None,
             time_s: 0.0,

@@ -4,11 +4,11 @@
 //! each can go to the node that has the least work by then, which makes up for earlier blocks that turned out wetter or
 //! drier than expected.
 
-use ledgerline::{Flow, Group, Result};
+use ledgerline::{Flow, Group};
 use ledgerline_flood_io::Placement;
 
-use crate::Model;
 use crate::survey::Survey;
+use crate::{Model, patches};
 
 /// What a dry block costs, as a share of a wet one.
 const DRY_LOAD: f64 = 0.05;
@@ -25,8 +25,8 @@ struct Dealt {
 
 /// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
 pub struct Dealer {
-    /// Every block's group, if the placement is compact.
-    fixed: Vec<Group>,
+    /// Every block's node, if the placement is compact.
+    fixed: Vec<usize>,
     dealt: Vec<Dealt>,
     /// The work that each node is expected to have.
     loads: Vec<f64>,
@@ -35,12 +35,12 @@ pub struct Dealer {
 
 impl Dealer {
     /// A dealer for the model's placement.
-    pub fn new(flow: &Flow, model: &Model) -> Result<Self> {
+    pub fn new(flow: &Flow, model: &Model) -> Self {
         let fixed = match model.settings.placement {
-            Placement::Compact => model.settings.layout.groups(&ledgerline::Placement::blocks(), flow.nodes())?,
+            Placement::Compact => patches::owners(&model.settings.layout, flow.nodes()),
             Placement::Scattered => Vec::new(),
         };
-        Ok(Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], batch: 0 })
+        Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], batch: 0 }
     }
 
     /// Takes the nodes' loads from a new survey.
@@ -54,8 +54,8 @@ impl Dealer {
 
     /// The group of a block that wakes with a share `load` of its cells wet.
     pub fn deal(&mut self, block: usize, load: f64) -> Group {
-        if let Some(&group) = self.fixed.get(block) {
-            return group;
+        if let Some(&node) = self.fixed.get(block) {
+            return Group::on(block as u64, node);
         }
         let node = (0..self.loads.len()).min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b])).unwrap_or(0);
         self.loads[node] += expected(load, 0);
