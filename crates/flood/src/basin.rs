@@ -46,7 +46,7 @@ impl Basin {
         let (scenario, layout) = (&model.scenario, model.settings.layout);
         let mut basin = Self {
             model: Arc::clone(model),
-            water: Grid::empty(flow, "water", layout),
+            water: Grid::empty(flow, "water", layout).reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
             dealer: Dealer::new(flow, model),

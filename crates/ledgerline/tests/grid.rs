@@ -59,3 +59,38 @@ fn a_halo_wider_than_a_block_is_refused() {
     Grid::new(&mut flow, "cells", Layout::new(9, 9).block(2, 9).halo(3), first);
     assert!(flow.close(Ok(())).unwrap_err().to_string().contains("halo of 3 is wider"));
 }
+
+#[test]
+fn a_layers_halo_holds_its_neighbours_within_its_reach_and_zeros_beyond() {
+    let (flow, reach) = (&mut Flow::sequential(None), [9, 0, 2]);
+    let layout = Layout::new(41, 39).block(16, 17).halo(16).layers(4);
+    let value = |layer: usize, row: isize, col: isize| 1 + layer as isize + 10 * col + 1000 * row;
+    let mut grid = Grid::<isize>::empty(flow, "cells", layout).reaching(&reach);
+    layout.blocks().for_each(|block| grid.add(flow, block, 0, |cells: &mut [isize]| cells.fill(-1)));
+    for sweep in 0..2 {
+        grid.sweep(
+            flow,
+            "look",
+            sweep,
+            |_| None::<ledgerline::Read<u8>>,
+            move |sweep, block, cells, _| {
+                let beyond = |cell: isize, len: usize| (-cell).max(cell + 1 - len as isize).max(0);
+                for (layer, row, col) in (0..4).flat_map(|l| (0..41).flat_map(move |r| (0..39).map(move |c| (l, r, c))))
+                {
+                    let (down, right) = (row - block.row as isize, col - block.col as isize);
+                    let distance = beyond(down, block.rows).max(beyond(right, block.cols));
+                    if distance == 0 {
+                        cells[block.at(layer, down, right)] = value(layer, row, col);
+                    } else if distance <= 16 && sweep == 1 {
+                        let is_sent = reach.get(layer).is_none_or(|&reach| distance <= reach as isize);
+                        assert_eq!(
+                            cells[block.at(layer, down, right)],
+                            if is_sent { value(layer, row, col) } else { 0 }
+                        );
+                    }
+                }
+            },
+        );
+    }
+    assert_eq!(grid.read(flow).unwrap()[40 * 39 + 38], value(0, 40, 38));
+}

@@ -39,6 +39,14 @@ pub const CARRY: usize = 3;
 /// How many layers a water tile has.
 pub const LAYERS: usize = 4;
 
+/// How far into each layer's halo a task of this many steps depends on.
+pub fn reach(steps: usize) -> [usize; LAYERS] {
+    let mut reach = [2 * steps + 1; LAYERS];
+    // A carry counts only in the cells that the first step brings up to date.
+    (reach[DEPTH], reach[CARRY]) = (2 * steps, 2 * steps - 2);
+    reach
+}
+
 /// One block's tiles.
 pub struct Tiles<'a> {
     /// What never changes.

@@ -134,17 +134,32 @@ impl Block {
     }
 
     /// The lines of this block's cells that lie in the halo of its neighbour in a direction, as they lie in the tile
-    /// of `within`: this block or that neighbour.
-    pub(super) fn rim(&self, direction: usize, within: &Block) -> impl Iterator<Item = Range<usize>> + use<> {
-        let part = |side: isize, len: usize| match side {
-            -1 => 0..self.halo.min(len),
+    /// of `within`: this block or that neighbour. Each comes with the part of it that is within its layer's `reach`.
+    #[inline]
+    pub(super) fn rim(&self, direction: usize, within: &Block, reach: &[usize], mut visit: impl FnMut(RimLine)) {
+        let part = |side: isize, len: usize, width: usize| match side {
+            -1 => 0..width.min(len),
             0 => 0..len,
-            _ => len - self.halo..len,
+            _ => len - width..len,
         };
-        let (rows, cols) = (part(DIRECTIONS[direction].0, self.rows), part(DIRECTIONS[direction].1, self.cols));
-        let row = (self.row + rows.start) as isize - within.row as isize;
-        let first = within.at(0, row, (self.col + cols.start) as isize - within.col as isize);
-        let stride = within.stride;
-        (0..rows.len() * self.layers).map(move |line| first + line * stride..first + line * stride + cols.len())
+        let (down, right) = DIRECTIONS[direction];
+        let (rows, cols) = (part(down, self.rows, self.halo), part(right, self.cols, self.halo));
+        let (row_apart, col_apart) = (self.row as isize - within.row as isize, self.col as isize - within.col as isize);
+        for row in rows {
+            for layer in 0..self.layers {
+                let width = reach.get(layer).map_or(self.halo, |&width| width.min(self.halo));
+                let start = within.at(layer, row as isize + row_apart, cols.start as isize + col_apart);
+                let is_near = part(down, self.rows, width).contains(&row);
+                let near = if is_near { part(right, self.cols, width) } else { cols.start..cols.start };
+                let in_tile = |col: usize| start + col - cols.start;
+                visit(RimLine { all: start..in_tile(cols.end), sent: in_tile(near.start)..in_tile(near.end) });
+            }
+        }
     }
+}
+
+/// One line of a rim, as places in a tile.
+pub(super) struct RimLine {
+    pub all: Range<usize>,
+    pub sent: Range<usize>,
 }

@@ -21,18 +21,22 @@
 mod layout;
 
 use std::ops::Index;
+use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 
 use crate::raw::Rows;
 use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile, npy};
+use layout::RimLine;
 pub use layout::{Block, Layout};
 
 /// A grid of `T`s in blocks.
 pub struct Grid<T> {
     name: String,
     layout: Layout,
+    /// See [`Grid::reaching`].
+    reach: Option<Arc<[usize]>>,
     /// The blocks that have been added, in that order.
     members: Vec<Member<T>>,
     /// For each block, its place in `members`.
@@ -89,7 +93,21 @@ impl<T: Pod> Grid<T> {
             layout = Layout::new(0, 0);
         }
         let places = vec![None; layout.blocks().len()];
-        Self { name: name.to_owned(), layout, members: Vec::new(), places, swept: 0, sweeps: 0 }
+        Self { name: name.to_owned(), layout, reach: None, members: Vec::new(), places, swept: 0, sweeps: 0 }
+    }
+
+    /// Sends only the `reach[layer]` cells of each layer's halo that are nearest to the block. Kernels find zeros in
+    /// the rest. Layers past the end of `reach` get their whole halo.
+    ///
+    /// # Panics
+    /// If a block has been added, or if no layer reaches a cell.
+    pub fn reaching(self, reach: &[usize]) -> Self {
+        assert!(self.members.is_empty(), "grid `{}` has blocks already; set its reach first", self.name);
+        assert!(
+            (0..self.layout.layers).any(|layer| reach.get(layer) != Some(&0)),
+            "give some layer a reach of 1 or more"
+        );
+        Self { reach: Some(reach.into()), ..self }
     }
 
     /// Declares a block, which takes part in every later sweep. `recipe` fills its tile, halo included. The part of a
@@ -109,7 +127,8 @@ impl<T: Pod> Grid<T> {
         let own = [0, 1].map(|turn| {
             std::array::from_fn(|direction| {
                 self.layout.neighbour(&block, direction)?;
-                let len = block.rim(direction, &block).map(|line| line.len()).sum();
+                let mut len = 0;
+                block.rim(direction, &block, self.reach.as_deref().unwrap_or_default(), |line| len += line.sent.len());
                 Some(flow.tile(&format!("{name} rim {direction}.{turn}"), len, group))
             })
         });
@@ -145,14 +164,15 @@ impl<T: Pod> Grid<T> {
         let new = self.swept..self.members.len();
         new.clone().for_each(|place| self.link(place, |neighbour| neighbour < new.start));
         for member in &self.members {
-            let (block, kernel) = (member.block, kernel.clone());
+            let (block, kernel, reach) = (member.block, kernel.clone(), self.reach.clone());
             let halo = member.theirs[1 - turn].map(|rim| rim.map(Tile::read));
             let rims = member.own[turn].map(|rim| rim.map(Tile::fill));
             let accesses = (halo, with(&block), member.tile.update(), rims);
             flow.task_with(name, arg.clone(), accesses, move |arg, (halo, others, cells, rims)| {
-                fill_halo(&layout, &block, halo, cells);
+                let reach = reach.as_deref().unwrap_or_default();
+                fill_halo(&layout, &block, reach, halo, cells);
                 let outcome = kernel(arg, &block, cells, others);
-                fill_rims(&block, cells, rims);
+                fill_rims(&block, reach, cells, rims);
                 outcome
             });
         }
@@ -230,36 +250,43 @@ impl<T: Pod> Grid<T> {
     }
 }
 
-fn fill_halo<T: Pod>(layout: &Layout, block: &Block, rims: [Option<&[T]>; 8], cells: &mut [T]) {
+fn fill_halo<T: Pod>(layout: &Layout, block: &Block, reach: &[usize], rims: [Option<&[T]>; 8], cells: &mut [T]) {
     for (direction, rim) in rims.into_iter().enumerate() {
         if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
-            for line in neighbour.rim(7 - direction, block) {
-                let (next, rest) = rim.split_at(line.len());
-                copy_line(next, &mut cells[line]);
-                rim = rest;
-            }
+            neighbour.rim(7 - direction, block, reach, |RimLine { all, sent }| {
+                if sent.len() < all.len() {
+                    clear_line(&mut cells[all]);
+                }
+                copy_line(rim.split_off(..sent.len()).expect("a rim holds its lines"), &mut cells[sent]);
+            });
         }
     }
 }
 
-fn fill_rims<T: Pod>(block: &Block, cells: &[T], rims: [Option<&mut [T]>; 8]) {
+fn fill_rims<T: Pod>(block: &Block, reach: &[usize], cells: &[T], rims: [Option<&mut [T]>; 8]) {
     for (direction, rim) in rims.into_iter().enumerate() {
         let Some(mut rim) = rim else { continue };
-        for line in block.rim(direction, block) {
-            let (next, rest) = rim.split_at_mut(line.len());
-            copy_line(&cells[line], next);
-            rim = rest;
-        }
+        block.rim(direction, block, reach, |RimLine { sent, .. }| {
+            copy_line(&cells[sent.clone()], rim.split_off_mut(..sent.len()).expect("a rim holds its lines"));
+        });
     }
 }
 
 /// A side rim is many short lines, each a cache miss. Copying them without a call lets the misses overlap.
 #[inline(always)]
 fn copy_line<T: Pod>(from: &[T], to: &mut [T]) {
-    match (from.len(), to.len()) {
-        (1, 1) => to[0] = from[0],
-        (16, 16) => to[..16].copy_from_slice(&from[..16]),
+    match from.len() {
+        1 => to[0] = from[0],
+        len @ 8..=16 => [0, len - 8].into_iter().for_each(|at| to[at..at + 8].copy_from_slice(&from[at..at + 8])),
         _ => to.copy_from_slice(from),
+    }
+}
+
+#[inline(always)]
+fn clear_line<T: Pod>(line: &mut [T]) {
+    match line.len() {
+        16 => line[..16].fill(T::zeroed()),
+        _ => line.fill(T::zeroed()),
     }
 }
 
