@@ -48,6 +48,7 @@ def valley(bench: Bench) -> None:
             "one core, AVX2": partial(avx2.run, "--sequential", what),
             "1 node": partial(bench.run, "--nodes 1 --workers 1", what),
             "16 nodes": partial(bench.run, "--nodes 16 --workers 1", what),
+            "16 nodes of 2 workers": partial(bench.run, "--nodes 16 --workers 2", what),
         }
     )
     check_volume(bench)

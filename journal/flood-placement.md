@@ -22,6 +22,48 @@ the pace of the slowest. Rims kept for replay filled 140 to 175 MB of fresh page
 On 8,192² cells and 24 nodes, with saving off, blocks of 256 by 512 took 23.9 s. Blocks of 512 by 1,024 took 24.2 s, as
 128 blocks share out badly, and 22.6 s with 15 steps a task. I kept the smaller ones, which also suit 600 nodes.
 
+## Sixteen blocks or thirty-two
+
+I expected the wait for rims to be the loss, and planned to send them before computing the interior. A trace on Zen 3 said
+otherwise. Of each sweep's 3.1 ms, the rims' journey and the next task's start took 0.3 ms. A kernel took 1.45 ms at the
+10th percentile and 2.55 ms at the 90th, which I put down to vCPUs that share a core, and the slow ones set the pace.
+Computing a frame apart from the interior would add a fifth or more to every kernel, so I did not build it.
+
+What helps is to use all 32 vCPUs, since each is slow anyway. That failed in the table above because the nodes had one worker.
+
+| Missoula's blocks | 16 nodes of 2 workers, s | 16 nodes of 1 worker, s | one core's time |
+| --- | --- | --- | --- |
+| 16 of 122 by 368 | 2.97 | 2.80 | 1 |
+| **32 of 61 by 368** | 2.11 | 3.00 | 1.11 |
+| 32 of 122 by 192 | 2.12 | | |
+| 64 of 61 by 192 | 2.21 | | |
+
+The cut can't follow the number of workers, because the list must be the same on any machine. So this is a trade: a tenth
+on one core, for three tenths with default options on 32. It touches only grids of about 0.5 to 2 million cells. Splitting
+a task between idle workers would cost one core nothing, but a kernel's path would then depend on timing.
+
+Two small things in the kernel were tried and dropped. Five other orders of the momentum pipeline's stages were from 3%
+faster to 11% slower. Leaving out the halo beyond the grid's edge saved under 1%, and broke free edges.
+
+## Rims between machines
+
+On separate machines the flood was bound by its rims' bytes. Patches were cut from bands as if blocks were square, and the
+four nodes of a machine lay in a row. I counted the rim, in thousands of cells, for 96 by 48 blocks on 600 nodes:
+
+| placement | between nodes | between machines of 2 nodes | of 4 | of 8 |
+| --- | --- | --- | --- | --- |
+| bands | 1,427 | 1,111 | 933 | 807 |
+| bands, with square patches | 1,376 | 958 | 743 | 617 |
+| bands, with tall patches | 1,487 | 933 | 652 | 502 |
+| **halving, at multiples of 8 nodes** | 1,349 | 915 | 618 | 415 |
+
+Halving was also the best, or equal to it, on the eight other shapes that I counted.
+
+Seven steps need 15 cells of each discharge, 14 of depth and 12 of carry, where 16 of each were sent. That is an eighth
+less. The rest of the halo is zeroed, since cells that were never refreshed could drift into NaNs, whose bits differ
+between CPUs. More steps in a task save messages and no bytes. Two larger savings would change the scheme, and were not
+built: settling carries between tasks so that they need not travel (a fifth), and a limiter that reaches one cell (a half).
+
 ## Rivers
 
 A block is declared only when a survey finds water within two batches of it, so dry blocks cost no task, transfer or save.

@@ -44,6 +44,43 @@ With the default of 32 workers on one node, `skip` (3 million tasks of 50 ns) to
 nodes took 0.8 s: the workers spent their time on the lock. Now one worker is awake for each 4 µs of mean task time. If
 no task ends within a millisecond, the mean is forgotten and the rest wake, so a long task after short ones costs 2 ms.
 
+## Why two workers were slower than one
+
+Missoula on 16 nodes had one block a node, and took a fifth longer with two workers than with one. The times here are
+seconds for the whole run on 32 vCPUs of Zen 3, as medians of three, each in a round with its neighbours in the table.
+
+A trace showed kernels of the same length, but twice the wait for neighbours. I first suspected the second worker's
+polling. Letting only a lone worker poll did nothing (3.7), and polling for 10 ms cured it (2.9), so the harm was in
+falling asleep. Yet one worker that never polled lost only 5%. The difference was the order of waking: a condition
+variable wakes its oldest sleeper, so the two workers took the block in turn, each after a long sleep.
+
+| one block a node, two workers | seconds |
+| --- | --- |
+| the oldest sleeper wakes | 3.61 |
+| **the newest sleeper wakes** | 2.85 |
+| and it polls for the time of 8 of its tasks | 2.84 |
+
+With two blocks a node every core has a kernel, and the pump's thread can run only by interrupting one. It woke for every
+arrival, and every 400 µs to look at its lease.
+
+| two blocks a node, two workers | seconds |
+| --- | --- |
+| as before | 2.47 |
+| every idle worker polls, for the time of 8 tasks | 2.28 |
+| and the pump's thread stays away for 4 ms after a poll | 2.14 |
+| and workers send their own rims under backlog | 2.11 |
+| and each worker is pinned to a vCPU | 2.04 |
+| the same without pinning, saves or the audit | 1.86 |
+
+Pinning was not kept: 3% is too little for what it would do on a machine that runs anything else. A pause between polls
+gained nothing in a second round. Keeping the pump away slowed `cholesky` with 2 MiB tiles from 0.94 to 1.06 on a machine with
+cores to spare, and changed nothing on a full one. So it applies only where every core has a worker, and none of the
+node's is asleep. An agent can't tell at launch how full its machine will be, so on a standing cluster it never applies.
+
+The audit takes 0.5% of each worker's time, but in lockstep all 32 wait for each rerun. Long tasks now earn their audits
+when the clock's second turns, so the reruns coincide: 1.95 became 1.90, and 1.92 became 1.85. A kernel's first audit
+comes as early as before.
+
 ## Tile memory
 
 `malloc` with 64-byte alignment left a producer with 525 MiB resident under `--memory 64MiB`. The pool of size classes
