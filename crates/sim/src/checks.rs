@@ -7,7 +7,7 @@ use ledgerline_coordinator::{Cause, Outcome, Record};
 use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Name, NodeId, Position, Rules, SaveId};
-use ledgerline_store::{Caller, Store};
+use ledgerline_store::{Caller, MemFs, Store};
 
 use crate::agent::Folder;
 use crate::dice::Micros;
@@ -141,6 +141,10 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize
 fn after_power_loss(folder: &Folder, node: NodeId, seed: u64) -> Option<Store> {
     let fs = folder.fs.snapshot();
     fs.power_loss(seed);
+    open(fs, node)
+}
+
+fn open(fs: MemFs, node: NodeId) -> Option<Store> {
     Store::open(Arc::new(fs), Caller { epoch: 0, node, incarnation: 0 }, Rules::ALL).ok()
 }
 
@@ -343,9 +347,10 @@ impl World {
             .any(|manifest| ledger.is_struck(manifest, &BTreeSet::new()) && !hold(&disks, manifest.node, manifest.save))
     }
 
+    /// The disks as a node would find them now. A power loss could bring deleted files back, which no node can.
     fn all_disks(&self) -> Vec<Store> {
         let folders = self.machines.iter().flat_map(|machine| &machine.folders);
-        folders.filter_map(|(&node, folder)| after_power_loss(folder, node, 0)).collect()
+        folders.filter_map(|(&node, folder)| open(folder.fs.snapshot(), node)).collect()
     }
 
     pub fn describe_run(&self) -> String {
