@@ -89,6 +89,23 @@ impl<'a> Held<'a> {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_stays_out_until_it_answers() {
+    let scene = Scene::new();
+    let mut run = Held::start(&scene, "--machines 3 --silence 2", "--nodes 3");
+    let leader = run.cluster.leader();
+    // Opening a pipe to write waits for a reader, as any write does for a hung disk.
+    let (probe, pipe) = (run.cluster.machines[leader].dir.join("probe"), scene.path("pipe"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, &probe).unwrap();
+    run.until_going_without(leader);
+    assert_ne!(run.cluster.leader(), leader);
+    let _reader = fs::File::open(&probe).unwrap();
+    fs::remove_file(probe).unwrap();
+    wait_for("the machine to return", || (run.cluster.count_machines("up") == 3).then_some(()));
+    run.finish();
+}
+
+#[test]
 fn two_leaders_in_turn_are_destroyed_for_good() {
     let scene = Scene::new();
     let mut run = Held::start(&scene, "--machines 5", "--nodes 6");

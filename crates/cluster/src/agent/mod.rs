@@ -6,6 +6,7 @@
 mod runs;
 mod thin;
 mod uplink;
+mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;
@@ -142,8 +143,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
     let server = agent.clone();
     let result = tokio::select! {
         result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
-        result = uplink::keep(&agent, &runs) => result,
-        never = agent.keep_member() => never,
+        result = agent.take_part(&runs) => result,
     };
     runs.dismiss_all().await;
     result
@@ -228,14 +228,38 @@ impl Agent {
         }
     }
 
+    /// Stays in session and in the registry, except while the disk hangs. The others then take the machine for lost.
+    async fn take_part(self: &Arc<Self>, runs: &Arc<Runs>) -> Result<()> {
+        loop {
+            let probe = tokio::select! {
+                result = uplink::keep(self, runs) => return result,
+                never = self.keep_member() => never,
+                probe = watchdog::until_hung(&self.config.dir, self.config.policy.silence) => probe,
+            };
+            log(format_args!(
+                "the disk of {} hangs: this machine stays out until it answers",
+                self.config.dir.display()
+            ));
+            runs.disconnect();
+            self.leader.send_replace(None);
+            self.close_member().await;
+            let _ = probe.await;
+            log("the disk answers again");
+        }
+    }
+
+    async fn close_member(&self) {
+        if let Some(group) = self.group.send_replace(None) {
+            group.shutdown().await;
+        }
+    }
+
     /// Keeps this machine's member of the registry open. It is idle unless a leader makes it a voter.
     async fn keep_member(&self) -> ! {
         loop {
             let Err(error) = self.be_member().await;
             log(format_args!("this machine can't take part in the registry for now: {error}"));
-            if let Some(group) = self.group.send_replace(None) {
-                group.shutdown().await;
-            }
+            self.close_member().await;
             sleep(REOPEN).await;
         }
     }
