@@ -54,6 +54,14 @@ drops its log, and nodes deep in the tree already ask for values by their offset
 manifest, and asks the owners that way up to where it had walked. It is one condition in the engine. Until it has caught up
 the commit test fails, as in any replay.
 
+## Safety before room
+
+An independent check ran a ring of two nodes on five machines and wiped one. Its node restarted on its backup's machine,
+which had the most room, and every later save had both copies there. The coordinator ranked room above distance from a
+backup, trusting the repair of backups to find another machine. But backups are nodes, so a run can use no more machines
+than it is on. And it spread again only to machines of its first allotment. The simulator never noticed, because it excuses a stop once
+both disks are hit, wherever they were. Now the span comes first, and a squeezed run spreads to any machine.
+
 ## A report of copies needs a ticket
 
 When the simulator began to check the disks at each rise of `tasks_saved`, 7 of 100,000 seeds had a copy missing. A

@@ -71,6 +71,28 @@ seeds, 26 failed without the sharing and 1 with it. In that one a second flip un
 passes. The offer had made the backup check its bytes, and it then refused for good to serve the ones that failed. It now
 serves them as a last resort, and the receiver checks them.
 
+Three more came from `--focus` runs on the stall's search, each about one in 100,000 to a million:
+
+| what | fix |
+| --- | --- |
+| A folder counted as tried while its node was cut off, and a run with a lost record went back to an older save | A save is given up only after a search in which every holder answered |
+| An old disk that held the lost tile was put back, in a folder not in use, after the last retry | One more search after the time-out. The check excuses a stop if the save was destroyed when that search began, since a copy can always return too late |
+| The check found a tile that the product could not | The check's fault. It judged the disks after a power loss, which brought back a deleted manifest. It now takes them as they are |
+
+[Old records](old-records.md) has the larger change that the focus on the registry led to.
+
+## The copies of the node's policy
+
+The simulator had its own code for links, for writing a save, and for loading one. When that moved into `Link`, `Writing`
+and `Engine::resume`, the copies turned out to have drifted, always towards a kinder world. A simulated zombie exited on
+hearing of its successor, and was refused at the handshake for saves. A real one does neither, and only the store stops its
+writes. Deletions ran on the writer's thread, and the real ones had moved to the syncer's. No seed failed for any of it afterwards.
+
+I considered a transport trait, so that one piece of code would also close sockets and drop queues. The simulator's
+transport is the whole world, borrowed for each call, and the real one is on the hot path. So `Link` returns verdicts, and
+each driver has a few lines that carry them out. Still written twice: which conversations end when a peer moves, and the loop that
+retries a missing save. Both are mostly threads on one side and events on the other.
+
 ## Each rule switched off
 
 | rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |
