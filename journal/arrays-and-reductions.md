@@ -12,9 +12,20 @@ and be refused only on a cluster.
 
 ## Patches for any node count
 
-A p by q grid of nodes degenerates into strips when the count is prime. `blocks` and `weighted` instead cut one path,
-which snakes through bands of tiles, into runs of equal cost. The test holds the cut edges under 2.3 times the square
-root of a node's share, for each node; perfect squares give 2. It includes 41 and 600 nodes. No other curve was tried.
+A p by q grid of nodes degenerates into strips when the count is prime. `blocks` and `weighted` first cut one path,
+which snaked through bands of tiles, into runs of equal cost. The test holds the cut edges under 2.3 times the square
+root of a node's share, for each node; perfect squares give 2. It includes 41 and 600 nodes.
+
+That was right for nodes and wrong for machines: the nodes of one machine lay in a strip. They now use the repeated halving
+that the flood got first (see `flood-placement.md`). Counted on 283 by 283 tiles and 600 nodes, in a model of both rules,
+the mean number of tile sides that leave a machine:
+
+| nodes a machine | 1 | 2 | 3 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| snake | 47 | 68 | 88 | 108 | 184 | 312 |
+| halving | 48 | 64 | 101 | 90 | 119 | 162 |
+
+Three nodes a machine lose, because halves start at even node numbers.
 
 ## Exports of rectangles
 

@@ -7,8 +7,8 @@
 use ledgerline::{Flow, Group};
 use ledgerline_flood_io::Placement;
 
+use crate::Model;
 use crate::survey::Survey;
-use crate::{Model, patches};
 
 /// What a dry block costs, as a share of a wet one.
 const DRY_LOAD: f64 = 0.05;
@@ -37,7 +37,7 @@ impl Dealer {
     /// A dealer for the model's placement.
     pub fn new(flow: &Flow, model: &Model) -> Self {
         let fixed = match model.settings.placement {
-            Placement::Compact => patches::owners(&model.settings.layout, flow.nodes()),
+            Placement::Compact => model.settings.layout.patches(flow.nodes()),
             Placement::Scattered => Vec::new(),
         };
         Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], batch: 0 }

@@ -7,7 +7,6 @@ mod clock;
 mod dealer;
 mod ground;
 mod kernel;
-mod patches;
 mod recorder;
 mod settings;
 mod stock;

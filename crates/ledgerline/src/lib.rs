@@ -29,6 +29,7 @@ pub mod grid;
 mod kernel;
 mod node;
 pub mod npy;
+mod patches;
 mod placement;
 pub mod plan;
 pub mod raw;

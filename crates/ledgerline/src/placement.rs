@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Arg, Group, Result, bad_input};
+use crate::{Arg, Group, Result, bad_input, patches};
 
 /// How an array's tiles are spread over the nodes. It changes speed and never results.
 ///
@@ -54,14 +54,16 @@ impl Placement {
             return Ok(Vec::new());
         }
         let places = (0..grid[0]).flat_map(|i| (0..grid[1]).map(move |j| (i, j)));
+        // Tiles count as square, since arrays with tiles of any shape must match.
+        let patches = |cost: &dyn Fn(usize) -> f64| patches::owners(grid, nodes, cost, &|_| (1, 1));
         let (kind, owners) = match &self.0 {
             Rule::ByHand(group) => return Ok(places.map(|(i, j)| group(i, j)).collect()),
             Rule::Listed(groups) => return check_count(groups.len(), "groups", grid).map(|()| groups.to_vec()),
-            Rule::Blocks => ("blocks".fold(0), patches(grid, nodes, |_| 1.0)),
+            Rule::Blocks => ("blocks".fold(0), patches(&|_| 1.0)),
             Rule::Weighted(costs) => {
                 check_count(costs.len(), "costs", grid)?;
                 check_costs(costs)?;
-                (("weighted", &costs[..]).fold(0), patches(grid, nodes, |tile| costs[tile]))
+                (("weighted", &costs[..]).fold(0), patches(&|tile| costs[tile]))
             }
             Rule::BlockCyclic(0) => return Err(bad_input("a block-cyclic placement needs a side of at least 1 tile")),
             &Rule::BlockCyclic(side) => {
@@ -91,26 +93,6 @@ fn check_costs(costs: &[f64]) -> Result<()> {
         return Ok(());
     }
     Err(bad_input(format!("the placement's costs add up to {total}; the total must be finite and above 0")))
-}
-
-/// Cuts a path that snakes through bands of tiles into runs of equal cost. A band is as tall as a node's patch is
-/// wide, so patches are near square for any number of nodes, prime or not.
-fn patches([rows, cols]: [usize; 2], nodes: usize, cost: impl Fn(usize) -> f64) -> Vec<usize> {
-    let bands = ((nodes * rows) as f64 / cols as f64).sqrt().round().clamp(1.0, rows.min(nodes) as f64) as usize;
-    let total: f64 = (0..rows * cols).map(&cost).sum();
-    let mut owners = vec![0; rows * cols];
-    let mut passed = 0.0;
-    for band in 0..bands {
-        for step in 0..cols {
-            let j = if band % 2 == 0 { step } else { cols - 1 - step };
-            for tile in (band * rows / bands..(band + 1) * rows / bands).map(|i| i * cols + j) {
-                let middle = passed + cost(tile) / 2.0;
-                owners[tile] = ((middle / total * nodes as f64) as usize).min(nodes - 1);
-                passed += cost(tile);
-            }
-        }
-    }
-    owners
 }
 
 /// The grid of nodes that puts the most of them to work, and of those the nearest to square.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Group, Placement, Result};
+use crate::{Group, Placement, Result, patches};
 
 /// The directions of a block's eight neighbours, in rows and columns. Direction `7 - d` is opposite to `d`.
 pub(super) const DIRECTIONS: [(isize, isize); 8] =
@@ -70,6 +70,16 @@ impl Layout {
     /// Each block's group under a placement.
     pub fn groups(&self, placement: &Placement, nodes: usize) -> Result<Vec<Group>> {
         placement.groups(self.counts().into(), nodes)
+    }
+
+    /// Each block's node, for [`Group::on`]. Unlike [`Placement::blocks`], this allows for the blocks' shape, so it cuts
+    /// less rim where they are not square.
+    pub fn patches(&self, nodes: usize) -> Vec<usize> {
+        let shape = |index: usize| {
+            let block = self.nth(index);
+            (block.rows, block.cols)
+        };
+        patches::owners(self.counts().into(), nodes, &|_| 1.0, &shape)
     }
 
     /// What is wrong with it, if anything.
