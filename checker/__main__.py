@@ -6,9 +6,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import modelers, nemesis, record
+from . import launches, modelers, nemesis, record, storm
 from .client import Client
-from .jobs import KINDS, ROOT, Build
+from .jobs import KINDS, LONG_KINDS, ROOT, Build
 from .stand_in import StandIn
 
 
@@ -24,11 +24,18 @@ def parse() -> argparse.Namespace:
     there.add_argument("--keys", type=Path, nargs="+", required=True, help="NAME.pem for each modeler")
     here.add_argument("--machines", type=int, default=5, help="those over five are destroyed for good")
     here.add_argument("--power", action="store_true", help="a killed machine loses its unsynced writes. Needs root")
+    here.add_argument("--storm", action="store_true", help="faults overlap, and the admin drains and moves meanwhile")
     here.add_argument("--faketime", type=Path, metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks jump")
     for action in (here, there):
         action.add_argument("--seed", required=True, help="also part of the tokens, so use it once on a cluster")
         action.add_argument("--seconds", type=float, default=60, help="how long new runs are submitted")
-        action.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS, help="what the modelers submit")
+        action.add_argument(
+            "--kinds",
+            nargs="+",
+            choices=KINDS + LONG_KINDS,
+            default=KINDS + LONG_KINDS,
+            help="what the modelers submit",
+        )
         action.add_argument(
             "--follow", metavar="PROGRAM", help="instead submit this once, such as 'flood /data/a.toml'"
         )
@@ -37,6 +44,11 @@ def parse() -> argparse.Namespace:
         action.add_argument(
             "--reference", help="for --follow: where the judge will find the results of run --sequential"
         )
+    alone = actions.add_parser("launches", help="fail, stop and resume one `ledgerline run` after another")
+    alone.add_argument("folder", type=Path, help="a new folder for the state and the record")
+    alone.add_argument("--seed", required=True)
+    alone.add_argument("--seconds", type=float, default=60, help="how long new runs are started")
+    alone.add_argument("--power", action="store_true", help="a killed launcher loses its unsynced writes. Needs root")
     actions.add_parser("judge", help="hold records against each promise").add_argument("records", type=Path, nargs="+")
     return parser.parse_args()
 
@@ -84,8 +96,13 @@ def main() -> bool:
         args.folder.mkdir(parents=True)
         with StandIn(build, args.folder.resolve(), args.machines, args.power) as cluster:
             cluster.faketime = args.faketime
-            nemesis.round_of(cluster, args.seed, lambda clients: put_load(args, clients), args.seconds)
+            cluster.options += [nemesis.KEEP_FILES] * args.storm
+            foe = storm.Storm if args.storm else nemesis.Nemesis
+            nemesis.round_of(cluster, args.seed, lambda clients: put_load(args, clients), args.seconds, foe)
         args.records = [cluster.record.path]
+    if args.action == "launches":
+        args.folder.mkdir(parents=True)
+        args.records = [launches.round_of(build, args.folder.resolve(), args.seed, args.seconds, args.power)]
     verdicts = [pass_judgement(path, build) for path in args.records]
     return all(verdicts)
 

@@ -39,7 +39,8 @@ class Client:
         try:
             done = subprocess.run(command, cwd=cwd, capture_output=True, text=True, timeout=kill_after, check=False)
             replies = [json.loads(line) for line in done.stdout.splitlines()]
-            event |= {"code": done.returncode, "reply": replies[0] if replies else None, "said": done.stderr}
+            reply = replies if op == "logs" else replies[0] if replies else None
+            event |= {"code": done.returncode, "reply": reply, "said": done.stderr}
         except subprocess.TimeoutExpired:
             event |= {"code": None, "reply": None, "said": ""}
         return event | {"ended": time.monotonic()}
@@ -63,6 +64,10 @@ class Client:
         if event["reply"] and "nodes" in event["reply"]:
             event["reply"]["nodes"] = [{key: node[key] for key in KEPT_OF_A_NODE} for node in event["reply"]["nodes"]]
         return self.note(event | {"run": run})
+
+    def logs(self, run: int) -> Json:
+        """Follows a run's log to its end."""
+        return self.note(self.ask("logs", "--json", "--follow", str(run)) | {"run": run})
 
     def list_runs(self, last: bool = False) -> Json:
         return self.note(self.ask("ps", "--json") | {"op": "list", "last": last})

@@ -10,6 +10,10 @@ from .lists import Json
 
 ROOT = Path(__file__).resolve().parent.parent
 KINDS = ["tasks", "flood", "rust", "python", "crash"]
+# These last for several saves, so that a fault finds them with saved work. The programs print as they go.
+LONG_KINDS = ["spill", "paced-rust", "paced-python"]
+# A spilling list's tiles have about this size, at which they are also relayed, and a node has room for seven.
+SPILL_TILE = 250 << 10
 
 BASIN = """terrain = {{ seed = {seed}, rows = 200, cols = 320, cell_m = 20 }}
 duration_s = 3600
@@ -46,20 +50,26 @@ def draw(dice: random.Random, kind: str) -> Json:
         options["copies"] = 3
     if kind == "tasks" and dice.random() < 0.5:
         options |= {"memory": 1 << 20, "receive-buffer": 1 << 19}
-    return {"kind": kind, "seed": dice.getrandbits(32), "options": options}
+    if kind == "spill":
+        options |= {"memory": 8 * SPILL_TILE, "dump": True, "replay-budget": dice.choice([2, 64]) * SPILL_TILE}
+        options |= {"receive-buffer": 5 * SPILL_TILE, "workers": dice.randint(1, 2)}
+    # The reference of a paced program takes seconds, so few are drawn.
+    return {"kind": kind, "seed": dice.getrandbits(3 if kind.startswith("paced") else 32), "options": options}
 
 
 def task_list(job: Json) -> list[Json] | None:
     match job["kind"]:
         case "tasks":
             return lists.tangle(job["seed"])
+        case "spill":
+            return lists.tangle(job["seed"], SPILL_TILE)
         case "ring":
             return lists.ring(job["options"]["nodes"], job["rounds"], sleep_us=job.get("sleep_us", 0))
     return None
 
 
 def options(job: Json) -> list[str]:
-    return [f"--{key}={value}" for key, value in job["options"].items()]
+    return [f"--{key}" if value is True else f"--{key}={value}" for key, value in job["options"].items()]
 
 
 def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
@@ -76,6 +86,10 @@ def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
             return ["flood", "basin.toml"]
         case "rust":
             return [build.programs, "random", str(job["seed"])]
+        case "paced-rust":
+            return [build.programs, "paced", str(job["seed"])]
+        case "paced-python":
+            return [str(ROOT / "checker/programs/drift.py"), str(job["seed"])]
         case "crash":
             return [build.programs, "bad-task", "segfault"]
         case "python":

@@ -22,7 +22,9 @@ class Run:
         self.owner, self.name, self.job, self.build = submit["who"], submit["name"], submit["job"], build
         self.confirmed: float = submit["ended"]
         self.events = [event for event in events if event.get("run") == self.id]
-        self.lists = [event for event in events if event["op"] == "list" and event["code"] == 0]
+        lists = [event for event in events if event["op"] == "list" and event["code"] == 0]
+        # A launcher knows of its own run only.
+        self.lists = [event for event in lists if event.get("run", self.id) == self.id]
         # Each sight of the run, with the command that had it.
         self.sights = [(event, event["reply"]) for event in self.ops("ps", "fetch") if event["reply"]]
         self.sights += [(event, run) for event in self.lists for run in event["reply"] if run["run"] == self.id]
@@ -80,11 +82,38 @@ def results_are_bit_identical_with_right_stamps(run: Run) -> Iterator[str]:
             continue
         pairs = [*zip(found["tiles"], right["tiles"], strict=True), (found["report"], right["report"])]
         for line, wanted in pairs:
-            if {key: line[key] for key in wanted} != wanted:
+            if {key: line.get(key) for key in wanted} != wanted:
                 yield f"{line} should have {wanted}"
                 break
         if found["files"] != right["files"]:
             yield f"its files are {found['files']}, not {right['files']}"
+
+
+def each_printed_line_is_shown_once_and_in_order(run: Run) -> Iterator[str]:
+    if any(view["state"] == "complete" for _, view in run.sights) and (right := run.right()["printed"]) is not None:
+        for event in run.ops("logs"):
+            shown = [line["text"] for line in event["reply"] or [] if line["printed"]]
+            if event["code"] == 0 and shown != right:
+                yield f"its log has {shown}, not {right}"
+
+
+def copies_are_on_different_machines(run: Run) -> Iterator[str]:
+    """A run that says that it has all its copies must have them as far apart as its nodes allow."""
+    options = run.job["options"]
+    for _, view in run.sights:
+        nodes = view.get("nodes") or []
+        if view["state"] == "running" and view["tasks_saved"] and not view["short_of_copies"]:
+            wanted = min(options.get("copies", 2), len(nodes), options.get("machines", len(nodes)))
+            for node in nodes:
+                machines = {nodes[holder]["machine"] for holder in [node["node"], *node["backups"]]}
+                if len(machines) < wanted:
+                    yield f"the {wanted} copies of node {node['node']}'s save are on {sorted(machines)}"
+
+
+def a_fetch_exits_with_the_runs_code(run: Run) -> Iterator[str]:
+    for event in run.ops("fetch"):
+        if (view := event["reply"]) and event["code"] != view["exit_code"]:
+            yield f"the run's code is {view['exit_code']}, and the fetch's {event['code']}"
 
 
 def only_a_complete_run_leaves_a_result(run: Run) -> Iterator[str]:
@@ -117,7 +146,7 @@ def a_run_ends_badly_only_for_its_own_reason(run: Run) -> Iterator[str]:
             yield "it is complete, though a kernel always crashes"
         elif view["state"] == "failed":
             crashed = run.job["kind"] == "crash" and "task 51" in view["error"]
-            if not crashed and view["exit_code"] != run.job.get("may_exit_with"):
+            if not crashed and (view["exit_code"] or 1) != run.job.get("may_exit_with"):
                 yield f"it failed: {view['error']}"
 
 
@@ -157,6 +186,9 @@ PROMISES: list[Callable[[Run], Iterator[str]]] = [
     tasks_saved_never_falls,
     an_end_is_final,
     results_are_bit_identical_with_right_stamps,
+    each_printed_line_is_shown_once_and_in_order,
+    copies_are_on_different_machines,
+    a_fetch_exits_with_the_runs_code,
     only_a_complete_run_leaves_a_result,
     stalls_and_losses_name_the_tiles,
     a_run_ends_badly_only_for_its_own_reason,
@@ -185,6 +217,13 @@ def a_submission_is_one_run(events: list[Json]) -> Iterator[str]:
             yield f"{name} was never confirmed: {[event['said'] for event in submits if event['name'] == name][-1]}"
 
 
+def nothing_is_left_behind(events: list[Json]) -> Iterator[str]:
+    return (f"{event['when']}: {left}" for event in events if event["op"] == "search" for left in event["found"])
+
+
+PROMISES_OF_ALL_RUNS = [a_submission_is_one_run, nothing_is_left_behind]
+
+
 class Verdict(NamedTuple):
     # Each broken promise, with the evidence.
     broken: dict[str, list[str]]
@@ -196,13 +235,15 @@ def judge(events: list[Json], build: Build) -> Verdict:
     confirmed = [event for event in events if event["op"] == "submit" and event["code"] == 0]
     first = {event["reply"]["run"]: event for event in reversed(confirmed)}
     runs = [Run(submit, events, build) for _, submit in sorted(first.items())]
-    broken = {a_submission_is_one_run.__name__: list(a_submission_is_one_run(events))}
+    broken = {promise.__name__: list(promise(events)) for promise in PROMISES_OF_ALL_RUNS}
     for promise in PROMISES:
         evidence = (f"run {run.id} ({run.name}, {run.job['kind']}): {why}" for run in runs for why in promise(run))
         broken[promise.__name__] = list(dict.fromkeys(evidence))
-    seen = Counter(f"fault: {e['what']}" if e["op"] == "fault" else f"{e['op']}: exit {e['code']}" for e in events)
+    seen = Counter(f"fault: {e['what']}" if e["op"] == "fault" else f"{e['op']}: exit {e.get('code')}" for e in events)
     for run in runs:
         last: Json = run.sights[-1][1] if run.sights else {"state": "unseen", "recoveries": 0}
         seen[f"runs: {run.job['kind']}, {last['state']}"] += 1
         seen["recoveries"] += last["recoveries"]
+        saved = [view["recoveries"] for _, view in run.sights if view["tasks_saved"]]
+        seen[f"recoveries from a save: {run.job['kind']}"] += max(saved, default=0) - min(saved, default=0)
     return Verdict({promise: evidence for promise, evidence in broken.items() if evidence}, seen)

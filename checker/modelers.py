@@ -58,6 +58,7 @@ def one_run(client: Client, dice: random.Random, token: str, job: Json, give_up:
         client.about("cancel", run)
     if follow(client, run, give_up):
         fetched = client.fetch(run, "wait" if wait else "fetch")
+        client.logs(run)
         if remove and fetched["folder"]["report"]:
             client.about("rm", run)
             client.about("ps", run)

@@ -1,5 +1,6 @@
 """Seeded faults for a stand-in cluster. Every run must complete under them, because disks are lost one at a time."""
 
+import contextlib
 import random
 import signal
 import time
@@ -9,6 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from . import modelers
 from .client import Client
 from .stand_in import MODELERS, StandIn, send, wait_for
+
+# With this, agents delete the files that they take for unneeded while the faults go on.
+KEEP_FILES = "--keep-files=3"
 
 
 class Nemesis:
@@ -116,12 +120,31 @@ class Nemesis:
         self.linger()
 
 
-def round_of(cluster: StandIn, seed: str, load: Callable[[list[Client]], None], seconds: float) -> None:
+def round_of(
+    cluster: StandIn, seed: str, load: Callable[[list[Client]], None], seconds: float, foe: type[Nemesis] = Nemesis
+) -> None:
     """The modelers work under faults for at most `seconds`, and finish in peace. It is all in the cluster's record."""
     cluster.until_whole()
     clients = [cluster.client(who) for who in MODELERS]
     with ThreadPoolExecutor(1) as pool:
         work, until = pool.submit(load, clients), time.monotonic() + seconds
-        Nemesis(cluster, seed).rage(lambda: work.done() or time.monotonic() > until)
+        foe(cluster, seed).rage(lambda: work.done() or time.monotonic() > until)
         work.result()
     modelers.close(clients[0], seed)
+    clear_up(cluster)
+
+
+def clear_up(cluster: StandIn) -> None:
+    """Removes every run, and records the processes and the runs' files that outlast that."""
+    for run in cluster.client("ana").list_runs()["reply"]:
+        cluster.client(run["owner"]).about("rm", run["run"])
+
+    def leftovers() -> list[str]:
+        agents = {agent.pid for agent in cluster.agents.values()}
+        found = [f"process {pid}" for pid in cluster.processes(*cluster.all) if pid not in agents]
+        places = ["runs/*", "logs/*", *["files/v1/*"] * (KEEP_FILES in cluster.options)]
+        return found + [str(path) for n in cluster.all for place in places for path in cluster.reach(n).glob(place)]
+
+    with contextlib.suppress(TimeoutError):
+        wait_for("empty disks", lambda: not leftovers())
+    cluster.record.add({"op": "search", "when": "after every run's removal", "found": leftovers()})

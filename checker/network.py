@@ -1,10 +1,12 @@
 """A private network for stand-in machines: a namespace for each, around a hub that routes or silently drops."""
 
 import functools
+import shutil
 import subprocess
 from pathlib import Path
 
 HUB = "10.0.0.254"
+AGENT_PORT = 7411
 
 
 class Network:
@@ -14,6 +16,7 @@ class Network:
         self.as_root = as_root
         self.holders: list[subprocess.Popen[bytes]] = []
         self.cuts: set[tuple[int, int]] = set()
+        self.mends: list[str] = []
         self.hub = self.hold("unshare", *["--map-root-user"] * (not as_root), "--net", "--mount")
         self.shell(f"ip link set lo up; ip address add {HUB} dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward")
         self.machines = [self.hold(*self.prefix(), "unshare", "--net") for _ in range(machines)]
@@ -61,9 +64,45 @@ class Network:
         self.shell("ip -batch - <<END\n" + "\n".join(rules) + "\nEND")
         self.cuts = cuts
 
+    def impair(self, script: str, mend: str) -> None:
+        self.shell(script)
+        self.mends.append(mend)
+
+    def slow(self, machine: int, megabits: int) -> None:
+        """Caps what reaches a machine. A full queue delays packets by 0.3 s, and loses the rest."""
+        device = f"dev to{machine} root"
+        self.impair(
+            f"tc qdisc replace {device} tbf rate {megabits}mbit burst 64k latency 300ms", f"tc qdisc del {device}"
+        )
+
+    def lose(self, machine: int, percent: int) -> None:
+        """Loses packets to and from a machine at random."""
+        script = "add table ip loss; add chain ip loss hub { type filter hook forward priority 0; };"
+        for way in ("saddr", "daddr"):
+            script += f"add rule ip loss hub ip {way} {self.address(machine)} numgen random mod 100 < {percent} drop;"
+        self.impair(f"nft '{script}'", "nft delete table ip loss")
+
+    def block_ports(self, machine: int, ports: str) -> None:
+        """Cuts off only the connections that other machines make to these ports, as a firewall may."""
+        rule = f"to {self.address(machine)} from 10.0.0.0/25 ipproto tcp dport {ports} blackhole"
+        self.impair(f"ip rule add {rule}", f"ip rule del {rule}")
+
+    def reset(self, machine: int) -> None:
+        """Breaks all of a machine's connections."""
+        self.shell("ss --kill --tcp state established > /dev/null", machine)
+
+    def mend(self) -> None:
+        self.drop(set())
+        while self.mends:
+            self.shell(self.mends.pop())
+
     def close(self) -> None:
         for holder in self.holders:
             holder.communicate()
+
+
+def can_lose_packets() -> bool:
+    return bool(shutil.which("nft") or shutil.which("nft", path="/usr/sbin:/sbin"))
 
 
 @functools.cache

@@ -43,6 +43,13 @@ def family(pid: int) -> Iterator[int]:
                     yield from family(int(child))
 
 
+def is_alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except OSError:
+        return False
+
+
 def send(pids: Iterable[int], what: signal.Signals) -> list[int]:
     reached = []
     for pid in pids:
@@ -205,11 +212,11 @@ class StandIn:
         assert self.network, network.refusal()
         side = set(side)
         cuts = {(a, b) for b in (set(self.all) - side if others is None else others) for a in side}
-        self.network.drop(cuts if one_way else cuts | {(b, a) for a, b in cuts})
+        self.network.drop(self.network.cuts | cuts | (set() if one_way else {(b, a) for a, b in cuts}))
 
     def heal(self) -> None:
         if self.network:
-            self.network.drop(set())
+            self.network.mend()
 
 
 def damage(path: Path) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from ..jobs import Build
 from ..lists import Json
-from ..stand_in import StandIn, send, wait_for
+from ..stand_in import StandIn, is_alive, send, wait_for
 from .trial import machine_of, trial
 
 # With this, a frozen process holds things up for as long as a test needs.
@@ -18,13 +18,6 @@ RECOVERIES = pytest.mark.parametrize("recovery", ["replay", "roll-back"])
 
 def restarted(view: Json, node: Json) -> bool:
     return bool(view["nodes"][node["node"]]["incarnation"] > node["incarnation"])
-
-
-def is_alive(pid: int) -> bool:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
-    except OSError:
-        return False
 
 
 def test_a_killed_node_restarts_and_then_its_machine_is_lost_for_good(cluster: StandIn) -> None:

@@ -34,7 +34,8 @@ fn main() -> ExitCode {
                 ledgerline_tasks::compile(list.as_ref(), compiled.as_ref())?;
                 braked(flow, compiled.as_ref(), free.parse()?, PathBuf::from(folder).leak())?;
             }
-            ["random" | "late", seed] => random(flow, seed.parse()?)?,
+            ["random" | "late", seed] => random(flow, seed.parse()?, None)?,
+            ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
             ["bad-task", how] => bad_task(flow, how.into()),
             ["declared-late"] => declared_late(flow)?,
             ["lone-owner"] => lone_owner(flow)?,
@@ -87,7 +88,8 @@ fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Res
 }
 
 /// A random program on the typed API. What it reads from its tiles seeds the rest of its list.
-fn random(flow: &mut Flow, seed: u64) -> Result<()> {
+/// With a `pace` it lasts for several saves, and prints a line at each branch.
+fn random(flow: &mut Flow, seed: u64, pace: Option<Duration>) -> Result<()> {
     let (mut rng, mut tiles, mut branches) = (Rng::with_seed(seed), Vec::<Tile<u32>>::new(), 0);
     for step in 0..1000u32 {
         if tiles.is_empty() || rng.u8(..30) == 0 {
@@ -102,11 +104,15 @@ fn random(flow: &mut Flow, seed: u64) -> Result<()> {
             0 => {
                 rng.seed(rng.clone().u64(..) ^ u64::from(checksum(&flow.read(a)?)));
                 branches += 1;
+                if pace.is_some() {
+                    println!("branch {branches} at step {step}");
+                }
             }
             // It sets one word, so the rest shows whether the buffer arrived zeroed.
             1..10 => flow.task("poke", (a.read(), target.write()), |(a, target)| target[0] = checksum(a)),
             10..15 => flow.task_with("fill", step, target.fill(), |step, target| target.fill(step)),
-            _ => flow.task("stir", (a.read(), target.update(), b.read()), |(a, target, b)| {
+            _ => flow.task("stir", (a.read(), target.update(), b.read()), move |(a, target, b)| {
+                pace.into_iter().for_each(sleep);
                 let salt = checksum(a).rotate_left(7) ^ checksum(b);
                 target.iter_mut().zip(0..).for_each(|(word, i)| *word = word.wrapping_mul(31).wrapping_add(salt ^ i));
             }),
