@@ -19,6 +19,8 @@ class Network:
         self.mends: list[str] = []
         self.hub = self.hold("unshare", *["--map-root-user"] * (not as_root), "--net", "--mount")
         self.shell(f"ip link set lo up; ip address add {HUB} dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        # What killed processes leave in shared memory then goes with the namespaces.
+        self.shell("mount -t tmpfs tmpfs /dev/shm")
         self.machines = [self.hold(*self.prefix(), "unshare", "--net") for _ in range(machines)]
         for number, holder in enumerate(self.machines):
             link, address = f"to{number}", self.address(number)

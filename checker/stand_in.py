@@ -59,6 +59,15 @@ def send(pids: Iterable[int], what: signal.Signals) -> list[int]:
     return reached
 
 
+def forget_shared_memory(pids: Iterable[int]) -> None:
+    """Removes the files in `/dev/shm` that these stopped processes have open, as a reboot would."""
+    for pid in pids:
+        with contextlib.suppress(FileNotFoundError):
+            for target in [link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()]:
+                if target.is_relative_to("/dev/shm"):
+                    Path(f"/proc/{pid}/root{target}").unlink(missing_ok=True)
+
+
 def loopback_address() -> str:
     """Each agent gets a loopback address of its own, so that nothing takes its port while it is down."""
     with socket.create_server((f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1", 0)) as probe:
@@ -178,6 +187,8 @@ class StandIn:
         doomed, volumes = self.pause(*machines), [self.volumes[n] for n in machines if n in self.volumes]
         for volume in volumes:
             volume.cut_power()
+        if volumes:
+            forget_shared_memory(doomed)
         send(doomed, signal.SIGKILL)
         for n in machines:
             if n in self.agents:
