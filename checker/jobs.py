@@ -62,7 +62,7 @@ def task_list(job: Json) -> list[Json] | None:
         case "tasks":
             return lists.tangle(job["seed"])
         case "spill":
-            return lists.tangle(job["seed"], SPILL_TILE)
+            return lists.tangle(job["seed"], SPILL_TILE, first=60)
         case "ring":
             return lists.ring(job["options"]["nodes"], job["rounds"], sleep_us=job.get("sleep_us", 0))
     return None

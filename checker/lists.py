@@ -21,16 +21,16 @@ def ring(groups: int, rounds: int, size: int = 65536, sleep_us: int = 0) -> list
     return lines
 
 
-def tangle(seed: int, least: int = 8) -> list[Json]:
+def tangle(seed: int, least: int = 8, first: int = 8) -> list[Json]:
     """A few seconds of random reads, updates and overwrites, with some tiles declared late.
 
-    A tile has from `least` bytes to 128 KiB more.
+    It begins with `first` tiles. Each has from `least` bytes to 128 KiB more.
     """
     dice = random.Random(seed)
     lines: list[Json] = []
     names: list[str] = []
     for number in range(dice.randrange(200, 1200)):
-        while len(names) < 8 or dice.random() < 0.03:
+        while len(names) < first or dice.random() < 0.03:
             names.append(f"t{len(names)}")
             size = least + 8 * (dice.randrange(16384) >> dice.randrange(10))
             lines.append({"tile": names[-1], "bytes": size, "group": dice.randrange(12), "seed": dice.getrandbits(64)})

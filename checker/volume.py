@@ -1,9 +1,11 @@
 """A machine's own ext4 file system, in a file, which can lose power: what was not synced is really gone."""
 
+import contextlib
 import fcntl
 import os
 import struct
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 from .network import Network
@@ -43,7 +45,25 @@ class Volume:
         finally:
             os.close(descriptor)
 
-    def boot(self) -> None:
-        """Mounts it afresh, once the killed processes have let go of it."""
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
+        """Meanwhile every write hangs, and the file system's image is whole."""
+        self.network.shell(f"fsfreeze --freeze '{self.folder}'")
+        try:
+            yield
+        finally:
+            self.network.shell(f"fsfreeze --unfreeze '{self.folder}'")
+
+    def copy(self) -> Path:
+        """A block image, in which no file shows that it is a copy."""
+        old = self.image.with_suffix(".old")
+        with self.frozen():
+            subprocess.run(["cp", "--sparse=always", self.image, old], check=True)
+        return old
+
+    def boot(self, old: Path | None = None) -> None:
+        """Mounts it afresh, or an `old` image in its place, once the killed processes have let go of it."""
         self.network.shell(f"timeout 300 sh -c \"until umount '{self.folder}' 2>/dev/null; do sleep 0.05; done\"")
+        if old:
+            old.replace(self.image)
         self.mount()

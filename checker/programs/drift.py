@@ -3,7 +3,6 @@
 import select
 import sys
 
-
 import ledgerline as ll
 import numpy as np
 

@@ -1,6 +1,7 @@
 """Clusters for the tests. `LEDGERLINE_BUILD` names the folder of the build under test, if it is not target/debug."""
 
 import os
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -25,6 +26,17 @@ def cluster(build: Build, tmp_path: Path) -> Iterator[StandIn]:
         yield cluster
     for log in sorted(tmp_path.glob("*.log")):
         print(log.name, log.read_text(), sep="\n")
+
+
+@pytest.fixture
+def powered(build: Build, tmp_path: Path) -> Iterator[StandIn]:
+    """The same, with a file system of its own for each."""
+    try:
+        cluster = StandIn(build, tmp_path, power=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"this needs root, namespaces and loop devices: {error}")
+    with cluster:
+        yield cluster
 
 
 @pytest.fixture

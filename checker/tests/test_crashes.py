@@ -1,12 +1,11 @@
 """Processes and machines that die or freeze, at the worst moments."""
 
 import signal
-import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from ..jobs import Build
 from ..lists import Json
 from ..stand_in import StandIn, is_alive, send, wait_for
 from .trial import machine_of, trial
@@ -32,6 +31,24 @@ def test_a_killed_node_restarts_and_then_its_machine_is_lost_for_good(cluster: S
 def test_with_three_copies_an_owner_and_a_backup_may_be_lost_together(cluster: StandIn) -> None:
     with trial(cluster, {"copies": 3}, load=False) as run:
         lost = [machine_of(node) for node in run.pair()]
+        cluster.wipe(*lost)
+        run.until_saved_without(*lost)
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_small_run_keeps_its_copies_apart_though_its_machines_have_most_room(cluster: StandIn, copies: int) -> None:
+    cluster.cores = dict.fromkeys(cluster.all[copies:], 8)
+    with trial(cluster, {"nodes": copies, "copies": copies}, load=False) as run:
+        lost = machine_of(run.until_saved()["nodes"][0])
+        cluster.wipe(lost)
+        assert len({node["machine"] for node in run.until_saved_without(lost)["nodes"]}) == copies
+
+
+def test_an_owner_and_its_backup_are_drained_at_once_and_then_lost_with_a_third_machine(cluster: StandIn) -> None:
+    with trial(cluster) as run, ThreadPoolExecutor() as pool:
+        admin, drained = cluster.client("admin", patience=300), [machine_of(node) for node in run.pair()]
+        assert list(pool.map(lambda machine: admin.ask("cluster drain", f"m{machine}")["code"], drained)) == [0, 0]
+        lost = [*drained, cluster.leader()]
         cluster.wipe(*lost)
         run.until_saved_without(*lost)
 
@@ -73,17 +90,14 @@ def test_everything_is_killed_at_once_and_again_while_it_resumes(cluster: StandI
         run.until_saved()
 
 
-def test_all_lose_power_just_after_a_save_a_submission_and_a_completion(build: Build, tmp_path: Path) -> None:
-    try:
-        cluster = StandIn(build, tmp_path, power=True)
-    except (OSError, subprocess.CalledProcessError) as error:
-        pytest.skip(f"power losses need root, namespaces and loop devices: {error}")
+def test_all_lose_power_just_after_a_save_a_submission_and_a_completion(powered: StandIn) -> None:
+    cluster = powered
 
     def black_out() -> None:
         cluster.kill(*cluster.all)
         cluster.start(*cluster.all)
 
-    with cluster, trial(cluster) as run:
+    with trial(cluster) as run:
         unsynced = cluster.reach(0).with_name("unsynced")
         unsynced.write_text("this shows that the power loss is real")
         black_out()

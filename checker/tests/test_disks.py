@@ -63,6 +63,33 @@ def test_an_owner_and_its_backup_both_get_old_disks_and_the_run_never_goes_back(
         assert f"t{owner['node']}" in view["missing_tiles"]
 
 
+def test_a_run_completes_though_the_leaders_disk_hangs(powered: StandIn) -> None:
+    with trial(powered) as run:
+        machine = powered.leader()
+        with powered.volumes[machine].frozen():
+            run.until_saved_without(machine)
+            run.release()
+            run.until("its end, before the disk thaws", lambda view: view["state"] == "complete")
+
+
+def test_a_voter_from_an_old_image_does_not_outvote_the_silent_ones_that_remember(powered: StandIn) -> None:
+    cluster = powered
+    cluster.until_whole()
+    leader, witness, restored, *unaware = ((cluster.leader() + step) % 5 for step in range(5))
+    image = cluster.volumes[restored].copy()
+    cluster.cut(unaware)
+    ana = cluster.client("ana", patience=300)
+    run = ana.submit("old-0", {"kind": "rust", "seed": 1, "options": {"nodes": 2}})["reply"]["run"]
+    cluster.kill(leader, witness, restored)
+    cluster.volumes[restored].boot(image)
+    cluster.heal()
+    cluster.start(restored)
+    # Three of five are up, and none of them has heard of the run. This waits out twice the voters' grace.
+    assert cluster.client("ana", patience=20).about("ps", run)["code"] == 1
+    cluster.start(leader, witness)
+    assert ana.fetch(run, "wait")["code"] == 0
+
+
 def small_disks(cluster: StandIn, net: Network) -> None:
     for machine in cluster.all:
         cluster.disk(machine).mkdir(parents=True)

@@ -1,11 +1,13 @@
 """A seeded round keeps every promise, and the judge notices each way of doctoring a real record."""
 
 import copy
+import random
 import re
 from collections.abc import Callable
+from pathlib import Path
 
-from .. import judge, modelers, nemesis, record
-from ..jobs import KINDS, ROOT, Build
+from .. import jobs, judge, launches, modelers, nemesis, record, storm
+from ..jobs import KINDS, LONG_KINDS, ROOT, Build
 from ..lists import Json
 from ..stand_in import StandIn
 
@@ -15,6 +17,20 @@ def test_a_round_of_clients_under_random_faults_keeps_every_promise(cluster: Sta
     broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
     assert broken == {}
     assert all(seen[f"runs: {kind}, {'failed' if kind == 'crash' else 'complete'}"] for kind in KINDS), seen
+
+
+def test_long_runs_under_overlapping_faults_keep_every_promise(cluster: StandIn) -> None:
+    cluster.options.append(nemesis.KEEP_FILES)
+    nemesis.round_of(cluster, "storm", lambda clients: modelers.work(clients, "storm", LONG_KINDS, 30), 30, storm.Storm)
+    broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
+    assert broken == {}
+    assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
+
+
+def test_launches_that_are_harmed_and_resumed_keep_every_promise(build: Build, tmp_path: Path) -> None:
+    broken, seen = judge.judge(record.load(launches.round_of(build, tmp_path, "ci", 15)), build)
+    assert broken == {}
+    assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
 
 
 def pick(events: list[Json], op: str, run: int) -> Json:
@@ -30,7 +46,17 @@ def add_to(target: Json, key: str, amount: object) -> None:
     target[key] += amount
 
 
-LIST, FLOOD, CRASH, REMOVED = 1, 2, 3, 4
+def printed(events: list[Json]) -> list[Json]:
+    lines: list[Json] = pick(events, "logs", PACED)["reply"]
+    return lines
+
+
+def put_on_one_machine(view: Json) -> None:
+    nodes = [{"node": node, "machine": "m0", "backups": [1 - node]} for node in (0, 1)]
+    view.update(state="running", tasks_saved=1, short_of_copies=0, nodes=nodes)
+
+
+LIST, FLOOD, CRASH, REMOVED, PACED, SPILL = range(1, 7)
 DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] = [
     (judge.a_submission_is_one_run, lambda e: last_list(e).append(last_list(e)[0] | {"run": 99})),
     (judge.a_submission_is_one_run, lambda e: e.append(e[0] | {"reply": {"run": 99}})),
@@ -46,13 +72,22 @@ DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] =
             lambda e: add_to(pick(e, "fetch", LIST)["folder"]["tiles"][2], "node", 1),
             lambda e: pick(e, "fetch", LIST)["folder"]["tiles"].pop(),
             lambda e: pick(e, "fetch", FLOOD)["folder"]["files"].update({"max_depth.tif": "0" * 64}),
+            lambda e: add_to(pick(e, "fetch", FLOOD)["folder"]["report"], "steps", 1),
+            lambda e: pick(e, "fetch", PACED)["folder"]["report"].pop("branches"),
+            lambda e: pick(e, "fetch", SPILL)["folder"]["files"].update({"data/3.bin": "0" * 64}),
         )
     ),
+    (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).extend(printed(e))),
+    (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).reverse()),
+    (judge.copies_are_on_different_machines, lambda e: put_on_one_machine(pick(e, "ps", LIST)["reply"])),
+    (judge.a_fetch_exits_with_the_runs_code, lambda e: pick(e, "fetch", CRASH).update(code=2)),
+    (judge.nothing_is_left_behind, lambda e: e[-1]["found"].append("runs/1")),
+    (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="failed", exit_code=None)),
     (judge.only_a_complete_run_leaves_a_result, lambda e: pick(e, "fetch", CRASH)["folder"].update(files={"a": ""})),
     (judge.stalls_and_losses_name_the_tiles, lambda e: pick(e, "ps", LIST)["reply"].update(state="stalled")),
     (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="cancelled")),
     (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="failed", exit_code=3)),
-    (judge.only_the_owner_cancels_or_removes, lambda e: pick(e, "rm", LIST).update(code=0)),
+    (judge.only_the_owner_cancels_or_removes, lambda e: next(it for it in e if it["op"] == "rm").update(code=0)),
     (judge.a_removed_run_stays_removed, lambda e: last_list(e).append(pick(e, "ps", REMOVED)["reply"])),
     (judge.bounds_hold, lambda e: add_to(pick(e, "fetch", LIST)["folder"]["report"], "peak_memory_bytes", 1 << 20)),
     (judge.after_the_faults_it_ends_and_can_be_fetched, lambda e: e.remove(pick(e, "fetch", FLOOD))),
@@ -68,16 +103,23 @@ def honest_record(cluster: StandIn) -> list[Json]:
         )
         ana.fetch(run, "wait")
         ana.about("ps", run)
+    for run, kind in [(PACED, "paced-rust"), (SPILL, "spill")]:
+        ana.submit(f"s-{run}", jobs.draw(random.Random(1), kind))
+        ana.logs(run)
+    # The nodes own more than they ever held in memory, so the list does spill.
+    report = ana.fetch(SPILL)["folder"]["report"]
+    assert report["tiles"] * jobs.SPILL_TILE / report["nodes"] > report["peak_memory_bytes"]
     cluster.client("ben").about("rm", LIST)
     ana.about("rm", REMOVED)
     modelers.close(ana, "s")
+    nemesis.clear_up(cluster)
     return record.load(cluster.record.path)
 
 
 def test_the_judge_passes_an_honest_record_and_catches_each_doctoring(cluster: StandIn, build: Build) -> None:
     honest = honest_record(cluster)
     assert judge.judge(honest, build).broken == {}
-    assert {promise for promise, _ in DOCTORINGS} == {*judge.PROMISES, judge.a_submission_is_one_run}
+    assert {promise for promise, _ in DOCTORINGS} == {*judge.PROMISES, *judge.PROMISES_OF_ALL_RUNS}
     for promise, doctor in DOCTORINGS:
         doctor(events := copy.deepcopy(honest))
         assert promise.__name__ in judge.judge(events, build).broken

@@ -33,7 +33,12 @@ class Trial:
         self.brake.mkdir(parents=True)
         self.executed.touch()
         self.looks: list[tuple[Json, int]] = []
-        job = {"kind": "ring", "rounds": ROUNDS, "free": FREE, "watched": str(self.folder)}
+        job = {
+            "kind": "ring",
+            "rounds": NODES * ROUNDS // options.get("nodes", NODES),
+            "free": FREE,
+            "watched": str(self.folder),
+        }
         job |= {"options": {"nodes": NODES, "save-every": 0.3, "audit": 0} | options, "may_exit_with": may_exit_with}
         self.run = wait_for("a number", lambda: modelers.confirm(self.client, f"{SEED}-0", job, time.monotonic() + 1))
 
