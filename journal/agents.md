@@ -68,8 +68,41 @@ One such ring on 30 agents of 20 nodes, both builds at the same time, at a load 
 | every status sent | 5,143 | 6,228 | 20.84 | 10 |
 | thinned | 394 | 2,019 | 20.81 | 10 |
 
-Messages still grow with nodes: each has a status a second, and its own reports for every save. Many small runs are not
-thinned at all.
+## The leader's load, measured again
+
+By that design 600 nodes that save every 2 s should send 1,200 messages a second. `bench/run.py leader` counted 2,556 early
+in a run, and 3,127 after half a minute in another. **The thinning wore off.** An acknowledgement took its node's status
+along, so a save could empty what was held while the timer was still set. The next status set a second timer, and each timer
+that fired made room for its own successor. The 2,019 in the table above was the same fault, and we had not questioned it.
+
+A profile showed the cost to be in frames: half of it is in the kernel, waking threads, and the coordinator takes 1%. So:
+
+- A machine has one timer, for all of its runs. It fires just inside two heartbeats, so that its frame replaces one.
+- The hold follows from the cluster's cores, not the run's nodes. Fifty narrow runs had been the worst case by far.
+- A save's acknowledgements wait for the last one on their machine, which delays no commit. Marks wait too.
+
+Four nodes a machine, a second's worth, before and after. Each is one run, at load averages of 30 to 80, so the counts are
+firmer than the CPU times. The leader's cores include 0.004 for hosting its own nodes.
+
+| runs x nodes | frames in | messages in | kB in | kB committed | the leader's cores |
+| --- | --- | --- | --- | --- | --- |
+| 1 x 100 | 402, 127 | 902, 540 | 76, 41 | 4.4, 4.4 | 0.034, 0.021 |
+| 1 x 600 | 1,241, 405 | 3,127, 1,245 | 258, 96 | 27, 27 | 0.073, 0.043 |
+| 1 x 1,000 | 2,188, 674 | 5,058, 2,082 | 426, 158 | 45, 45 | 0.110, 0.062 |
+| 50 x 12 | 6,137, 591 | 6,187, 1,241 | 594, 95 | 28, 28 | 0.303, 0.157 |
+
+Frames now grow with machines and saves: 2.7 a second for each machine here, of which 2 are heartbeats' due. The messages
+inside them still grow with nodes. Summing statuses in the agent would end that, but `ps`, the page, the deadlock test and
+the search for a straggler all want each node's own, and the gain would be a small part of 0.06 cores.
+
+We also left the record alone. It is 44 bytes a node and is committed twice a save, which for 1,000 nodes at the shortest
+default interval is 45 kB a second, and its encoding was not among the profile's first 20 entries. The commit changes every
+node's row anyway, so writing differences would only halve it. Fifty narrow runs cost more than one wide one by their
+number of commits and orders, not their size.
+
+One square turned up, with 300 runs of 2 nodes. Each second every run summed every other run's share, which was 16% of the
+leader's profile. With the sums kept it is 9%, for runs times machines. The leader's total, 0.11 to 0.15 cores, moved by less
+than the noise.
 
 ## Mistakes
 

@@ -34,6 +34,8 @@ const PATIENCE: Duration = Duration::from_secs(1800);
 const NARROW_STREAK: u64 = 3;
 /// A run is small if this many like it fit the cluster's cores.
 const SMALL: u64 = 8;
+/// An owner is left out once this many runs for each of the cluster's owners have started, and none of theirs.
+const ROUNDS_LEFT_OUT: u64 = 2;
 
 /// How many of a run's nodes each machine gets.
 pub type Allotment = BTreeMap<MachineId, u32>;
@@ -221,7 +223,7 @@ impl Queue {
 
     /// The wider run for which `demand` should leave its cores free. A reservation has the last word.
     fn better_prospect(&self, demand: &Demand, round: &Round) -> Option<Prospect> {
-        if self.reservation.is_some() || round.is_small(demand) {
+        if self.reservation.is_some() || round.is_small(demand) || round.is_left_out(&demand.owner) {
             return None;
         }
         let prospect = round.prospect.get_or_init(|| self.forecast.prospect(round));
@@ -300,6 +302,12 @@ impl<'a> Round<'a> {
 
     fn is_small(&self, demand: &Demand) -> bool {
         demand.cores() * SMALL <= self.cores
+    }
+
+    fn is_left_out(&self, owner: &str) -> bool {
+        let served = &self.situation.last_served;
+        let passed_by = served.values().max().map_or(0, |newest| newest - self.standing(owner).1);
+        passed_by > ROUNDS_LEFT_OUT * served.len() as u64
     }
 
     fn widest_within(&self, cores: u64) -> Option<&'a Demand> {

@@ -137,6 +137,13 @@ fn cores_are_kept_for_a_wider_run_that_is_about_to_fit_but_not_from_a_small_one(
 }
 
 #[test]
+fn an_owner_who_has_long_been_left_out_does_not_wait_for_a_wider_run() {
+    let mut jobs = behind_a_run_that_takes(80, 75);
+    jobs.extend((1..10).map(|arrives| Job { owner: 0, nodes: 2, arrives, takes: 1 }));
+    assert_eq!(simulate(&machines(4, 4), &jobs)[..4], [0, 80, 75, 75]);
+}
+
+#[test]
 fn a_run_that_sticks_near_its_end_is_not_waited_for_long() {
     let stuck = |job: &Job, ran| Some(80_u64.min(job.takes).saturating_sub(ran).max(1));
     let starts = simulate_paced(&machines(4, 4), &behind_a_run_that_takes(1000, 75), stuck);
