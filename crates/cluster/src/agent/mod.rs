@@ -3,6 +3,7 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod health;
 mod runs;
 mod thin;
 mod uplink;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::runs::Runs;
 pub(crate) use self::thin::hold_among;
@@ -112,6 +114,7 @@ pub struct Agent {
     leader: watch::Sender<Option<Arc<Leader>>>,
     /// As a leader last gave it, if one has.
     revoked: watch::Sender<Option<Revoked>>,
+    disk_hangs: watch::Sender<bool>,
 }
 
 /// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
@@ -136,10 +139,12 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
         revoked: watch::Sender::new(None),
+        disk_hangs: watch::Sender::new(false),
         config: Config { dir, ..config },
     });
     let runs = Runs::new(agent.clone(), hosting)?;
     log(format_args!("{} listens on {}, and is reached at {address}", agent.config.name, agent.config.listen));
+    let _watching = AbortOnDropHandle::new(tokio::spawn(health::watch_disk(agent.clone())));
     let server = agent.clone();
     let result = tokio::select! {
         result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
@@ -296,7 +301,7 @@ impl Agent {
             if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {
                 return Err(io::Error::other(why));
             }
-            if let Some(leader) = Leader::take_over(group.clone(), machine_id(name), self.config.policy).await {
+            if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
                 self.leader.send_replace(Some(leader.clone()));
                 leader.reign().await;
                 self.leader.send_replace(None);

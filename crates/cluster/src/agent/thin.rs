@@ -2,10 +2,11 @@
 //!
 //! A busy node reports ten times a second, and most reports only count its progress. Of those the agent keeps each
 //! node's newest, and now and then sends what it has kept for all of its runs, in place of a heartbeat. It also keeps
-//! a save's acknowledgements until all of the run's nodes here have made theirs, as the save needs them all.
+//! the answers to a save or a probe until all of the run's nodes here have given theirs, as it needs them all.
 //! Whatever else the coordinator may be waiting for goes at once.
 
 use std::collections::{BTreeMap, HashMap};
+use std::mem::replace;
 use std::time::Duration;
 
 use ledgerline_coordinator::Instance;
@@ -28,22 +29,40 @@ pub fn hold_among(cores: u32) -> Option<Duration> {
     (cores > FEW_CORES).then(|| (HOLD_A_CORE * cores).min(LONGEST_HOLD))
 }
 
+/// The question that was last answered, and by how many nodes.
+struct Tally<T>(Option<(T, usize)>);
+
+impl<T: Copy + PartialEq> Tally<T> {
+    /// Counts an answer, and says how many that question has had.
+    fn count(&mut self, question: T) -> usize {
+        let before = self.0.filter(|&(last, _)| last == question).map_or(0, |(_, count)| count);
+        self.0.insert((question, before + 1)).1
+    }
+}
+
 /// One run's reports on one machine.
 pub struct Thinner {
     /// How long a report may be held back, if at all.
     pub hold: Option<Duration>,
     replay_budget: u64,
-    /// Each node's last status that could not wait.
+    /// Each node's last status that could not wait, with the newest probe that it has answered.
     urgent: HashMap<NodeId, (Instance, Status)>,
-    /// The save that was last acknowledged, and by how many nodes.
-    acks: Option<(SaveId, usize)>,
+    acks: Tally<SaveId>,
+    probes: Tally<u64>,
     /// Each node's reports, in order.
     held: BTreeMap<NodeId, Vec<Event>>,
 }
 
 impl Thinner {
     pub fn new(hold: Option<Duration>, replay_budget: u64) -> Self {
-        Self { hold, replay_budget, urgent: HashMap::new(), acks: None, held: BTreeMap::new() }
+        Self {
+            hold,
+            replay_budget,
+            urgent: HashMap::new(),
+            acks: Tally(None),
+            probes: Tally(None),
+            held: BTreeMap::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,15 +77,19 @@ impl Thinner {
             Event::Spawned(process) => process.instance.node,
             Event::Output(..) => return vec![event],
         };
-        let (can_wait, completes_save) = match &event {
+        let (can_wait, is_last) = match &event {
             _ if self.hold.is_none() => return vec![event],
-            Event::Report(instance, Report::Status(status)) => (self.supersede(*instance, status), false),
-            Event::Report(_, Report::Saved(ack)) => (true, self.count(ack.save) >= nodes),
+            Event::Report(instance, Report::Status(status)) => {
+                let last = self.urgent.get_mut(&node).filter(|(speaker, _)| speaker == instance);
+                let answers = last.is_some_and(|(_, last)| replace(&mut last.probe, status.probe) != status.probe);
+                (self.supersede(*instance, status), answers && self.probes.count(status.probe) >= nodes)
+            }
+            Event::Report(_, Report::Saved(ack)) => (true, self.acks.count(ack.save) >= nodes),
             Event::Report(_, Report::Marks(_)) => (true, false),
             _ => (false, false),
         };
         self.held.entry(node).or_default().push(event);
-        match (can_wait, completes_save) {
+        match (can_wait, is_last) {
             (_, true) => self.release(),
             (true, _) => Vec::new(),
             (false, _) => self.held.remove(&node).unwrap_or_default(),
@@ -78,12 +101,6 @@ impl Thinner {
         std::mem::take(&mut self.held).into_values().flatten().collect()
     }
 
-    /// Counts an acknowledgement, and says how many that save has had.
-    fn count(&mut self, save: SaveId) -> usize {
-        let before = self.acks.filter(|&(last, _)| last == save).map_or(0, |(_, count)| count);
-        self.acks.insert((save, before + 1)).1
-    }
-
     /// Drops the status that `new` outdates, and says whether `new` can wait in its turn.
     fn supersede(&mut self, instance: Instance, new: &Status) -> bool {
         if let Some(held) = self.held.get_mut(&instance.node) {
@@ -91,7 +108,7 @@ impl Thinner {
         }
         let can_wait = self.urgent.get(&instance.node).is_some_and(|(speaker, old)| {
             *speaker == instance
-                && (old.probe, old.replay_broken, &old.unreachable) == (new.probe, new.replay_broken, &new.unreachable)
+                && (old.replay_broken, &old.unreachable) == (new.replay_broken, &new.unreachable)
                 && old.replay_bytes.abs_diff(new.replay_bytes) <= self.replay_budget / BUDGET_PARTS
         });
         if !can_wait {
@@ -148,6 +165,16 @@ mod tests {
     }
 
     #[test]
+    fn answers_to_a_probe_go_together_as_soon_as_the_last_node_here_has_answered() {
+        let (thinner, other) = (&mut Thinner::new(hold_among(600), 0), Instance { node: 4, ..NODE });
+        assert_eq!([NODE, other].map(|node| pass(thinner, node, walked(1))), [[Some(1)]; 2]);
+        for probe in [1, 2] {
+            assert_eq!([2, 3].map(|at| pass(thinner, NODE, Status { probe, ..walked(at) })), [[]; 2]);
+            assert_eq!(pass(thinner, other, Status { probe, ..walked(4) }), [Some(3), Some(4)]);
+        }
+    }
+
+    #[test]
     fn marks_wait_but_none_is_dropped_or_overtaken() {
         let thinner = &mut Thinner::new(hold_among(600), 0);
         pass(thinner, NODE, walked(1));
@@ -155,7 +182,7 @@ mod tests {
             assert_eq!(shown(thinner.pass(Event::Report(NODE, Report::Marks(Vec::new())), 2)), []);
             assert_eq!(pass(thinner, NODE, walked(at)), []);
         }
-        assert_eq!(pass(thinner, NODE, Status { probe: 1, ..walked(4) }), [None, None, Some(4)]);
+        assert_eq!(pass(thinner, NODE, Status { replay_broken: true, ..walked(4) }), [None, None, Some(4)]);
     }
 
     #[test]
@@ -163,7 +190,6 @@ mod tests {
         for (cores, instance, status) in [
             (FEW_CORES, NODE, walked(2)),
             (600, Instance { incarnation: 2, ..NODE }, walked(2)),
-            (600, NODE, Status { probe: 1, ..walked(2) }),
             (600, NODE, Status { unreachable: vec![0], ..walked(2) }),
             (600, NODE, Status { replay_broken: true, ..walked(2) }),
             (600, NODE, Status { replay_bytes: 101, ..walked(2) }),

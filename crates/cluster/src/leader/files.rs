@@ -177,7 +177,11 @@ impl Leader {
             match answer {
                 Ok(_) if copies + 1 == COPIES => return Ok(pinned),
                 Ok(_) => copies += 1,
-                Err(error) => trouble = format!("{}: {error}", home.profile.name),
+                Err(error) => {
+                    trouble = format!("{}: {error}", home.profile.name);
+                    let holders: Vec<_> = self.live.lock().files.holders(blob).take(TRIES).collect();
+                    holders.into_iter().for_each(|holder| self.doubt(holder));
+                }
             }
         }
         Err(if copies == 0 && homes.len() >= COPIES { Uncopied::Lacking } else { Uncopied::Short(trouble) })

@@ -7,6 +7,7 @@
 mod files;
 mod machines;
 mod names;
+mod reach;
 mod requests;
 mod runner;
 mod schedule;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::MachineId;
 use ledgerline_raft::Group;
+use ledgerline_wire::link::Dialer;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -27,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::files::Files;
 use self::machines::Member;
+use self::reach::Doubt;
 use self::runner::Active;
 use crate::agent::{Policy, log};
 use crate::plan::random;
@@ -43,6 +46,7 @@ pub struct Leader {
     id: MachineId,
     reign: u64,
     policy: Policy,
+    dialer: Dialer,
     began: Instant,
     over: CancellationToken,
     /// Taken before the registry is looked at, never while it is.
@@ -57,6 +61,7 @@ pub struct Leader {
 #[derive(Default)]
 struct Live {
     members: HashMap<MachineId, Member>,
+    doubts: HashMap<MachineId, Doubt>,
     runs: HashMap<RunId, Active>,
     /// What the runs take of each machine. Whoever changes that empties this.
     used: OnceCell<Room>,
@@ -67,7 +72,7 @@ struct Live {
 
 impl Leader {
     /// Begins a reign, which fences off the changes of all earlier ones, and takes over the runs under way.
-    pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy) -> Option<Arc<Self>> {
+    pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
         let reign = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
         let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
         let leader = Arc::new(Self {
@@ -75,6 +80,7 @@ impl Leader {
             id,
             reign,
             policy,
+            dialer,
             began: Instant::now(),
             over: CancellationToken::new(),
             live: Mutex::new(Live { members, ..Live::default() }),
@@ -96,6 +102,11 @@ impl Leader {
             _ = async { tokio::join!(self.watch_machines(), self.tend_voters(), self.tend_queue(), self.tend_files()) } => {}
         }
         log(format_args!("reign {} is over", self.reign));
+    }
+
+    /// Ends the reign.
+    pub fn resign(&self) {
+        self.over.cancel();
     }
 
     /// Commits an edit. If that fails the reign ends, and the caller, which runs within it, is dropped.

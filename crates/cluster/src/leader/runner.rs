@@ -13,10 +13,10 @@ use ledgerline_coordinator::{
 };
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, sleep};
+use tokio::time::{Instant, MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::files::{AT_ONCE, Pinned};
+use super::files::{AT_ONCE, COPIES, Pinned, Uncopied};
 use super::sessions::Session;
 use super::{Leader, TICK, schedule};
 use crate::agent::hold_among;
@@ -261,7 +261,7 @@ impl Runner {
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
-                    let collect = collect(self.leader.clone(), self.id, parts);
+                    let collect = collect(self.leader.clone(), self.id, parts, self.spec.plan.stall_timeout);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
                 Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
@@ -345,17 +345,26 @@ impl Runner {
 }
 
 /// Gives every node's part of the results two copies. It waits out a lost machine, whose nodes the coordinator
-/// restarts before it asks for a new collection.
-async fn collect(leader: Arc<Leader>, run: RunId, parts: Vec<(MachineId, Instance)>) -> Collected {
+/// restarts before it asks for a new collection. A part that other machines fail to copy for `patience` is made again,
+/// in the end elsewhere.
+async fn collect(leader: Arc<Leader>, run: RunId, parts: Vec<(MachineId, Instance)>, patience: Duration) -> Collected {
     let leader = &leader;
     let collect_one = |(machine, instance): (MachineId, Instance)| async move {
+        let mut failing_since = None;
         loop {
             let session = leader.live.lock().session(machine).cloned();
             let answer = OptionFuture::from(session.as_ref().map(|it| it.ask(Ask::Adopt(run, instance.node)))).await;
             if let Some(Answer::Held(blob)) = answer.flatten().transpose().map_err(|error| (instance, error))? {
                 leader.live.lock().files.set(machine, blob, true);
-                if let Ok(pinned) = leader.replicate(blob, &[]).await {
-                    return Ok(pinned);
+                let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
+                match leader.replicate(blob, &[]).await {
+                    Ok(pinned) => return Ok(pinned),
+                    Err(Uncopied::Short(why)) if has_company => {
+                        if failing_since.get_or_insert_with(Instant::now).elapsed() > patience {
+                            return Err((instance, format!("no other machine can copy its results. {why}")));
+                        }
+                    }
+                    Err(_) => failing_since = None,
                 }
             }
             sleep(RECOLLECT).await;

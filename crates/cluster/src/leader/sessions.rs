@@ -94,6 +94,7 @@ impl Leader {
         if let Some(twin) = twin {
             return Ok(Verdict::Refused(format!("the machine at {twin} is called {name} too: choose another --name")));
         }
+        self.check_reach(id, &hello.profile).await?;
         if enrolled.is_none_or(|it| it.profile != hello.profile) {
             self.commit(Edit::Enrol(hello.profile.clone())).await;
         }
