@@ -303,8 +303,9 @@ impl Agent {
             }
             if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
                 self.leader.send_replace(Some(leader.clone()));
-                leader.reign().await;
+                let reigned = leader.reign().await;
                 self.leader.send_replace(None);
+                reigned?;
             }
             sleep(Duration::from_millis(100)).await;
         }

@@ -124,9 +124,19 @@ impl Leader {
         }
     }
 
+    /// Whether all other machines have fallen quiet, and enough of them vote to elect another leader.
+    fn is_deserted(&self) -> bool {
+        let is_quiet = |member: &Member| member.quiet + TICK >= self.policy.silence * 3 / 4;
+        self.voters().len() >= 3 && self.live.lock().members.iter().all(|(&id, it)| id == self.id || is_quiet(it))
+    }
+
+    /// Ends only if the voters answer this machine, but no agent reaches it.
     pub(super) async fn watch_machines(&self) {
         loop {
             sleep(TICK).await;
+            if self.is_deserted() {
+                return self.confirm().await;
+            }
             self.with(|live, registry| {
                 for (&id, member) in &mut live.members {
                     if member.tick(self.policy.silence) {

@@ -92,16 +92,18 @@ impl Leader {
         Some(leader)
     }
 
-    /// Leads until this member no longer does.
-    pub async fn reign(self: &Arc<Self>) {
+    /// Leads until this member no longer does. After an error it must make way for another.
+    pub async fn reign(self: &Arc<Self>) -> std::io::Result<()> {
         let _ends = self.over.drop_guard_ref();
         let mut status = self.group.status();
-        tokio::select! {
-            () = self.over.cancelled() => {}
-            _ = status.wait_for(|status| !status.leading) => {}
-            _ = async { tokio::join!(self.watch_machines(), self.tend_voters(), self.tend_queue(), self.tend_files()) } => {}
-        }
+        let deserted = tokio::select! {
+            () = self.over.cancelled() => false,
+            _ = status.wait_for(|status| !status.leading) => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_queue(), self.tend_files()) } => false,
+            () = self.watch_machines() => true,
+        };
         log(format_args!("reign {} is over", self.reign));
+        if deserted { Err(std::io::Error::other("it led, and no other agent reached it")) } else { Ok(()) }
     }
 
     /// Ends the reign.
