@@ -19,6 +19,8 @@ use crate::session::Down;
 const DOUBLINGS: u32 = 3;
 /// After this long without a false alarm, one doubling is taken back.
 const FORGIVENESS: Duration = Duration::from_secs(300);
+/// The least silence of all other machines at which a leader blames itself.
+const DESERTED_AFTER: Duration = Duration::from_secs(3);
 
 /// What the leader has heard from one machine. Its times are counts of the leader's own ticks, so neither a clock
 /// that jumps nor a pause of the leader makes anyone look silent.
@@ -126,7 +128,9 @@ impl Leader {
 
     /// Whether all other machines have fallen quiet, and enough of them vote to elect another leader.
     fn is_deserted(&self) -> bool {
-        let is_quiet = |member: &Member| member.quiet + TICK >= self.policy.silence * 3 / 4;
+        // By default this comes before any is lost, so that no node is moved on a deaf leader's word.
+        let limit = (self.policy.silence * 3 / 4).max(DESERTED_AFTER);
+        let is_quiet = |member: &Member| member.quiet + member.lost.unwrap_or_default() >= limit;
         self.voters().len() >= 3 && self.live.lock().members.iter().all(|(&id, it)| id == self.id || is_quiet(it))
     }
 
