@@ -109,7 +109,7 @@ impl Package {
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
-                pins.push(Pin::input(&place)?);
+                pins.push(Pin::copy(&place)?);
             }
         }
         let argument = |arg: &Arg| match arg {

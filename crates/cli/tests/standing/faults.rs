@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use crate::network::Network;
 use crate::stand_in::StandIn;
-use crate::support::{Ended, List, Scene, Status, Task, signal, wait_for};
+use crate::support::{Ended, List, Scene, Status, Task, is_alive, signal, wait_for};
 
 /// The tasks before the brake.
 const FREE: u64 = 200;
@@ -103,6 +103,51 @@ fn a_leader_whose_disk_hangs_stays_out_until_it_answers() {
     fs::remove_file(probe).unwrap();
     wait_for("the machine to return", || (run.cluster.count_machines("up") == 3).then_some(()));
     run.finish();
+}
+
+#[test]
+fn an_agent_whose_folder_vanishes_stops_and_its_runs_go_on() {
+    let (scene, mut list) = (Scene::new(), List::default());
+    let mut cluster = StandIn::up(&scene, "--machines 4");
+    for tile in [0, 1, 2, 3].map(|node| list.tile(8, node)).into_iter().cycle().take(200_000) {
+        list.task(Task::update(tile, &[]).sleeping(20_000));
+    }
+    cluster.json("ana", &format!("submit --nodes 4 --save-every 0.2 {}", scene.tasks(&list)));
+    let saves_after = |cluster: &StandIn, recoveries: u64| {
+        let look = |name: &str| {
+            let run = cluster.json("ana", "ps 1 --json");
+            assert!(run["ended"].is_null(), "{run}");
+            run[name].as_u64().unwrap()
+        };
+        let saves = wait_for("recoveries", || (look("recoveries") >= recoveries).then(|| look("saves")));
+        wait_for("saves", || (look("saves") > saves + 1).then_some(()));
+    };
+    saves_after(&cluster, 0);
+    let machine = (cluster.leader() + 1) % 4;
+    fs::rename(&cluster.machines[machine].dir, scene.path("gone")).unwrap();
+    wait_for("the agent to stop", || (!is_alive(cluster.machines[machine].pid)).then_some(()));
+    saves_after(&cluster, 1);
+    cluster.restart(machine);
+    wait_for("the machine to return", || (cluster.count_machines("up") == 4).then_some(()));
+}
+
+#[test]
+fn runs_end_although_nobody_can_reach_one_agent_be_it_the_leader() {
+    let scene = Scene::new();
+    let Some(network) = Network::new(&scene, 5) else { return eprintln!("skipped: no network namespaces here") };
+    let (cluster, list) = (StandIn::on(&scene, &network, 5), List::ring(10, 64, 2));
+    let submit = format!("submit --nodes 5 --out out {}", scene.tasks(&list));
+    cluster.ask("ana", &submit).right(&list);
+    for away_from_the_leader in [1, 0] {
+        let machine = (cluster.leader() + away_from_the_leader) % 5;
+        network.block_agent(machine, "add");
+        let list = List::ring(10, 64, 3 + away_from_the_leader);
+        scene.tasks(&list);
+        cluster.ask("ana", &submit).right(&list);
+        assert_eq!(cluster.count_machines("up"), 4);
+        network.block_agent(machine, "del");
+        wait_for("the machine to return", || (cluster.count_machines("up") == 5).then_some(()));
+    }
 }
 
 #[test]

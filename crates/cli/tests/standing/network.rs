@@ -46,6 +46,12 @@ impl<'a> Network<'a> {
         ip(&self.hub, &format!("link set m{machine} nomaster"));
     }
 
+    /// Adds or deletes a rule by which others' connections to a machine's agent get no answer. Its own still work.
+    pub fn block_agent(&self, machine: usize, verb: &str) {
+        let port = Self::address(machine).port();
+        ip(&self.machines[machine], &format!("rule {verb} ipproto tcp sport {port} blackhole"));
+    }
+
     pub fn heal(&self, machine: usize) {
         ip(&self.hub, &format!("link set m{machine} master hub"));
     }

@@ -3,7 +3,6 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
-mod health;
 mod runs;
 mod thin;
 mod uplink;
@@ -27,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use self::runs::Runs;
 pub(crate) use self::thin::hold_among;
@@ -114,7 +112,6 @@ pub struct Agent {
     leader: watch::Sender<Option<Arc<Leader>>>,
     /// As a leader last gave it, if one has.
     revoked: watch::Sender<Option<Revoked>>,
-    disk_hangs: watch::Sender<bool>,
 }
 
 /// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
@@ -139,12 +136,10 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
         revoked: watch::Sender::new(None),
-        disk_hangs: watch::Sender::new(false),
         config: Config { dir, ..config },
     });
     let runs = Runs::new(agent.clone(), hosting)?;
     log(format_args!("{} listens on {}, and is reached at {address}", agent.config.name, agent.config.listen));
-    let _watching = AbortOnDropHandle::new(tokio::spawn(health::watch_disk(agent.clone())));
     let server = agent.clone();
     let result = tokio::select! {
         result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
@@ -239,12 +234,12 @@ impl Agent {
             let probe = tokio::select! {
                 result = uplink::keep(self, runs) => return result,
                 never = self.keep_member() => never,
-                probe = watchdog::until_hung(&self.config.dir, self.config.policy.silence) => probe,
+                probe = watchdog::until_hung(&self.config.dir, self.config.policy.silence) => probe?,
             };
-            log(format_args!(
-                "the disk of {} hangs: this machine stays out until it answers",
-                self.config.dir.display()
-            ));
+            // The log may be on that disk.
+            let line =
+                format!("the disk of {} hangs: this machine stays out until it answers", self.config.dir.display());
+            tokio::task::spawn_blocking(|| log(line));
             runs.disconnect();
             self.leader.send_replace(None);
             self.close_member().await;

@@ -31,7 +31,6 @@ const COMPLAINT: Duration = Duration::from_secs(10);
 pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
     let mut found = None;
     loop {
-        until_disk(agent, false).await;
         let leader = match found.take() {
             Some(leader) => leader,
             None => find_leader(agent).await,
@@ -64,10 +63,6 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
             }
         }
     }
-}
-
-async fn until_disk(agent: &Agent, hangs: bool) {
-    let _ = agent.disk_hangs.subscribe().wait_for(|&now| now == hangs).await;
 }
 
 async fn find_leader(agent: &Agent) -> SocketAddr {
@@ -121,7 +116,6 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         broken = session::speak(to, queue) => Err(broken.expect_err("this function holds a sender")),
         broken = obey => broken,
         leader = watch => Ok(leader),
-        () = until_disk(agent, true) => Err(io::Error::other("this machine's disk hangs")),
         never = list => never,
     }
 }

@@ -197,7 +197,14 @@ impl Node {
     /// Checks the pinned inputs, and the program if asked. A change fails the run.
     fn pins_hold(&self, program_too: bool) -> bool {
         let mut pins = self.setup.pins.iter().filter(|pin| program_too || !pin.is_program());
-        pins.try_for_each(|pin| pin.check()).map_err(|error| self.fail(error)).is_ok()
+        let Some((pin, error)) = pins.find_map(|pin| Some((pin, pin.check().err()?))) else { return true };
+        if pin.is_lost_copy() {
+            let error = format!("{} is gone from its machine", pin.path().display());
+            (self.sink)(Event::Report(self.instance, Report::Broken(error)));
+        } else {
+            self.fail(error);
+        }
+        false
     }
 
     fn fail(&self, error: String) {

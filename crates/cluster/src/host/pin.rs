@@ -18,6 +18,7 @@ pub struct Pin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Input,
+    Copy,
     Program,
 }
 
@@ -33,6 +34,11 @@ impl Pin {
     /// Pins a file that nodes may read at any time.
     pub fn input(path: &Path) -> io::Result<Self> {
         Self::new(path, Kind::Input)
+    }
+
+    /// Pins this machine's own copy of an input.
+    pub(crate) fn copy(path: &Path) -> io::Result<Self> {
+        Self::new(path, Kind::Copy)
     }
 
     /// Pins a file that a node reads only as it starts, so that rebuilding it harms no running node.
@@ -66,6 +72,11 @@ impl Pin {
         self.kind == Kind::Program
     }
 
+    /// Whether it is a machine's own copy and is gone, which is that machine's trouble and not the run's.
+    pub(super) fn is_lost_copy(&self) -> bool {
+        self.kind == Kind::Copy && !self.path.exists()
+    }
+
     /// Says what is wrong if the file is no longer the one that was pinned.
     pub fn check(&self) -> Result<(), String> {
         // A network file system may answer from its cache, unless the file is opened.
@@ -89,7 +100,7 @@ impl Stat {
             bytes: metadata.size(),
             modified: (metadata.mtime(), metadata.mtime_nsec()),
             // A new hard link moves this time too, and build tools make those to unchanged programs.
-            changed: if kind == Kind::Input { (metadata.ctime(), metadata.ctime_nsec()) } else { (0, 0) },
+            changed: if kind != Kind::Program { (metadata.ctime(), metadata.ctime_nsec()) } else { (0, 0) },
         }
     }
 }

@@ -106,11 +106,6 @@ impl Leader {
         if deserted { Err(std::io::Error::other("it led, and no other agent reached it")) } else { Ok(()) }
     }
 
-    /// Ends the reign.
-    pub fn resign(&self) {
-        self.over.cancel();
-    }
-
     /// Commits an edit. If that fails the reign ends, and the caller, which runs within it, is dropped.
     async fn commit(&self, edit: Edit) {
         let change = Change::In(self.reign, edit);
