@@ -98,6 +98,8 @@ impl Coordinator {
                     self.nodes.edit(node, |life| life.short_of_copies = false);
                 }
             }
+            // A node reports each version that is gone, and one roll-back answers them all.
+            Report::Gone { .. } if self.recovery.must_roll_back => {}
             Report::Gone { owner, tile } => {
                 let why = format!("node {owner} no longer holds a version of tile {tile} that node {node} needs");
                 self.log(why.clone());

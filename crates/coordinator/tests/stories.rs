@@ -240,6 +240,14 @@ fn a_gone_version_or_a_broken_replay_or_the_switch_rolls_all_back() {
 }
 
 #[test]
+fn many_gone_versions_at_once_are_one_roll_back_and_no_failure() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    (0..20).for_each(|tile| stage.note(0, Report::Gone { owner: 1, tile }));
+    stage.settle();
+    assert_eq!((stage.incarnations(), stage.view().error), (vec![1, 1, 1], None));
+}
+
+#[test]
 fn a_lost_machines_nodes_spread_out_and_keep_off_their_backups_machines() {
     let mut stage = Stage::new(24, 6, |_| {});
     stage.happen(Event::MachineLost(0));
