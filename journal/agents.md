@@ -91,11 +91,12 @@ firmer than the CPU times. The leader's cores include 0.004 for hosting its own 
 | 1 x 1,000 | 2,188, 674 | 5,058, 2,082 | 426, 158 | 45, 45 | 0.110, 0.062 |
 | 50 x 12 | 6,137, 591 | 6,187, 1,241 | 594, 95 | 28, 28 | 0.303, 0.157 |
 
-Frames now grow with machines and saves: 2.7 a second for each machine here, of which 2 are heartbeats' due. The messages
+A probe after each commit came later, and its answers are gathered in the same way. It adds a third record to each save.
+Before it, frames grew with machines and saves: 2.7 a second for each machine here, of which 2 are heartbeats' due. The messages
 inside them still grow with nodes. Summing statuses in the agent would end that, but `ps`, the page, the deadlock test and
 the search for a straggler all want each node's own, and the gain would be a small part of 0.06 cores.
 
-We also left the record alone. It is 44 bytes a node and is committed twice a save, which for 1,000 nodes at the shortest
+We also left the record alone. It is 44 bytes a node and was then committed twice a save, which for 1,000 nodes at the shortest
 default interval is 45 kB a second, and its encoding was not among the profile's first 20 entries. The commit changes every
 node's row anyway, so writing differences would only halve it. Fifty narrow runs cost more than one wide one by their
 number of commits and orders, not their size.
@@ -103,6 +104,23 @@ number of commits and orders, not their size.
 One square turned up, with 300 runs of 2 nodes. Each second every run summed every other run's share, which was 16% of the
 leader's profile. With the sums kept it is 9%, for runs times machines. The leader's total, 0.11 to 0.15 cores, moved by less
 than the noise.
+
+## Machines that are half alive
+
+The independent check found three faults under which a machine's heartbeats went on while runs hung or failed there.
+
+- **Its agent's port is blocked.** Nobody could pull its parts, and the collection retried for ever. We could have had it
+  push them, but new runs would still land there and pay the time-outs each time. So the leader dials a machine whose files
+  can't be had, and refuses its session until a dial succeeds. That makes it a lost machine, for which all else exists.
+  If the leader alone can reach it, a collection gives up after the stall timeout and the node moves. That path has no test.
+- **The same, on the leader.** Raft needs only its outgoing connections, so it kept the lead and declared all others lost.
+  Now a leader steps down if the voters answer it while all agents have been quiet for 3 s.
+- **Its folder is emptied.** The agent stops when the file with which it probes its disk is gone. A missing copy of an
+  input counts against the machine, and no longer fails the run. A program with no input that restarts there in the
+  seconds before the agent stops can still use up its three tries.
+
+Trying the last showed a fault in the coordinator. A restarted node reports each version that is gone, each report was a
+strike, and nine in one batch failed a healthy run at its first recovery.
 
 ## Mistakes
 
@@ -112,4 +130,7 @@ than the noise.
   test that waits for empty disks found it.
 - A lost node went to the machine with the fewest of *its own run's* nodes, even if other runs filled it and another machine
   was idle. The leader now tells each coordinator where there is room.
+- A killed `submit` left its compiled list in the temporary space, as did an interrupted `plan` or `verify`. The checker kills
+  three submissions in ten, and had left 741 folders. A nameless file would have cured `submit` alone, as `verify` needs a
+  folder. So each command locks its folder, and sweeps the user's unlocked ones.
 - A new leader could start a queued run on the first machine that dialled it, with every backup on that machine.

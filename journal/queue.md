@@ -106,7 +106,7 @@ gave 81% in the search. A run that is neither small nor the widest still has onl
 A finished run now also gives up its room while its results are copied. We expected over 1% from that. With runs of 24 nodes
 and 0.32 s back to back, the time from one start to the next went from 0.452 to 0.427 s, which is 0.4% of a typical run.
 
-## Where it stands
+## That order on the real cluster
 
 The same benchmark and workload. Seeds 11 to 24 ran eight at once at a load average of 60 to 130, and seeds 31 to 34 four at
 once while it swung between 170 and 14. In each, all 200 runs completed once and were right.
@@ -153,3 +153,49 @@ from 80.3% busy to 85.3% on average, and two of them still miss the aim.
 | 14 | 2,683 | 87.8% | 42.1, 257 | 17.1, 60.8 | 48.9 |
 | 21 | 2,844 | 89.0% | 38.6, 241 | 20.8, 51.3 | 35.7 |
 | 22 | 2,122 | 83.0% | 29, 308 | 13.4, 46.8 | 51.8 |
+
+## Looking a moment ahead
+
+We first counted where the idle cores went, on 12 new seeds at a load average of 35 to 170: 7.4% were free while runs waited,
+4.4% went to starting and collecting (1.4 of that around the leader's death), 2.5% to time between tasks and recovery, and
+0.6% to the tail. So the order was the largest part.
+
+We had said that nothing tells a run's length. That is true only of waiting runs: one that is under way shows its progress.
+In a new throwaway model, which gave the old order its known 86.7%, a run yields if a wider one will fit soon enough. We
+expected this to pay by choosing good moments for long drains. But the best setting waits only about a second: it lets two
+holes that open close together merge. These figures are from 400 or 500 seeds, and the first four from seeds that the
+search had not seen.
+
+| policy | busy | seeds at 85% | the worst wait of small runs | for a first start |
+| --- | --- | --- | --- | --- |
+| the old order | 86.7% | 78% | 55 | 57 |
+| looking ahead by an eighth of the median length | 87.8% | 89% | 55 | 63 |
+| **and only later submissions count towards the widest's drain** | 88.6% | 97% | 49 | 65 |
+| looking ahead, and no such drain | 89.2% | 100% | 44 | 68 |
+| the same, guessing time left from a run's age | 87.5% | 90% | 46 | 79 |
+| the same, knowing every waiting run's length too | 90.8% | 100% | 50 | 99 |
+
+Without the drain, a stream of small runs would hold a wide one up for 16 clusterfuls and not 3, so it stays. The price of
+the bold row is that a wide run also waits for the narrow ones that were submitted before it. Declared lengths would add
+under 2 points, so we did not ask users for them. Errors of up to 50% in the time left cost 0.1. On workloads that we had
+not tuned for, the model gains 3.2 points with lengths from 1 to 1,000 s and 1.6 with even widths, and loses 0.5 if no run
+has over 12 of the 32 cores.
+
+On the real cluster, the first two rows ran side by side on the same seeds. Each figure is a mean of 12 seeds.
+
+| order | seeds | load | busy | at 85% | median wait | of small runs, and their worst | first start |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old | 101-112 | 35-170 | 85.1% (82.1-87.6) | 6 | 43 | 12, 50 | 48 |
+| new | 101-112 | 35-170 | 87.6% (84.5-89.9) | 11 | 44 | 12, 51 | 67 |
+| new | 201-212 | 30-100 | 88.1% (85.6-90.4) | 12 | 42 | 11, 51 | 66 |
+| new, sparing those left out | 101-112 | 13-41 | 88.9% (85.5-92.0) | 12 | 43 | 13, 48 | 55 |
+| the same | 301-312 | 19-46 | 88.6% (86.3-91.3) | 12 | 46 | 13, 52 | 66 |
+
+The second row showed that a modeler with only middling runs yielded again and again. Sparing those who have been left out
+for two rounds costs nothing in the model, and wins most of that back. The last two rows also had a quieter machine, which
+is worth more than they gain, so the order's own gain is the 2.5 points of the first two. A single seed can still lose: seed 14 went
+from 89.7% to 85.2%, when two wide runs were left to the end behind one long narrow run. The worst wait stays near the
+batch's length, since all runs arrive at once.
+
+Giving up a run's room at its last task, and not at its collection, gained 4 to 9 ms a run, so we took it out again. It is
+in the commit "Sum the runs' shares once, and try making way at the last task".
