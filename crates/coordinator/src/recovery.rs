@@ -316,9 +316,25 @@ impl Coordinator {
         self.saves.interrupt();
     }
 
+    /// A run may be resumed with another number of copies than its record has.
+    fn resize_backups(&mut self, homes: &[MachineId]) {
+        let copies = self.machines_needed();
+        if self.record.seats.iter().all(|seat| seat.backups.len() + 1 == copies) {
+            return;
+        }
+        for (node, fresh) in self.nodes.ids().zip(placement::first_backups(homes, copies)) {
+            let backups = &mut self.seat_mut(node).backups;
+            let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
+            backups.extend(others);
+            backups.truncate(copies - 1);
+            self.recovery.to_copy.insert(node);
+        }
+    }
+
     fn repair_backups(&mut self) {
         let homes: Option<Vec<MachineId>> = self.record.seats.iter().map(|seat| seat.machine).collect();
         let Some(homes) = homes.filter(|_| take(&mut self.recovery.moved)) else { return };
+        self.resize_backups(&homes);
         let backups: Vec<&[NodeId]> = self.record.seats.iter().map(|seat| &seat.backups[..]).collect();
         for (node, backups) in placement::repair(&homes, &backups) {
             self.seat_mut(node).backups = backups;

@@ -278,6 +278,23 @@ fn a_small_run_keeps_its_copies_on_different_machines_even_where_there_is_no_roo
 }
 
 #[test]
+fn a_run_that_is_resumed_with_another_number_of_copies_gets_them() {
+    let mut stage = Stage::new(6, 3, |_| {});
+    stage.save(5);
+    for copies in [3, 2] {
+        stage.nodes.clear();
+        stage.run = Coordinator::new(Config { copies, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        stage.connect(3);
+        let nodes = stage.view().nodes;
+        for node in &nodes {
+            let disks = node.backups.iter().chain([&node.node]);
+            let machines: BTreeSet<_> = disks.map(|&disk| &nodes[usize::from(disk)].machine).collect();
+            assert_eq!((node.backups.len() + 1, machines.len()), (copies.into(), copies.into()));
+        }
+    }
+}
+
+#[test]
 fn a_new_leader_disturbs_no_healthy_node() {
     let mut stage = Stage::new(4, 2, |_| {});
     stage.save(5);
