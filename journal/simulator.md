@@ -93,11 +93,26 @@ transport is the whole world, borrowed for each call, and the real one is on the
 each driver has a few lines that carry them out. Still written twice: which conversations end when a peer moves, and the loop that
 retries a missing save. Both are mostly threads on one side and events on the other.
 
+## The later long runs
+
+Each row is a million fresh seeds or two, run after the change named.
+
+| after | from seed | plain | `--focus registry` | `--focus disks` |
+| --- | --- | --- | --- | --- |
+| "Keep a small run on as many machines as it has copies", before its rebase | 101,000,000 | 0 of 2,000,000 | 1: the cut-off folder | |
+| "Search every folder once more before a stall fails the run" | 110,000,000 | 0 of 3,000,000 | 0 | 1: the check's fault |
+| "Judge a stop by the disks as they are" | 120,000,000 | 1 of 4,000,000 | 0 | 0 |
+
+The last failure, seed 123,876,878, had a backup's old disk put back 5 s before the time-out. I had limited the last
+search to runs with folders left behind, since a node keeps asking its backups by itself. The simulated node asks only every 8 s
+by then, and the real one every 250 ms, but either can be too early. Now every stall ends with a search.
+Seeds from 100,000,000 to 127,999,999 have been used, and none from 900,000,000.
+
 ## Each rule switched off
 
 | rule | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | fencing |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| seeds of 3,000 that fail | 1,570 | 1,174 | 231 | 92 | 918 | 471 | 10 | 1,398 | 45 | 130 | 89 | 77 | 27 |
+| seeds of 3,000 that fail | 1,582 | 1,165 | 174 | 93 | 959 | 476 | 4 | 1,392 | 50 | 282 | 81 | 106 | 24 |
 
 Rule 7 at first failed none. I had expected lost versions, but the commit test (rule 11) catches the bad save and
 abandons it. So with rule 11 in force, rule 7 is what lets saves commit, and not what makes them safe. The check that now

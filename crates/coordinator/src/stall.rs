@@ -95,9 +95,8 @@ impl Coordinator {
         if (retry || waiting_is_vain) && self.try_other_folders() || is_gone && self.doubt_save() {
             return;
         }
-        let has_left_folders = || self.history.iter().any(|history| history.folders.len() > 1);
-        if timed_out && !self.stall.lacks.is_empty() && !self.stall.searched_last && has_left_folders() {
-            // A node keeps asking the folders in use, but one of the others may have been put back unseen.
+        if timed_out && !self.stall.lacks.is_empty() && !self.stall.searched_last {
+            // Tries are far apart by now, and a folder may have been put back since the last.
             self.log("searching all folders once more before giving up".into());
             self.stall.searched_last = true;
             self.retry_in_place();

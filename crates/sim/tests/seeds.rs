@@ -29,6 +29,8 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
 fn seeds_that_once_failed_pass() {
     // Every copy of a save is damaged, and two folders of one node hold it between them.
     simulate(70_070_943, Setup::default()).unwrap();
+    // The only copy comes back just before the stall's time-out.
+    simulate(123_876_878, Setup::default()).unwrap();
 }
 
 /// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.
