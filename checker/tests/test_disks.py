@@ -72,6 +72,16 @@ def test_a_run_completes_though_the_leaders_disk_hangs(powered: StandIn) -> None
             run.until("its end, before the disk thaws", lambda view: view["state"] == "complete")
 
 
+def test_a_disk_is_emptied_under_its_running_agent(cluster: StandIn) -> None:
+    with trial(cluster) as run:
+        owner, _ = run.pair()
+        frozen = cluster.pause(machine_of(owner))
+        shutil.rmtree(cluster.disk(machine_of(owner)))
+        send(frozen, signal.SIGCONT)
+        run.until_saved(lambda view: view["nodes"][owner["node"]]["incarnation"] > owner["incarnation"])
+        cluster.until_whole()
+
+
 def test_a_voter_from_an_old_image_does_not_outvote_the_silent_ones_that_remember(powered: StandIn) -> None:
     cluster = powered
     cluster.until_whole()

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from ..network import AGENT_PORT, Network
 from ..stand_in import StandIn, wait_for
 from .trial import NODES, ROUNDS, machine_of, trial
 
@@ -28,6 +29,15 @@ def test_an_owner_that_can_not_reach_only_its_backup_still_gets_saved(cluster: S
         cluster.cut([machine_of(owner)], [machine_of(backup)])
         for _ in range(2):
             run.until_saved()
+
+
+def test_a_run_completes_though_one_agents_port_is_shut_for_good(cluster: StandIn, net: Network) -> None:
+    """That agent still reaches the leader, but nobody can get its nodes' results from it."""
+    with trial(cluster) as run:
+        net.block_ports((cluster.leader() + 1) % 5, str(AGENT_PORT))
+        run.release()
+        run.until("its end, before the network heals", lambda view: view["state"] == "complete")
+        cluster.heal()
 
 
 def test_with_an_owner_and_its_backup_cut_off_the_run_stalls_naming_tiles_until_they_return(cluster: StandIn) -> None:
