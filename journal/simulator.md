@@ -95,18 +95,19 @@ retries a missing save. Both are mostly threads on one side and events on the ot
 
 ## The later long runs
 
-Each row is a million fresh seeds or two, run after the change named.
+Each row is of fresh seeds, run after the change named. A run with a focus had a million unless it says otherwise.
 
 | after | from seed | plain | `--focus registry` | `--focus disks` |
 | --- | --- | --- | --- | --- |
 | "Keep a small run on as many machines as it has copies", before its rebase | 101,000,000 | 0 of 2,000,000 | 1: the cut-off folder | |
 | "Search every folder once more before a stall fails the run" | 110,000,000 | 0 of 3,000,000 | 0 | 1: the check's fault |
 | "Judge a stop by the disks as they are" | 120,000,000 | 1 of 4,000,000 | 0 | 0 |
+| "End every stall with a search" | 126,000,000 | 0 of 3,000,000 | 0 of 200,000 | 0 of 200,000 |
 
 The last failure, seed 123,876,878, had a backup's old disk put back 5 s before the time-out. I had limited the last
 search to runs with folders left behind, since a node keeps asking its backups by itself. The simulated node asks only every 8 s
 by then, and the real one every 250 ms, but either can be too early. Now every stall ends with a search.
-Seeds from 100,000,000 to 127,999,999 have been used, and none from 900,000,000.
+Seeds from 100,000,000 to 129,999,999 have been used in part, and none from 900,000,000.
 
 ## Each rule switched off
 
