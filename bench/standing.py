@@ -75,13 +75,10 @@ def print_run(timer: Timer, report: Status, last: Status) -> None:
     row("roll-backs", last["roll_backs"])
     row("tasks redone", redone(Result(report, [], 0)))
     row("seconds that the last save took", figure(last["save_seconds"] or 0))
-    row("the share of the nodes' time in kernels", busy_share(report, last))
+    busy = last["counters"]["busy_micros"] / 1e6 / report["run_seconds"]
+    row("workers in a kernel on each node, on average", figure(busy / report["nodes"]))
     for name in ("transfer_bytes", "backup_bytes", "peak_memory_bytes"):
         row(f"{name}, in MiB", figure(report[name] / MIB))
-
-
-def busy_share(report: Status, last: Status) -> str:
-    return f"{last['counters']['busy_micros'] / 1e6 / report['nodes'] / report['run_seconds']:.0%}"
 
 
 def main() -> None:
