@@ -6,16 +6,22 @@ The tables are in `docs/performance-safety.md`. This is how they led to the defa
 
 Both are built, and `--recovery` chooses. With a save every 2 s on 8 nodes:
 
-| workload | no fault, % longer: replay | roll-back | % of tasks redone after a loss: replay | roll-back |
-| --- | --- | --- | --- | --- |
-| flood, 4,096 x 4,096 | 6.4 | 7.5 | 1.6 | 20.9 |
-| `basin` | 6.8 | 4.6 | 1.5 | 12.5 |
-| `cholesky` | not measured | not measured | 1.5 | 9.1 |
-| `ensemble` | 0.2 | -0.6 | 0.6 | 5.0 |
-| `transpose` | 7.8 | 1.3 | 3.7 | 7.4 |
+| workload | no fault, % longer: replay | roll-back | seconds that a loss added: replay | roll-back | % of tasks redone: replay | roll-back |
+| --- | --- | --- | --- | --- | --- | --- |
+| flood, 4,096 x 4,096 | 2.1, noisy | 8.0, noisy | 1.4 | 2.6 | 0.6 | 7.0 |
+| `basin` | 4.9 | 2.2 | 0.6 | 2.7 | 1.8 | 18.0 |
+| `cholesky` | 1.4 | 2.0 | 0.2 | 1.3 | 0.8 | 7.0 |
+| `ensemble` | -0.3 | 0.8 | 0.7 | 1.0 | 1.0 | 7.3 |
+| `transpose` | 1.0 | 3.5 | 0.4 | 1.8 | 1.7 | 10.0 |
 
-Replay is the default. Where halos are all that moves, its price is within the noise of three runs, and it redoes about an
-eighth as much on 8 nodes. On `basin` a loss added 0.4 s against 1.4 s. The all-to-all list is where it loses.
+Replay is the default. Its price is within the noise of five runs, and it redoes a sixth to a twelfth as much on 8 nodes.
+Before the changes below, saving cost the flood 6.4%, `basin` 6.8% and `transpose` 7.8%.
+
+Some measurements failed. The flood ran at about half its usual speed on the quiet machine, and varied from 19 to 27 s
+without saves, for a reason that was not found. Its runs at the default interval then overran their time. A last try at
+that interval, on a crowded machine, gave two pairs for each workload: -1.5 and 42.6% for the flood, -2.1 and 37.7% for
+`basin`, -5.6 and 37.2% for `cholesky`, with 6 to 16 saves. All three ran at once, beside other work, and the runs without
+saves differed by a fifth, so these settle nothing.
 
 ## A budget that always overflows
 
@@ -23,7 +29,7 @@ eighth as much on 8 nodes. On `basin` a loss added 0.4 s against 1.4 s. The all-
 next. The pump threads took 17.5 CPU seconds with replay and 12.7 without (medians of three), since every message then
 goes through memory that is not in cache. Now a node that overflows twice in a row sits out 1, 3, 7 and then 15 intervals,
 which brought the pumps to 12.4. That was on a crowded machine, in runs of 7 to 14 saves. On a quiet one, with 7 saves,
-replay still costs that list 6 points more than roll-back.
+replay still cost that list 6 points more than roll-back.
 
 ## A small state with much traffic
 
@@ -60,8 +66,8 @@ the interval, and the default interval grows with the state.
 ## The interval
 
 By `perf`, a save of the flood's 550 MB took 0.8 to 0.9 CPU seconds in the keepers' threads, or 1.5 ms a MB for both copies.
-For 70 MB a node every 2 s, that alone is 5% of a core, and the runs agree. So no fixed short interval is nearly free, and the
-default stays at 20 times the last save's duration, which cost 1% or less on `basin` and `cholesky`.
+For 70 MB a node every 2 s, that alone was 5% of a core, and the runs agreed. It is now 3%. So no fixed short interval is nearly free, and the
+default stays at 20 times the last save's duration, which cost under 1% on `basin` and `cholesky`.
 
 ## What did not help
 

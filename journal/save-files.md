@@ -51,7 +51,7 @@ size of each tiles file, 50 times a second. There were two causes.
 
 The verdict could have travelled with the peer's word and with each offer, at the price of two more fields on the wire. But it
 has always been sent already, so a disk with two saves now just waits for it. The wait ends after 2 s, because tasks may be
-waiting for the pinned versions, and a run must go on without its coordinator.
+waiting for the pinned versions, and a run must go on without its coordinator. In four more runs with saves back to back, no file held a third.
 
 ## Reading back unchanged bytes
 
