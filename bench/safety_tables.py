@@ -93,7 +93,7 @@ def compare(bench: Bench, length: int, settings: Sequence[str]) -> None:
 
 def saving(bench: Bench) -> None:
     header("Default saves", "workload", "without saves, s", "% longer", "fewest saves", "MiB sent a save")
-    compare(bench, 8, [NODES])
+    compare(bench, 11, [NODES])
 
 
 def saving_often(bench: Bench) -> None:
