@@ -64,6 +64,27 @@ less. The rest of the halo is zeroed, since cells that were never refreshed coul
 between CPUs. More steps in a task save messages and no bytes. Two larger savings would change the scheme, and were not
 built: settling carries between tasks so that they need not travel (a fifth), and a limiter that reaches one cell (a half).
 
+## All of it together
+
+Seconds for `run` and `verify` on Zen 3, before and after the new cut, placement, rims and workers, in three rounds in turn.
+Every raster had the same bytes. The generated terrains had new seeds.
+
+| case | before | after |
+| --- | --- | --- |
+| Missoula, 16 nodes, six runs | 3.40 (3.29-3.64) | 2.00 (1.90-3.53) |
+| the same with one worker each | 3.06 (2.90-3.08) | 3.03 (2.85-3.36) |
+| Missoula, 4 nodes | 4.06 (3.98-4.16) | 1.81 (1.78-3.52) |
+| Missoula, 8 nodes on 8 vCPUs | 5.16 (5.05-5.24) | 4.87 (4.16-5.45) |
+| Missoula, one core | 20.1 (19.7-20.5) | **22.8** (22.7-22.9) |
+| 1,300 by 800, 16 nodes | 2.07 (2.05-2.22) | 1.30 (1.19-1.30) |
+| 2,100 by 1,900, 16 nodes | 1.93 (1.93-2.57) | 1.75 (1.74-1.83) |
+| the same on 32 nodes | 2.21 (2.19-2.60) | 2.30 (2.23-2.40) |
+| 600 by 500, 16 nodes | 1.40 (1.38-1.47) | 1.33 (1.26-1.38) |
+| a river on 2,048², 16 nodes | 2.08 (2.00-2.09) | 2.13 (1.87-2.21) |
+
+The first round's host was busy while the new code ran, and gave its two worst times. With every vCPU in lockstep, a busy
+host takes the whole gain away.
+
 ## Rivers
 
 A block is declared only when a survey finds water within two batches of it, so dry blocks cost no task, transfer or save.
