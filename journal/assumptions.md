@@ -1,7 +1,7 @@
-# What the code assumes, checked by a second reader
+# What the code assumes, checked afresh
 
-The reader, a model, had written none of the code. It read the simulator's checks against the promises, and the code
-against what it relies on.
+A model that had written none of the code read the simulator's checks against the promises, and the code against what it
+relies on.
 
 ## The simulator's excuses
 

@@ -9,7 +9,7 @@ that faster. But every pair of machines in which one backs up the other is a pai
 
 These figures are calculated, not measured. Machines fail independently, each once in 30 days. A loss is fatal if a
 partner fails before the copies are made again: 10 s to notice, plus the machine's saved bytes at 1 GB/s from each
-machine that it is scattered over. Fatal losses a year are 2 x pairs x window / (30 days)^2 x 1 year. The brief's run on
+machine that it is scattered over. Fatal losses a year are 2 x pairs x window / (30 days)^2 x 1 year. A run of 160 GB on
 150 machines has about 1 GB a machine; 16 GB stands for a heavier one.
 
 | layout | scatter | window, 1 / 16 GB | 100 machines: pairs | a year, 1 / 16 GB | 600 machines: pairs | a year, 1 / 16 GB |

@@ -39,5 +39,5 @@ edge-triggered poll would then wait for ever.
 
 A certificate carries its role in a URI, and only machines' may act as servers. Host names are not checked: machines
 move, and all of them are trusted alike. Dates are checked against a fixed day, so a wrong clock locks nobody out. The
-price is that credentials never expire, and there is no revocation short of a new authority. Keys are P-256 rather than
+price is that credentials never expire, and there was no revocation until [names could be revoked](revoking.md). Keys are P-256 rather than
 Ed25519, so that ordinary HTTPS clients can use the same file.

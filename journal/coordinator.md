@@ -13,7 +13,7 @@ and one record, and no event looks at all nodes. A save of 1,000 nodes is at mos
 
 ## A probe before the first save after a restart
 
-The design has a node take its cut on hearing of a save from anyone. It can so hear of it from a peer before the order that
+A node takes its cut on hearing of a save from anyone. It can so hear of it from a peer before the order that
 names its backup's new address arrives, write to the replaced backup, and acknowledge with the right node numbers. Waiting
 for the reports of new copies doesn't close this, because one can be left over from an earlier order. A probe does: its
 answer comes after all earlier orders. Without it, 2 of 30,000 seeds commit a save with one copy.

@@ -1,8 +1,8 @@
 # The engine's shape
 
 The problem: one state machine has to run tasks out of order, bound memory, pace transfers, cut saves and restart from
-them, with no I/O, at about a microsecond a task. These are the places where it departs from the starting design, or
-where that was silent. They were settled by argument before any code ran; the simulator then checked them.
+them, with no I/O, at about a microsecond a task. These are the places where the obvious way would not do.
+They were settled by argument before any code ran; the simulator then checked them.
 
 ## The prefix counts started tasks, not finished ones
 

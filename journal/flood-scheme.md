@@ -78,7 +78,7 @@ The stop comes after 20 s, behind the front. My reading is that cells drain whil
 nothing carries momentum away. I left it as a stated limit. I had first written the test to demand that this case
 complete; it now demands a physical speed from a 4 m column, and a clean stop from a 10 m one.
 
-A review found that this replacement had also dropped the bound on depth, and had moved n from 0.03 to 0.05 for the calm
+A later reading found that this replacement had also dropped the bound on depth, and had moved n from 0.03 to 0.05 for the calm
 case and to 0.01 for the stop. With n = 0.03 put back, both tests failed, so what the docs said of that roughness was false:
 
 | column, m | the most that a front can reach, m/s | greatest speed at n = 0.03 | at n = 0.05 |

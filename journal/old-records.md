@@ -6,7 +6,7 @@ Nearly every late failure in the simulator needed a lost or old registry record,
 Each had been patched with one more sign of an old record. The check also had broad excuses: any absent machine, or an old
 record whose save was still on the disks. And the docs admitted that `tasks_saved` could fall.
 
-I first made the check say what the brief promises: whatever the registry forgets, the run goes on from no less than it
+I first made the check say what the product promises: whatever the registry forgets, the run goes on from no less than it
 has ever called saved, unless an owner and its backups fail together. The product as it stood failed 93 of 100,000 plain
 seeds, and 1,736 of 100,000 with `--focus registry`.
 

@@ -25,7 +25,7 @@ added a wait, which the merge would have left holding the GIL. So the wrapper no
 The last row is five times slower than the one above it. "Let one worker at a time run short Python kernels" had workers
 queue for a plain lock before the GIL whenever a kernel's runs were under 100 µs. On a busy machine, and with the node's
 other changes of that hour, 4 x 8 took 1.13 to 1.24 s without it and 1.13 to 1.23 s with it on 8 doubles, and 0.78 to 0.87
-against 0.55 to 0.73 on 16,384. One worker varied from 0.47 to 1.08 in the same session. That was too little for a lock
+against 0.55 to 0.73 on 16,384. One worker varied from 0.47 to 1.08 in the same round. That was too little for a lock
 and three thresholds, so it was dropped, and the docs advise one node for each core.
 
 ## Time in the operating system

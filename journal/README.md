@@ -1,0 +1,62 @@
+# The journal
+
+Each page is one design decision or one check: the problem, the options with their numbers, the choice, and the wrong guesses.
+A page tells what was true when it was written. [The docs](../README.md#docs) have today's behaviour and figures.
+
+## The runtime
+
+| page | subject |
+| --- | --- |
+| [engine](engine.md) | prefixes, cuts, relays, and how a read's value reaches every node |
+| [node-threads](node-threads.md) | which thread walks, sends and polls, and where tiles' memory comes from |
+| [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |
+| [task-list-format](task-list-format.md) | parsing a list once, its compiled form, and the `mix` kernel |
+| [arrays-and-reductions](arrays-and-reductions.md) | groups, patches and sums that don't depend on the node count |
+| [python-and-the-gil](python-and-the-gil.md) | when the script lets go of the GIL, and what bulk calls gain |
+| [python-safety](python-safety.md) | how a Python kernel could be silently wrong, and the guards against it |
+
+## Saves and recovery
+
+| page | subject |
+| --- | --- |
+| [coordinator](coordinator.md) | what is durable before an order goes out, when to save, and where a node restarts |
+| [save-files](save-files.md) | one reused tiles file, against pack files and direct writes |
+| [replay-cost](replay-cost.md) | replay against roll-back, the replay budget, and cheaper saves |
+| [backup-placement](backup-placement.md) | why machines back each other up in groups of three |
+| [old-records](old-records.md) | finding the newest save when a run's record is lost or old |
+
+## The standing cluster
+
+| page | subject |
+| --- | --- |
+| [agents](agents.md) | what counts as silence, the leader's load, and machines that are half alive |
+| [forgetful-voters](forgetful-voters.md) | keeping Raft safe when a voter's disk comes back empty or old |
+| [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
+| [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
+| [revoking](revoking.md) | shutting a modeler out by name |
+| [watching-runs](watching-runs.md) | the page, metrics and traces behind mutual TLS |
+
+## The flood solver
+
+| page | subject |
+| --- | --- |
+| [flood-scheme](flood-scheme.md) | where the published scheme failed, and what changed |
+| [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that brakes it |
+| [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |
+| [flood-placement](flood-placement.md) | the size and owners of blocks, and the bytes of their rims |
+| [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
+| [result-maps](result-maps.md) | writing one map from many owners |
+| [generated-terrain](generated-terrain.md) | terrain of any size that drains |
+
+## Checks and measurements
+
+| page | subject |
+| --- | --- |
+| [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
+| [promise-check](promise-check.md) | clients' records under faults, held against each promise |
+| [testing-real-runs](testing-real-runs.md) | fault tests that don't race a clock |
+| [assumptions](assumptions.md) | the code against the libraries and system calls that it relies on, and fuzzing |
+| [reading-the-code](reading-the-code.md) | following one tile through the code, and the faults met on the way |
+| [first-use](first-use.md) | a model's trial of the product with only the docs |
+| [baseline](baseline.md) | the tag `baseline`, and the main job's times against it |
+| [first-runs-at-scale](first-runs-at-scale.md) | three million tasks on 1,000 nodes, and a billion on 24 |
