@@ -82,8 +82,11 @@ impl Fs for RealFs {
             let file = self.file(name, true)?;
             let direct = File::options().write(true).custom_flags(libc::O_DIRECT).open(self.folder.join(name));
             match direct.and_then(|direct| direct.write_all_at(blocks, start)) {
-                // This file system has no direct writes, or wants larger blocks.
-                Err(error) if error.kind() == ErrorKind::InvalidInput => file.write_all_at(blocks, start)?,
+                // This file system has no direct writes, or wants larger blocks. Or the open file has been deleted,
+                // and only its sync lets go of it, so that the next save can make another.
+                Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::NotFound) => {
+                    file.write_all_at(blocks, start)?;
+                }
                 written => written?,
             }
             file.write_all_at(head, offset)?;

@@ -161,6 +161,26 @@ fn files_deleted_under_a_live_node_are_written_again() {
 }
 
 #[test]
+fn large_copies_deleted_under_a_live_backup_are_written_again() {
+    let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
+    owner.back_up_to(&backup);
+    let is_saved = |number: u64, items: Vec<Item>| {
+        owner.save(number, items);
+        matches!(owner.report(), Report::Saved(_))
+    };
+    let large = |number: u64| item(number, 0, &tile(number, 3 << 20));
+    assert!(is_saved(1, vec![large(1)]));
+    // Reading a tile back leaves the backup's file open.
+    let start =
+        Start { save: Some(id(1)), holders: vec![BACKUP], walked: 0, tasks: 1, announced: 1, wait_for_go: false };
+    let reader = node(OWNER, 1, true);
+    reader.keeper.peers(&[backup.peer]);
+    reader.keeper.restore(&start).unwrap();
+    fs::remove_dir_all(backup.dir.path().join("saves")).unwrap();
+    assert_eq!([2, 3, 4].map(|number| is_saved(number, vec![large(number)])), [false, true, true]);
+}
+
+#[test]
 fn a_save_that_overtakes_the_last_ones_commit_takes_no_third_share_of_either_disk() {
     const BYTES: usize = 3 << 20;
     let (owner, backup) = (node(OWNER, 1, true), node(BACKUP, 1, true));
