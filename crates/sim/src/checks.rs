@@ -168,6 +168,11 @@ impl World {
         if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() {
             self.violation(format!("save number {number} is used twice"));
         }
+        // The floor under a lost record is what the product has called saved, so it must not be slow to say that.
+        let committed = self.ledger.last_committed.map_or(0, |(_, tasks)| tasks);
+        if self.ledger.faults == 0 && self.ledger.confirmed < committed {
+            self.violation(format!("save {number} begins before the last one's {committed} tasks are called saved"));
+        }
         self.moment(Moment::Announce);
         // This is as good a time as any for the copies that a fault may later put back.
         let folders = self.machines.iter_mut().flat_map(|machine| machine.folders.values_mut());
@@ -191,6 +196,7 @@ impl World {
             let tasks = self.ledger.tasks_of(save);
             self.check_nothing_redone(tasks);
             (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
+            self.ledger.destroyed_at_last_search = false;
         }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
         let sealed = |node| self.ledger.manifests.get(&(save.epoch, save.number, node)).cloned();
@@ -220,6 +226,14 @@ impl World {
     /// A node is started from this save.
     pub fn check_start(&mut self, save: Option<SaveId>) {
         self.check_nothing_redone(save.map_or(0, |save| self.ledger.tasks_of(save)));
+    }
+
+    /// A node begins from this manifest, or from none. It must be its part of the save that it was started from.
+    pub fn check_restored(&mut self, node: NodeId, save: SaveId, restored: Option<&Manifest>) {
+        let filed = self.ledger.manifests.get(&(save.epoch, save.number, node));
+        if !filed.is_some_and(|filed| restored.map_or(filed.cut.tasks == 0, |restored| *restored == **filed)) {
+            self.violation(format!("node {node} begins from something other than its part of save {}", save.number));
+        }
     }
 
     fn check_nothing_redone(&mut self, tasks: u64) {

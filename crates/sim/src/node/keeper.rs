@@ -200,6 +200,7 @@ impl Node {
                 } else {
                     "saves without tasks done without"
                 });
+                world.check_restored(self.me.node, start.save.expect("it was restored"), manifest.as_deref());
                 self.begin(world, manifest.as_deref());
             }
             Err(RestoreError::Missing { tiles, all_answered }) => {
