@@ -12,6 +12,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use ledgerline::raw::Kernel;
 use ledgerline::{Flow, Result, Tile, bad_input};
+use ledgerline_flood::Model;
+use ledgerline_flood::io::Scenario;
 use ledgerline_tasks::{Entry, List, mix};
 
 fn main() -> ExitCode {
@@ -34,6 +36,7 @@ fn main() -> ExitCode {
                 ledgerline_tasks::compile(list.as_ref(), compiled.as_ref())?;
                 braked(flow, compiled.as_ref(), free.parse()?, PathBuf::from(folder).leak())?;
             }
+            ["braked-flood", scenario] => braked_flood(flow, scenario.as_ref())?,
             ["random" | "late", seed] => random(flow, seed.parse()?, None)?,
             ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
             ["bad-task", how] => bad_task(flow, how.into()),
@@ -85,6 +88,15 @@ fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Res
         }
     }
     Ok(())
+}
+
+/// A flood that goes at full speed, but not beyond four fifths of its duration while `brake` exists.
+fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
+    ledgerline_flood::solve_watched(flow, Model::new(Scenario::open(scenario)?)?, |share| {
+        while share > 0.8 && Path::new("brake").exists() {
+            sleep(Duration::from_millis(20));
+        }
+    })
 }
 
 /// A random program on the typed API. What it reads from its tiles seeds the rest of its list.

@@ -31,9 +31,14 @@ fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
     let expected = files();
     for recovery in ["replay", "roll-back"] {
         _ = fs::remove_dir_all(scene.path("state"));
-        let mut run = scene.start(&format!("--nodes 3 --save-every 0.1 --recovery {recovery}"), "flood river.toml");
+        // The loss most often comes at full speed. However late it is, the brake keeps it within the solve.
+        fs::create_dir(scene.path("brake")).unwrap();
+        let options = format!("--nodes 3 --save-every 0.1 --recovery {recovery}");
+        let mut run = scene.start(&options, "./program braked-flood river.toml");
         let before = run.until_saved(reference.count("tasks") / 10);
         run.destroy(&[&before.nodes[1]]);
+        assert!(run.until("a status", |_| true).tasks_done < reference.count("tasks"));
+        scene.release();
         let ended = run.wait().complete();
         assert_eq!(ended.count("recoveries"), 1);
         assert_eq!(ended.values(), reference.values());

@@ -51,6 +51,11 @@ fn level_from_env() -> Result<Level> {
 
 /// Lists the tasks of one flood, and the files that it leaves.
 pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
+    solve_watched(flow, model, |_| ())
+}
+
+/// Like [`solve`], and gives `watch` the share of the duration that is known to be solved, after each batch of steps.
+pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
     let model = Arc::new(model);
     let mut clock = Clock::new(&model);
     let mut basin = Basin::new(flow, &model)?;
@@ -65,7 +70,9 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
         basin.advance(flow, batch);
         recorder.record(flow, &basin, batch.end_s)?;
         survey = std::mem::replace(&mut pending, basin.survey(flow)).read(flow, &model)?;
-        flow.progress(survey.time_s / model.scenario.duration_s);
+        let share = survey.time_s / model.scenario.duration_s;
+        flow.progress(share);
+        watch(share);
     }
 
     basin.measure(flow);
