@@ -43,7 +43,8 @@ impl Bookmark {
     /// Says that the file has reached one of `marks`. If that fails there is no bookmark, rather than an old one.
     pub fn write(&mut self, [old, new]: [Mark; 2]) {
         let bytes = (u128::from(new) << Mark::BITS | u128::from(old)).to_le_bytes();
-        let written = match self.file.take() {
+        // By default systemd empties a user's shared memory when they log out, even under a process that goes on.
+        let written = match self.file.take().filter(|file| file.metadata().is_ok_and(|found| found.nlink() > 0)) {
             Some(file) => file.write_all_at(&bytes, 0).map(|()| file),
             None => self.create(&bytes),
         };

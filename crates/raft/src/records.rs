@@ -222,6 +222,23 @@ mod tests {
     }
 
     #[test]
+    fn a_bookmark_that_is_deleted_comes_back_with_the_next_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let memory = dir.path().join("memory");
+        let bookmark = || Bookmark::new(&memory, 1, dir.path()).unwrap();
+        let trust = || super::load(dir.path(), &bookmark()).unwrap().trust;
+        let mut writer = Writer::new(dir.path().into(), 0, bookmark());
+        writer.replace(b"first", Trust::Proven).unwrap();
+        for _ in 0..2 {
+            assert_eq!(trust(), Trust::Plausible);
+            fs::create_dir(&memory).unwrap();
+            writer.append(b"more").unwrap();
+            assert_eq!(trust(), Trust::Proven);
+            fs::remove_dir_all(&memory).unwrap();
+        }
+    }
+
+    #[test]
     fn a_torn_last_record_is_dropped_and_the_file_stays_trusted() {
         let dir = tempfile::tempdir().unwrap();
         let whole = three_records(dir.path(), Trust::Plausible);
