@@ -27,6 +27,12 @@ fn simulate(capacity: &Room, jobs: &[Job]) -> Vec<u64> {
     simulate_paced(capacity, jobs, |job, ran| Some(job.takes - ran))
 }
 
+/// When the last job starts at the latest, whether runs show their true pace, none, or always seem about to end.
+fn latest_start_of_the_last(jobs: &[Job]) -> u64 {
+    let start = |left: fn(&Job, u64) -> Option<u64>| simulate_paced(&machines(4, 4), jobs, left)[jobs.len() - 1];
+    start(|job, ran| Some(job.takes - ran)).max(start(|_, _| None)).max(start(|_, _| Some(1)))
+}
+
 /// `left` gives the ticks that a job seems to have left after some.
 fn simulate_paced(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Option<u64>) -> Vec<u64> {
     // The registry numbers runs as they arrive.
@@ -85,7 +91,7 @@ fn a_run_is_spread_and_respects_memory() {
 fn a_small_run_does_not_wait_behind_one_owners_many_large_ones() {
     let mut jobs = vec![Job { owner: 0, nodes: 16, arrives: 0, takes: 10 }; 20];
     jobs.push(Job { owner: 1, nodes: 2, arrives: 5, takes: 1 });
-    assert!(simulate(&machines(4, 4), &jobs)[20] <= 20);
+    assert!(latest_start_of_the_last(&jobs) <= 20);
 }
 
 #[test]
@@ -95,7 +101,7 @@ fn wide_runs_from_many_owners_do_not_starve_a_narrow_one() {
     assert_eq!(simulate(&machines(4, 4), &jobs)[200], 30);
     // One that is not small is the head once the present one has started, and then it reserves.
     jobs[200].nodes = 3;
-    assert!(simulate(&machines(4, 4), &jobs)[200] <= 64);
+    assert!(latest_start_of_the_last(&jobs) <= 64);
 }
 
 #[test]
@@ -111,7 +117,7 @@ fn a_stream_of_fairly_wide_runs_does_not_starve_the_widest() {
     let stream = |run: u64| Job { owner: 1 + run % 9, nodes: [9, 4][run as usize % 2], arrives: run, takes: 2 };
     let mut jobs: Vec<Job> = (0..1000).map(stream).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 55);
+    assert!(latest_start_of_the_last(&jobs) <= 55);
 }
 
 #[test]
@@ -119,7 +125,7 @@ fn a_stream_of_small_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..1000).map(|tick| Job { owner: 1 + tick % 9, nodes: 2, arrives: tick, takes: 5 }).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    assert!(simulate(&machines(4, 4), &jobs)[1000] <= 40);
+    assert!(latest_start_of_the_last(&jobs) <= 40);
 }
 
 /// A run of 8 nodes, and then from tick `arrives` a wide run, a middling one and a small one.
@@ -156,7 +162,7 @@ fn a_backlog_of_narrow_runs_does_not_starve_a_wide_one() {
     let mut jobs: Vec<Job> =
         (0..400).map(|run| Job { owner: 1 + run % 9, nodes: 2, arrives: run / 4, takes: 3 + run % 5 }).collect();
     jobs.push(Job { owner: 0, nodes: 16, arrives: 10, takes: 5 });
-    assert!(simulate(&machines(4, 4), &jobs)[400] <= 50);
+    assert!(latest_start_of_the_last(&jobs) <= 50);
 }
 
 #[test]
