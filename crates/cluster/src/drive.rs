@@ -88,38 +88,41 @@ pub fn report(view: &View, nodes: u32, outcome: &Outcome) -> Report {
 /// Lines are matched by content, since a restart skips the lines of the kernels that it doesn't rerun.
 #[derive(Default)]
 pub(crate) struct Once {
-    speaker: Option<Instance>,
-    lines: HashMap<Digest, Seen>,
-}
-
-#[derive(Default)]
-struct Seen {
-    shown: u64,
-    from_speaker: u64,
+    /// How often each line has been shown.
+    shown: HashMap<Digest, u64>,
+    /// How often each speaker has printed each line. A replaced speaker's lines can arrive among its successor's.
+    heard: HashMap<(Option<Instance>, Digest), u64>,
 }
 
 impl Once {
     /// Past this many different lines a restart may repeat some, rather than memory growing with the output.
     const LINES: usize = 1 << 20;
 
-    /// Expects lines that have been shown to come again.
-    pub fn rewind(&mut self) {
-        self.lines.values_mut().for_each(|seen| seen.from_speaker = 0);
+    /// Of the output that a machine has kept, and may have sent before, the lines that are yet to be shown.
+    pub fn catch_up(&mut self, output: impl Iterator<Item = (Instance, String)>) -> Vec<String> {
+        let before = std::mem::take(&mut self.heard);
+        let new = output.filter(|(speaker, line)| self.is_new(Some(*speaker), line.as_bytes()));
+        let new = new.map(|(_, line)| line).collect();
+        for (key, count) in before {
+            let heard = self.heard.entry(key).or_default();
+            *heard = count.max(*heard);
+        }
+        new
     }
 
     /// Whether `line`, which `speaker` has printed, is yet to be shown.
     pub fn is_new(&mut self, speaker: Option<Instance>, line: &[u8]) -> bool {
-        if std::mem::replace(&mut self.speaker, speaker) != speaker {
-            self.rewind();
-        }
         let digest = Digest::of(line);
-        if self.lines.len() >= Self::LINES && !self.lines.contains_key(&digest) {
+        if self.shown.len() >= Self::LINES && !self.shown.contains_key(&digest) {
             return true;
         }
-        let seen = self.lines.entry(digest).or_default();
-        seen.from_speaker += 1;
-        let is_new = seen.from_speaker > seen.shown;
-        seen.shown += u64::from(is_new);
+        if self.heard.len() >= 2 * Self::LINES {
+            self.heard.retain(|(other, _), _| *other == speaker);
+        }
+        let (heard, shown) = (self.heard.entry((speaker, digest)).or_default(), self.shown.entry(digest).or_default());
+        *heard += 1;
+        let is_new = heard > shown;
+        *shown += u64::from(is_new);
         is_new
     }
 }
@@ -137,5 +140,19 @@ mod tests {
         };
         assert_eq!(shown(1, &["step", "in a kernel", "step"]), ["step", "in a kernel", "step"]);
         assert_eq!(shown(2, &["step", "step", "step", "done"]), ["step", "done"]);
+    }
+
+    #[test]
+    fn a_machine_that_redials_neither_repeats_lines_nor_hides_later_ones() {
+        let mut once = Once::default();
+        let speaker = |incarnation| Instance { epoch: 1, node: 0, incarnation };
+        let kept = |incarnation, count| std::iter::repeat_n((speaker(incarnation), "step".to_owned()), count);
+        let shown = [1, 2, 2].map(|incarnation| once.is_new(Some(speaker(incarnation)), b"step"));
+        assert_eq!(shown, [true, false, true]);
+        // The replaced speaker's machine, then the live one's with only its latest line, then with a missed one.
+        for (incarnation, count, missed) in [(1, 1, 0), (2, 1, 0), (2, 5, 1)] {
+            assert_eq!(once.catch_up(kept(incarnation, count)).len(), missed);
+            assert!(once.is_new(Some(speaker(2)), b"step"));
+        }
     }
 }

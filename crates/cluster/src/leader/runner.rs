@@ -222,8 +222,8 @@ impl Runner {
             self.manned.insert(id);
         }
         if !output.is_empty() {
-            self.once.rewind();
-            output.iter().for_each(|(speaker, line)| self.printed(*speaker, line));
+            let missed = self.once.catch_up(output.iter().map(|(speaker, line)| (*speaker, text_of(line))));
+            missed.into_iter().for_each(|text| self.show(text));
         }
         // The run's other nodes here soon wait for one that replays, so it may borrow their cores.
         let share = self.allotment.get(&id).copied().unwrap_or(0);
@@ -240,10 +240,14 @@ impl Runner {
     }
 
     fn printed(&mut self, speaker: Instance, line: &[u8]) {
-        let text = String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line)).into_owned();
+        let text = text_of(line);
         if self.once.is_new(Some(speaker), text.as_bytes()) {
-            self.log.push(Line { at: SystemTime::now(), printed: true, text });
+            self.show(text);
         }
+    }
+
+    fn show(&mut self, text: String) {
+        self.log.push(Line { at: SystemTime::now(), printed: true, text });
     }
 
     fn act(&mut self) -> Option<Outcome> {
@@ -371,4 +375,8 @@ async fn collect(leader: Arc<Leader>, run: RunId, parts: Vec<(MachineId, Instanc
         }
     };
     futures_util::stream::iter(parts).map(collect_one).buffered(AT_ONCE).try_collect().await
+}
+
+fn text_of(line: &[u8]) -> String {
+    String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line)).into_owned()
 }

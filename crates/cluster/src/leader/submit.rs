@@ -103,7 +103,7 @@ fn admit(registry: &Registry, owner: &str, Submission { name, plan, package, .. 
         let Size { cores, memory } = demand.node_size;
         let total = |part: fn(&Size) -> u64| room.values().map(part).fold(0, u64::saturating_add);
         return Err(format!(
-            "the run could never start. It has {} nodes, each with {cores} workers and {}, and the cluster has {} \
+            "the run could never start. It has {} nodes, each with --workers {cores} and {}, and the cluster has {} \
              machines, with {} cores and {} in all: lower --nodes, --workers or --memory",
             demand.nodes,
             ByteSize(memory),
