@@ -55,6 +55,17 @@ save had been copied to others.
 The same runs found two small faults that have nothing to do with records. A stall counted a folder as tried when its
 node had been there but was never asked. And with `--copies 3` on two machines, a node alone on one of them got only one backup.
 
+## A zombie's part of a save
+
+A later check, that each node restores its own part of the chosen save, failed seed 900,418,807. A cut-off machine returned
+while the order for save 2 waited for its record. The order to kill its replaced node queued behind that broadcast, so the
+zombie filed a part with no tasks. After the record was lost, the disks offered a whole save 2 with that part in it. No value
+was wrong, but work that had been called saved was redone.
+
+One idea was to pass over a save in which a node has fewer tasks than in an earlier whole one. But that is also true of a
+committed save that follows an abandoned one and a restart. So the kill goes ahead of everything queued, and the part is never
+written.
+
 ## What is left
 
 A witness can be a zombie: a node on a machine that was given up, which returns to a leader whose record is from before

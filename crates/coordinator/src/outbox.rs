@@ -29,6 +29,11 @@ impl Outbox {
         self.ready.push(action);
     }
 
+    /// Queues such an action ahead of all others.
+    pub fn push_first(&mut self, action: Action) {
+        self.ready.insert(0, action);
+    }
+
     pub fn record_changed(&mut self) {
         self.changed = true;
     }

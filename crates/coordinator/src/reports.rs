@@ -8,6 +8,7 @@ use ledgerline_core::{NodeId, Rule};
 
 use crate::coordinator::doubled;
 use crate::nodes::Phase;
+use crate::outbox::Outbox;
 use crate::record::Seat;
 use crate::recovery::Destination;
 use crate::{Action, Cause, Coordinator, Instance, MachineId, Outcome, Process};
@@ -35,7 +36,10 @@ impl Coordinator {
             self.history[usize::from(instance.node)].dir = Some(process.dir.clone());
             self.nodes.edit(instance.node, |life| life.process = Some(process));
         } else if self.config.rules.on(Rule::Fencing) {
-            self.outbox.push(Action::Kill(machine, instance));
+            // A replaced node would obey a broadcast that is already queued, and file its own part of a later save.
+            let replaced = ours && instance.incarnation < self.seat(instance.node).incarnation;
+            let queue = if replaced { Outbox::push_first } else { Outbox::push };
+            queue(&mut self.outbox, Action::Kill(machine, instance));
         }
     }
 

@@ -31,6 +31,8 @@ fn seeds_that_once_failed_pass() {
     simulate(70_070_943, Setup::default()).unwrap();
     // The only copy comes back just before the stall's time-out.
     simulate(123_876_878, Setup::default()).unwrap();
+    // A replaced node's machine returns just as a save is announced, and then the record is lost.
+    simulate(900_418_807, Setup::default()).unwrap();
 }
 
 /// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.
