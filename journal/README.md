@@ -60,3 +60,4 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [first-use](first-use.md) | a model's trial of the product with only the docs |
 | [baseline](baseline.md) | the tag `baseline`, and the main job's times against it |
 | [first-runs-at-scale](first-runs-at-scale.md) | three million tasks on 1,000 nodes, and a billion on 24 |
+| [separate-machines](separate-machines.md) | the full-size runs, each bottleneck met on 150 machines, and what moved it |
