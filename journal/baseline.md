@@ -52,4 +52,15 @@ The default, two workers a node, is 20% slower than one there. The guess was tha
 the busy one's physical core. Letting a worker poll only when it is the only one awake (`state.awake_workers == 1` in
 `Node::idle`) gave 3.15 to 3.20 against 3.16 to 3.31, so that was at most a small part, and it was not kept. On a Zen 4
 machine there is no gap at all: 1.54 to 1.69 against 1.46 to 1.68. The default always ran second in its pair, so the order
-is not ruled out either. The cause is unknown.
+is not ruled out either. The cause was found later, in the order in which sleeping workers were woken (see `node-threads.md`).
+
+After that fix and the finer cut, seven rounds in turn on Zen 3. The host was busy in some, most of all in those of over 3 s
+with default options.
+
+| options | `baseline` | `dd88747` |
+| --- | --- | --- |
+| default | 4.62, 4.78, 5.23, 5.05, 4.71, 5.45, 4.73 | 1.97, 3.86, 2.42, 3.44, 2.10, 2.70, 2.08 |
+| `--workers 1` | 3.30, 3.16, 4.52, 3.13, 4.25, 3.10, 3.27 | 4.76, 2.78, 3.30, 2.97, 3.17, 4.20, 2.88 |
+| `--nodes 4` | 5.05, 4.81, 5.67, 5.19, 6.05, 5.01, 4.91 | 1.87, 3.21, 2.15, 1.97, 2.16, 3.11, 1.80 |
+
+With one worker there is no gain over `baseline`. The three cases together took 24% more CPU time than it did.

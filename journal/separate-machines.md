@@ -23,7 +23,7 @@ The first full run took 248 s and was right. I had expected trouble from the hot
 Shipping, starting and filling took 7 s in all, and nodes were in tasks 82% of the time, with saves running half of it.
 
 The bottleneck is the save: 160 GiB changes between any two, and a machine's share takes 14 s or more on these links. The
-default interval would have given one or two saves, so the runs set 30 s. A loss then redoes up to 45 s of a node's work.
+default interval would have given one or two saves, so the runs set 30 s. A loss then redoes up to an interval and a save's duration.
 That added 17.5 s on two cores, and 8.8 s on eight, where a replaying node borrows its machine's idle cores.
 
 After the first loss, the bytes sent to backups came to about one save more than committed or were abandoned for a known
@@ -41,7 +41,7 @@ Milliseconds a step, for 4.2 million cells on each 2-core machine:
 | the same, as one node of two workers on each machine | | 15.8 |
 
 **Rim bytes** looked like the bottleneck. Missoula on 8 machines took 5.8 s on 2 nodes, 4.7 on 8 and 5.5 on 16, with kernels
-busy 89%, 40% and 21% of the time. On the slowest of 150 machines, the kernel's network code and the host took about half of
+busy 89%, 40% and 21% of the time. On the slowest of 150 machines, system time and time stolen by the host took about half of
 the CPU. So rims and patches were changed (see `flood-placement.md`). The bytes between nodes fell from 1,042 to 844 GiB, and
 by count those between machines fell by 42%. **The time did not move.** That was my wrong guess. The change stayed, since it
 costs nothing and a thinner link would gain, but no run here shows a gain.
@@ -66,8 +66,8 @@ them some of the first. After that, a node spends 38% of the time outside its ke
 On one machine the default interval costs 1 to 2%. On full 2-core machines it cost the flood 7.4%, and 2.4% with
 `--recovery roll-back`. So most of it is not the saves but the rims that are kept for replay: a node's peak went from 75 to
 338 MiB, and the rate was lower between saves too. The first five pairs cost 8 to 17%, and five later ones on the same machines
-0 to 7%, which points at the first touch of a virtual machine's memory. Replay stayed the default, though a roll-back was not
-timed on these machines: on one machine a loss costs it half as much or less.
+0 to 7%, which points at the first touch of a virtual machine's memory. Replay stayed the default, because on one machine
+a loss costs about twice as much or more with roll-back. That was not timed on these machines.
 
 A fixed interval of 4 s, which suits one machine, cost `basin` 44% here.
 
