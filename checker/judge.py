@@ -13,6 +13,9 @@ from .jobs import Build
 from .lists import Json
 from .oracle import right_results
 
+# The seconds that a run may take to spread out again after a shortage of machines.
+TO_SPREAD = 3
+
 
 class Run:
     """All that the record holds about one confirmed run."""
@@ -25,6 +28,7 @@ class Run:
         lists = [event for event in events if event["op"] == "list" and event["code"] == 0]
         # A launcher knows of its own run only.
         self.lists = [event for event in lists if event.get("run", self.id) == self.id]
+        self.shortages = [event for event in events if event["op"] == "census" and event["usable"] < 3]
         # Each sight of the run, with the command that had it.
         self.sights = [(event, event["reply"]) for event in self.ops("ps", "fetch") if event["reply"]]
         self.sights += [(event, run) for event in self.lists for run in event["reply"] if run["run"] == self.id]
@@ -98,12 +102,15 @@ def each_printed_line_is_shown_once_and_in_order(run: Run) -> Iterator[str]:
 
 
 def copies_are_on_different_machines(run: Run) -> Iterator[str]:
-    """A run that says that it has all its copies must have them as far apart as its nodes allow."""
+    """A run that says that it has all its copies must have them as far apart as its nodes and the machines allow."""
     options = run.job["options"]
-    for _, view in run.sights:
+    for event, view in run.sights:
         nodes = view.get("nodes") or []
         if view["state"] == "running" and view["tasks_saved"] and not view["short_of_copies"]:
             wanted = min(options.get("copies", 2), len(nodes), options.get("machines", len(nodes)))
+            # Only a third copy is excused, and only by the cluster's own count of its machines around that time.
+            if any(event["began"] - TO_SPREAD < count["ended"] < event["ended"] + TO_SPREAD for count in run.shortages):
+                wanted = min(wanted, 2)
             for node in nodes:
                 machines = {nodes[holder]["machine"] for holder in [node["node"], *node["backups"]]}
                 if len(machines) < wanted:
