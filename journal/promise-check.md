@@ -8,7 +8,7 @@ having written any of the product, and drives only the command. [docs/promises.m
 | question | chosen | why, and what else there was |
 | --- | --- | --- |
 | language | Python | The Rust tests have a good list oracle and a stand-in cluster. But a checker that links no product code can't share its mistakes, and its clients need only Python on another machine. The price is a second oracle of about 50 lines |
-| assert as it goes, or record and judge | record, then judge | The same twelve rules then serve the fault tests, random rounds and other clusters, and a record can be doctored to test the judge: 19 doctorings, each caught by its rule |
+| assert as it goes, or record and judge | record, then judge | The same rules then serve the fault tests, random rounds and other clusters, and a record can be doctored to test the judge: 19 doctorings, each caught by its rule |
 | partitions | a namespace for each machine, and `blackhole` rules in a hub | Packets vanish one way or both with no reset, and nodes use TLS, as they do off loopback. A user-space proxy would have missed the nodes' own ports |
 | "saved work is never redone" | kernels append to a file | `status` gives `tasks_done` as the greater of itself and `tasks_saved`, so that pair can't show a fault |
 | a fault during the final collection | pause two machines that run no nodes but are to hold second copies | My first way made every `drafts` folder a file. That stopped the agent from taking the part at all, so the test passed through restarts of the node, in a race with the restart limit |
@@ -58,7 +58,7 @@ The tasks sleep, so this says nothing of how fast a run goes with a machine's co
 ## The second check
 
 A second reader, who had written neither the product nor the checker, listed the promises again before reading the table.
-That added thirteen rows. One is the brief's first rule, that a task runs on the owner of what it writes, which no test asserted
+That added thirteen rows. One is the first rule of all, that a task runs on the owner of what it writes, which no test asserted
 directly. The trace's test now does.
 
 **The weakened rule was circular.** The error said "nodes that own no tile" whenever its list of names was empty, and the
@@ -90,11 +90,66 @@ all lost power at once.
 
 **Seed 70,070,943 failed.** Within nine seconds, faults damage all three copies of one node's save: its
 backup loses the manifest, its folder loses one tile, and a folder that it had left on another machine loses a different
-tile. The run tries each folder in turn, and stops naming a tile. No value is wrong, and the brief allows a stop when
+tile. The run tries each folder in turn, and stops naming a tile. No value is wrong, and the promises allow a stop when
 an owner and its backup both fail. But the two folders together hold the whole save, so the simulator demands completion.
 It was fixed after this check: see [the simulator's journal](simulator.md#joining-damaged-folders).
 
-## Separate machines
+## The third check
 
-None of the above ran on separate machines. Five requests for them were refused, as none could be started. So how fast a run
-goes after losing a real machine is not measured.
+A third reader listed the promises afresh, and then asked of each rule what it could not see.
+
+| gap in the checker | how it showed | what was added |
+| --- | --- | --- |
+| Each fault was healed before the next, and none lasted | reading the nemesis | `--storm`, and one machine left impaired for a whole load |
+| Nothing drained, left or moved under faults, and `ledgerline run` had no record | the same | errands in the storm; `launches` |
+| The Rust and Python jobs ended before their first save | a new count, of recoveries from a save, was 0 for both | programs that last several saves |
+| Lists were too small for their memory bound to make them spill | their sizes. My first spilling list was too small as well, which an assertion caught | 60 tiles of 250 KiB, with room for seven |
+| Nothing judged where copies are, a program's output or report fields, exit codes, or leftovers | the list | four rules, and more in the comparison of results |
+| A failed run with no exit code passed as an expected failure | reading the judge | a doctoring |
+
+Eight faults came of it. No check saw a wrong value, or a lost or doubled run. Others fixed all eight.
+
+| found by | fault |
+| --- | --- |
+| reading the placement, then the new rule in the first storm | **A lost node of a small run restarted on its backup's machine**, if that had most room. Saves went on committing with both copies there, and that machine's loss ended the run |
+| `launches` | A stall named no tile, because the node gave up borrowing the log of reads after two paused peers |
+| one agent's port shut for good | **Runs stayed at 100% for ever, with no error**: nobody could get the results from that agent, which still reached the leader |
+| one disk frozen | **The whole cluster wedged.** The agent's heartbeats went on, so it was never lost, and new runs were placed there |
+| a folder emptied under its agent | A run failed, blaming its input, and new ones stayed `starting` |
+| resuming with each option changed | `--copies 3` was ignored on a state made with two |
+| a storm | `logs` lost a repeated line when node 0's former machine dialled again |
+| simulator seed 900,418,807 | After a lost record, the search joined a replaced node's part to a live one's, and a saved task was redone |
+
+The three hangs had one thing in common: a machine that was alive and useless. Every earlier fault either killed a machine
+or ended within seconds, so waiting was always right.
+
+Three alarms were the checker's own. Python's `time.sleep` fails under libfaketime. A record was judged with a newer list
+generator than had made it. And with four machines a wave can leave two at work, when three copies must share them. The
+rule about copies now excuses the third copy, and never the second, while the cluster's own count is under three.
+
+| check, before the last fixes | seeds | runs | faults | recoveries |
+| --- | --- | --- | --- | --- |
+| storms of 150 to 240 s on 4 to 6 machines, with `--power` and `--faketime` | s101 to s104 | 946 | 266 | 411 |
+| `launches --power` | l101, l102 | 143 | 143 | 109 |
+| six separate machines: four modelers | r201 | 139 | 21 | 33 |
+| the same: a flood of 278,790 tasks, with a machine destroyed | r202 | 1 | 16 | 9 |
+
+Everything was then repeated on the frozen code, `250b4bd`, which is where the simulator's seed failed. It was repeated once more
+on `6f34ce4`, "Kill a replaced node ahead of any queued broadcast", which has the last two fixes. Local rounds had 6 stand-in
+machines, `--power` and `--faketime`. No record broke a promise.
+
+| code | check | seeds | runs | faults | recoveries |
+| --- | --- | --- | --- | --- | --- |
+| `250b4bd` | a storm and a plain round, of 180 s each | p301, p302 | 582 | 107 | 176 |
+| | `launches --power` | p303 | 82 | 51 | 35 |
+| | separate machines: four modelers, the flood, and three rings | r301, r302 | 154 | 35 | 55 |
+| | the simulator: **one fails** | 900,000,000 to 900,999,999 | 1,000,000 | | |
+| `6f34ce4` | a storm of 180 s | p401 | 193 | 64 | 58 |
+| | separate machines: four modelers, and the flood | r401, r402 | 109 | 39 | 50 |
+| | the simulator: 983,319 complete, and 16,681 stop with every copy destroyed | 901,000,000 to 901,999,999 | 1,000,000 | | |
+
+The 44 fault tests passed on both. A minute of each fuzz target on `250b4bd` found nothing: 9.7 million frames, 1.7 million
+manifests, 143,000 lists, 170,000 compiled lists and 56,000 parts.
+
+The first two checks had no separate machines: five requests for them were refused. [The docs](../docs/promises.md#on-separate-machines)
+have what the third saw there. The rings there are those of `250b4bd`.
