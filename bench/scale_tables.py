@@ -46,10 +46,10 @@ class Loss:
         return "not seen" if self.seconds_away is None else figure(self.seconds_away)
 
 
-def redone(result: Result) -> str:
+def redone(report: Status) -> str:
     """Tasks that a node ran after its last report are not counted, so the sum can fall short of the list."""
-    extra = max(result.report["tasks_executed"] - result.report["tasks"], 0)
-    return f"{extra:,} ({extra / result.report['tasks']:.3%})"
+    extra = max(report["tasks_executed"] - report["tasks"], 0)
+    return f"{extra:,} ({extra / report['tasks']:.3%})"
 
 
 def fennmoor(bench: Bench) -> None:
@@ -63,7 +63,7 @@ def fennmoor(bench: Bench) -> None:
             result = (loss.run(bench, options, what) if lose else bench.run(options, what)).checked(reference)
             times = [figure(result.report[key]) for key in ("run_seconds", "total_seconds")]
             where, away = (f"{loss.lost_at_task:,}", loss.away()) if lose else ("none", "")
-            row(nodes, where, *times, result.report["saves"], redone(result), away)
+            row(nodes, where, *times, result.report["saves"], redone(result.report), away)
 
 
 def billion(bench: Bench) -> None:
@@ -80,7 +80,7 @@ def billion(bench: Bench) -> None:
         row(f"the most MiB resident in a node, by task {tasks:,}", figure(peak / MIB))
     row("a node and its disk lost at task", f"{loss.lost_at_task:,}")
     row("seconds until it ran tasks again", loss.away())
-    row("tasks redone", redone(result))
+    row("tasks redone", redone(result.report))
 
 
 TABLES: dict[str, Callable[[Bench], None]] = {"fennmoor": fennmoor, "billion": billion}

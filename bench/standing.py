@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 from typing import Any, TextIO
 
-from harness import MIB, RELEASE, Result, Status, figure, header, row
+from harness import MIB, RELEASE, Status, figure, header, row
 from scale_tables import redone
 
 POLL_SECONDS = 0.25
@@ -73,7 +73,7 @@ def print_run(timer: Timer, report: Status, last: Status) -> None:
             f"{report['steps']:,}, {1e3 * report['run_seconds'] / report['steps']:.3f}",
         )
     row("roll-backs", last["roll_backs"])
-    row("tasks redone", redone(Result(report, [], 0)))
+    row("tasks redone", redone(report))
     row("seconds that the last save took", figure(last["save_seconds"] or 0))
     busy = last["counters"]["busy_micros"] / 1e6 / report["run_seconds"]
     row("workers in a kernel on each node, on average", figure(busy / report["nodes"]))

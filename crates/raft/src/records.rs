@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
-use ledgerline_files::{create_durably, sync};
+use ledgerline_files::{create_durably, if_present, sync};
 use twox_hash::XxHash3_64;
 
 use crate::bookmark::{Bookmark, Mark, advance};
@@ -35,10 +35,7 @@ pub(crate) struct Loaded {
 
 pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     let path = dir.join(FILE);
-    let file = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Loaded::default()),
-        other => other?,
-    };
+    let Some(file) = if_present(fs::read(&path))? else { return Ok(Loaded::default()) };
     let marks = bookmark.read(fs::metadata(&path)?.uid());
     let (mut bodies, mut rest, mut mark, mut reached) = (Vec::new(), &file[..], 0, false);
     while let Some((body, after)) = split_record(rest) {
