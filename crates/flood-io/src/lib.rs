@@ -16,5 +16,5 @@ pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{Map, Plane, Volume, gauges_csv, snapshot_file, write_maps};
 pub use raster::{Field, Raster};
-pub use scenario::{Edges, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Settings};
+pub use scenario::{Boundary, Edges, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Settings};
 pub use series::Series;

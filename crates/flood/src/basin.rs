@@ -58,7 +58,8 @@ impl Basin {
             let survey = probe(flow, model)?;
             basin.follow(flow, &survey);
         }
-        let inflows = scenario.inflows.iter().map(|inflow| Window::new(inflow.cell.row, inflow.cell.col, 1, 1));
+        let inflows =
+            scenario.inflows.iter().map(|inflow| Window::new(inflow.cells[0].0.row, inflow.cells[0].0.col, 1, 1));
         let sources = inflows.chain(scenario.levels.iter().map(|level| level.cells));
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };

@@ -44,10 +44,12 @@ impl Settings {
     pub fn of(scenario: &Scenario) -> Result<Self> {
         let (given, grid) = (&scenario.solver, scenario.terrain.grid());
         let steps_per_task = given.steps_per_task.unwrap_or(STEPS_PER_TASK);
-        let (alpha, theta) = (given.alpha.unwrap_or(0.5), given.theta.unwrap_or(0.9));
+        let (alpha, theta) = (given.alpha.unwrap_or(0.5), 0.9);
         within("steps_per_task", steps_per_task as f64, 1.0, MOST_STEPS_PER_TASK as f64)?;
         within("alpha", alpha, 0.01, MOST_ALPHA)?;
-        within("theta", theta, 0.7, 1.0)?;
+        if !scenario.boundaries.is_empty() || scenario.inflows.iter().any(|inflow| inflow.cells.len() > 1) {
+            return Err(bad_input("this solver takes no [[boundary]] and no inflow along a line"));
+        }
         if scenario.duration_s / scenario.output_every_s > (MOST_READINGS - 2) as f64 {
             return Err(bad_input(format!("a gauge takes at most {MOST_READINGS} readings; raise output_every_s")));
         }

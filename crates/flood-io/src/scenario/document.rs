@@ -11,6 +11,8 @@ use super::{Edges, Settings};
 use crate::{Edge, Error, Result, text};
 
 pub(super) type Number = Spanned<f64>;
+/// Points, each of which should be [x, y].
+pub(super) type Line = Spanned<Vec<Vec<f64>>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +33,9 @@ pub(super) struct Keys {
     pub snapshot_every_s: Option<Number>,
     pub arrival_depth_m: Option<Number>,
     #[serde(default)]
-    pub inflow: Vec<InflowKeys>,
+    pub boundary: Vec<BoundaryKeys>,
+    #[serde(default)]
+    pub inflow: Vec<Spanned<InflowKeys>>,
     #[serde(default)]
     pub level: Vec<LevelKeys>,
     #[serde(default)]
@@ -60,9 +64,19 @@ pub(super) struct BasinKeys {
 #[serde(deny_unknown_fields)]
 pub(super) struct InflowKeys {
     pub name: Option<String>,
-    pub x: Number,
-    pub y: f64,
+    pub x: Option<Number>,
+    pub y: Option<f64>,
+    pub line: Option<Line>,
     pub m3_s: Spanned<Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BoundaryKeys {
+    pub edge: Spanned<Edge>,
+    pub from: Option<f64>,
+    pub to: Option<f64>,
+    pub kind: Edges,
 }
 
 #[derive(Deserialize)]
@@ -107,6 +121,9 @@ impl Document {
             };
             let line = self.line_at(span.start);
             let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
+            if error.message().starts_with("unknown field `theta`") {
+                return Error::on_line(&self.path, line, THETA);
+            }
             let misplaced = is_unknown_key(&error) && belongs_at_the_top(text);
             let fix = if misplaced { ". Move it above the first [table]".to_owned() } else { hint(text) };
             Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{fix}", error.message()))
@@ -158,6 +175,8 @@ impl Document {
     }
 }
 
+const THETA: &str = "`theta` is no longer a setting: the solver now solves the full shallow-water equations, which need \
+                     no damping. Delete it";
 const BACKSLASHES: &str = "A backslash between double quotes starts an escape: write paths with /";
 
 fn is_unknown_key(error: &toml::de::Error) -> bool {

@@ -7,8 +7,8 @@ use toml::Spanned;
 
 use super::document::{Document, Keys, LevelKeys, Number};
 use super::inputs::{DISCHARGE, Inputs, LEVEL, MM_H};
-use super::{Gauge, Inflow, Initial, LevelBoundary, Scenario, Settings};
-use crate::{Cell, Edge, Error, Field, Grid, Result, Window};
+use super::{Gauge, Inflow, Initial, LevelBoundary, Scenario, Settings, edges};
+use crate::{Cell, Error, Field, Result, Window};
 
 const VERSION: u32 = 1;
 const DURATION_MAX_S: f64 = 1e9;
@@ -34,6 +34,7 @@ impl Scenario {
         scenario.read_ground(&document, &keys, &mut inputs)?;
         scenario.read_points(&document, &keys, &mut inputs)?;
         scenario.read_levels(&document, &keys.level, &mut inputs)?;
+        scenario.read_boundaries(&document, &keys.boundary)?;
         scenario.read_outputs(&document, &keys)?;
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(&document, solver)?;
@@ -49,7 +50,9 @@ impl Scenario {
             // The terrain is generated, and there is no other raster.
             return Ok(());
         }
-        for cell in self.inflows.iter().map(|inflow| inflow.cell).chain(self.gauges.iter().map(|gauge| gauge.cell)) {
+        for cell in
+            self.inflows.iter().map(|inflow| inflow.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell))
+        {
             self.terrain.at(cell)?;
         }
         let fields = [&self.manning].into_iter().chain(self.rain.iter().map(|spell| &spell.m_s));
@@ -91,20 +94,22 @@ impl Scenario {
         let grid = *self.terrain.grid();
         let mut if_on_nodata: Vec<(Cell, Error)> = Vec::new();
         let mut locate = |what: String, x: &Number, y: f64| {
+            let outside = || document.error(x, edges::outside(&grid, &what, *x.get_ref(), y));
+            let cell = grid.cell_at(*x.get_ref(), y).ok_or_else(outside)?;
             let place = format!("{what}, at x = {}, y = {y},", x.get_ref());
-            let cell = grid.cell_at(*x.get_ref(), y).ok_or_else(|| {
-                let fix =
-                    if grid.cell_at(y, *x.get_ref()).is_some() { "Swap x and y" } else { "Use its coordinate system" };
-                document.error(x, format_args!("{place} is outside the terrain, which spans {}. {fix}", grid.extent()))
-            })?;
             let on_nodata = format!("{place} is on a nodata cell of the terrain. Move it onto one with a height");
             if_on_nodata.push((cell, document.error(x, on_nodata)));
             Ok(cell)
         };
-        for (number, inflow) in (1..).zip(&keys.inflow) {
+        for (number, table) in (1..).zip(&keys.inflow) {
+            let inflow = table.get_ref();
             let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
-            let cell = locate(what, &inflow.x, inflow.y)?;
-            self.inflows.push(Inflow { cell, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
+            let cells = match (&inflow.x, inflow.y, &inflow.line) {
+                (Some(x), Some(y), None) => vec![(locate(what, x, y)?, grid.cell_m())],
+                (None, None, Some(line)) => edges::crossed(document, &grid, &what, line)?,
+                _ => return Err(document.error(table, format_args!("{what} needs either `x` and `y`, or a `line`"))),
+            };
+            self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
         }
         let mut headings = HashSet::from(["time_s"]);
         for gauge in &keys.gauge {
@@ -126,19 +131,8 @@ impl Scenario {
     fn read_levels(&mut self, document: &Document, levels: &[LevelKeys], inputs: &mut Inputs) -> Result<()> {
         let grid = self.terrain.grid();
         for level in levels {
-            let edge = *level.edge.get_ref();
-            let cells = stretch(grid, level).ok_or_else(|| {
-                let along = "`from` and `to` are x on the north and south edges, and y on the others";
-                document.error(
-                    &level.edge,
-                    format_args!("this stretch has no cell. {along}. The terrain spans {}", grid.extent()),
-                )
-            })?;
-            if self.levels.iter().any(|other| other.edge == edge && other.cells.overlap(cells).is_some()) {
-                return Err(
-                    document.error(&level.edge, "this stretch overlaps an earlier one. Part them with `from` and `to`")
-                );
-            }
+            let (edge, earlier) = (*level.edge.get_ref(), self.levels.iter().map(|other| (other.edge, other.cells)));
+            let cells = edges::stretch(document, grid, &level.edge, [level.from, level.to], earlier)?;
             self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
         }
         Ok(())
@@ -161,20 +155,6 @@ impl Scenario {
         self.snapshots_s.dedup();
         Ok(())
     }
-}
-
-/// The outermost cells whose centres lie between `from` and `to`.
-fn stretch(grid: &Grid, level: &LevelKeys) -> Option<Window> {
-    let (from, to) = (level.from.unwrap_or(f64::NEG_INFINITY), level.to.unwrap_or(f64::INFINITY));
-    let inside = |at: f64| (from..=to).contains(&at) || (to..=from).contains(&at);
-    let rows = || (0..grid.rows).filter(|&row| inside(grid.centre(Cell { row, col: 0 }).1));
-    let cols = || (0..grid.cols).filter(|&col| inside(grid.centre(Cell { row: 0, col }).0));
-    Some(match level.edge.get_ref() {
-        Edge::North => Window::new(0, cols().next()?, 1, cols().count()),
-        Edge::South => Window::new(grid.rows - 1, cols().next()?, 1, cols().count()),
-        Edge::West => Window::new(rows().next()?, 0, rows().count(), 1),
-        Edge::East => Window::new(rows().next()?, grid.cols - 1, rows().count(), 1),
-    })
 }
 
 /// Only what no scheme could work with is refused here. The solver knows its own limits.

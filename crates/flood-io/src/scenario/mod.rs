@@ -1,6 +1,7 @@
 //! A scenario: the terrain, the water that enters it, and what to record.
 
 mod document;
+mod edges;
 mod inputs;
 mod load;
 mod numbers;
@@ -21,13 +22,15 @@ pub struct Scenario {
     pub manning: Field,
     /// What water does at the edges of the grid and of nodata.
     pub edges: Edges,
+    /// Stretches of edge that override `edges`. No two of one edge overlap.
+    pub boundaries: Vec<Boundary>,
     /// Spells of rain in time order. Each holds until the next. None falls before the first.
     pub rain: Vec<Rain>,
     /// The rate at which standing water soaks away.
     pub infiltration_m_s: f64,
     /// The water that is there at time 0.
     pub initial: Initial,
-    /// Point inflows. Several may share a cell.
+    /// Inflows. Several may share a cell.
     pub inflows: Vec<Inflow>,
     /// Stretches of edge with a given water level. No two of one edge overlap.
     pub levels: Vec<LevelBoundary>,
@@ -74,11 +77,23 @@ pub enum Initial {
     Depth(Raster),
 }
 
-/// Water that enters at a point.
+/// A stretch of the grid's edge that is free or closed, whatever the rest is.
+#[derive(Debug, Clone)]
+pub struct Boundary {
+    /// The side of the grid.
+    pub edge: Edge,
+    /// The grid's outermost cells along the stretch: one row or one column.
+    pub cells: Window,
+    /// What water does there.
+    pub kind: Edges,
+}
+
+/// Water that enters at a point, or along a line.
 #[derive(Debug, Clone)]
 pub struct Inflow {
-    /// Where.
-    pub cell: Cell,
+    /// The point's cell, with the width of a cell; or the cells that the line crosses, with the metres of it in each.
+    /// A line's may be nodata.
+    pub cells: Vec<(Cell, f64)>,
     /// The discharge, which is never negative.
     pub m3_s: Series,
 }
@@ -111,10 +126,8 @@ pub struct Settings {
     pub block: Option<usize>,
     /// Time steps in one task.
     pub steps_per_task: Option<usize>,
-    /// The time step as a fraction of the time that a wave takes to cross a cell.
+    /// The Courant number to aim for.
     pub alpha: Option<f64>,
-    /// The weight of a face's own discharge against its neighbours': 1 is no damping.
-    pub theta: Option<f64>,
     /// The longest time step.
     pub max_dt_s: Option<f64>,
     /// How blocks are dealt to nodes.
@@ -139,6 +152,7 @@ impl Scenario {
             duration_s,
             manning: Field::Uniform(0.05),
             edges: Edges::Free,
+            boundaries: Vec::new(),
             rain: Vec::new(),
             infiltration_m_s: 0.0,
             initial: Initial::Dry,

@@ -66,7 +66,7 @@ fn the_hills_drain_and_the_river_runs_from_the_middle_of_the_west_edge() {
 fn the_example_has_its_inflow_and_gauges_in_the_river() {
     let scenario = Scenario::open(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/basin.toml")).unwrap();
     let terrain = &scenario.terrain;
-    for cell in scenario.gauges.iter().map(|gauge| gauge.cell).chain([scenario.inflows[0].cell]) {
+    for cell in scenario.gauges.iter().map(|gauge| gauge.cell).chain([scenario.inflows[0].cells[0].0]) {
         let column = terrain.read(Window::new(0, cell.col, terrain.grid().rows, 1)).unwrap();
         assert!(column.iter().all(|height| *height >= column[cell.row]), "{cell:?}");
     }

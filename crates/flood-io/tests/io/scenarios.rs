@@ -45,7 +45,7 @@ fn every_key_reaches_the_solver_in_metres_and_seconds() {
     assert_eq!(depth.read(ALL).unwrap(), [0.0, 0.5, 0.0, 0.0, 0.0, 0.0]);
     assert_eq!(scenario.gauge_times_s(), [0.0, 1000.0, 2000.0, 3000.0, 3600.0]);
     assert_eq!(scenario.snapshots_s, [60.0, 1800.0, 3600.0]);
-    assert_eq!((scenario.inflows[0].cell, scenario.inflows[0].m3_s.at(300.0)), (Cell { row: 1, col: 2 }, 50.0));
+    assert_eq!((scenario.inflows[0].cells[0].0, scenario.inflows[0].m3_s.at(300.0)), (Cell { row: 1, col: 2 }, 50.0));
     assert_eq!((&*scenario.gauges[0].name, scenario.gauges[0].cell), ("Brücke", Cell { row: 0, col: 1 }));
     let levels: Vec<_> =
         scenario.levels.iter().map(|level| (level.edge, level.cells, level.level_m.at(1800.0))).collect();
@@ -54,6 +54,17 @@ fn every_key_reaches_the_solver_in_metres_and_seconds() {
     assert_eq!(scenario.solver.placement, Some(Placement::Scattered));
     let inputs = ["s.toml", "t.asc", "t.prj", "land/n.asc", "radar.asc", "h.asc", "tide.csv"];
     assert_eq!(scenario.inputs(), inputs.map(|name| folder.path(name)));
+}
+
+#[test]
+fn lines_and_stretches_become_cells() {
+    let keys = "inflow = [{ line = [[104, 215], [120, 215], [120, 200]], m3_s = 1 }]
+        boundary = [{ edge = 'south', from = 110, kind = 'closed' }]";
+    let scenario = Folder::new().scenario(keys).unwrap();
+    let cells: Vec<_> = scenario.inflows[0].cells.iter().map(|&(cell, m)| (cell.row, cell.col, m as f32)).collect();
+    assert_eq!(cells, [(0, 0, 6.0), (0, 1, 10.0), (0, 2, 5.0), (1, 2, 10.0)]);
+    let boundary = &scenario.boundaries[0];
+    assert_eq!((boundary.edge, boundary.cells, boundary.kind), (Edge::South, Window::new(1, 1, 1, 2), Edges::Closed));
 }
 
 #[test]
@@ -86,6 +97,12 @@ fn faults_are_named_with_their_line() {
         ("output_every_s = 0", "`output_every_s` is 0"),
         ("snapshots_s = [4000]", "`snapshots_s` is 4000"),
         ("initial_level_m = 1\ninitial_depth = 't.asc'", "not both"),
+        ("[solver]\ntheta = 0.9", "line 4: `theta` is no longer a setting"),
+        ("inflow = [{ x = 105, m3_s = 1 }]", "line 3: inflow 1 needs either `x` and `y`, or a `line`"),
+        ("inflow = [{ line = [[105, 205]], m3_s = 1 }]", "a `line` of no length"),
+        ("inflow = [{ line = [[105, 205], [105, 215, 1]], m3_s = 1 }]", "Write each as [x, y]"),
+        ("inflow = [{ line = [[105, 205], [105, 225]], m3_s = 1 }]", "at x = 105, y = 225, is outside"),
+        ("boundary = [{ edge = 'west', kind = 'free' }, { edge = 'west', to = 210, kind = 'closed' }]", "overlaps"),
         ("[solver]\nmax_dt_s = 0", "`max_dt_s` is 0"),
         (&gauge("bridge", 99, 205), "line 5: gauge \"bridge\", at x = 99, y = 205, is outside the terrain"),
         (&gauge("bridge", 205, 105), "Swap x and y"),

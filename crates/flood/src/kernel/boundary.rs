@@ -127,7 +127,7 @@ impl<'a> Boundary<'a> {
             let at = window.index_of(cell).filter(|&at| ground.bed[at] < OUTSIDE)?;
             Some((at / block.stride, Source { col: at % block.stride, series }))
         };
-        let inflows = scenario.inflows.iter().filter_map(|inflow| source(inflow.cell, &inflow.m3_s));
+        let inflows = scenario.inflows.iter().filter_map(|inflow| source(inflow.cells[0].0, &inflow.m3_s));
         let levels = scenario.levels.iter().flat_map(|boundary| {
             boundary
                 .cells

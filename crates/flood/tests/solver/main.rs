@@ -95,7 +95,7 @@ fn rain(from_s: f64, mm_h: f64) -> Rain {
 }
 
 fn inflow(row: usize, col: usize, points: &[(f64, f64)]) -> Inflow {
-    Inflow { cell: Cell { row, col }, m3_s: Series::new(points.to_vec()) }
+    Inflow { cells: vec![(Cell { row, col }, 1.0)], m3_s: Series::new(points.to_vec()) }
 }
 
 fn gauge(cell: Cell) -> Gauge {
