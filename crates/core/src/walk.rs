@@ -68,6 +68,17 @@ pub struct Step<'a> {
     pub accesses: &'a [Access],
 }
 
+/// Which threads may run a kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lane {
+    /// Any worker, at any later time. A recipe runs again whenever its value is needed.
+    #[default]
+    Workers,
+    /// The program's own thread, before its call returns, because the kernel may read the program's variables. A
+    /// recipe runs once, and its value is spilled like any other.
+    Program,
+}
+
 /// A call that breaks the model's rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -101,9 +112,9 @@ pub(crate) struct Use {
 #[derive(Debug)]
 pub(crate) enum Op<K> {
     /// The node owns a new tile, which starts as zeros and then what `recipe` writes.
-    Declare { tile: TileId, bytes: u32, recipe: Option<K> },
+    Declare { tile: TileId, bytes: u32, recipe: Option<K>, lane: Lane },
     /// The node's own task. It has no kernel if the restored save includes it.
-    Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K> },
+    Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K>, lane: Lane },
     /// A `flow.read`. It is `logged` if the restored save includes it.
     Read { position: Position, input: Use, logged: bool },
     /// Another node reads one of this node's versions.
@@ -125,6 +136,8 @@ pub(crate) struct Reached {
 /// What the walk has found and the engine has yet to take in.
 #[derive(Debug)]
 pub struct Batch<K> {
+    /// The lane of the tasks and recipes that the walk adds from now on.
+    pub lane: Lane,
     pub(crate) ops: Vec<Op<K>>,
     pub(crate) uses: Vec<Use>,
     pub(crate) reached: Reached,
@@ -132,7 +145,7 @@ pub struct Batch<K> {
 
 impl<K> Default for Batch<K> {
     fn default() -> Self {
-        Self { ops: Vec::new(), uses: Vec::new(), reached: Reached::default() }
+        Self { lane: Lane::Workers, ops: Vec::new(), uses: Vec::new(), reached: Reached::default() }
     }
 }
 
@@ -256,7 +269,7 @@ impl Walk {
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
         if owner == self.me {
-            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe() });
+            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane });
         }
         batch.reached.tiles = count;
         Ok(tile)
@@ -287,7 +300,8 @@ impl Walk {
                 self.tiles[used.name.tile as usize].copied = true;
             }
             let kernel = (!self.is_saved(position)).then(kernel);
-            batch.ops.push(Op::Task { position, number: self.tasks, uses: first..batch.uses.len(), kernel });
+            let uses = first..batch.uses.len();
+            batch.ops.push(Op::Task { position, number: self.tasks, uses, kernel, lane: batch.lane });
         } else {
             for used in batch.uses.drain(first..) {
                 let copied = &mut self.tiles[used.name.tile as usize].copied;

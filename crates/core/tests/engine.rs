@@ -1,8 +1,8 @@
 //! Small scripted runs of real engines, with messages passed by hand. The simulator covers faults.
 
-use ledgerline_core::engine::{Config, Message, Route, Work};
+use ledgerline_core::engine::{Action, Config, Message, Route, Work};
 use ledgerline_core::job::View;
-use ledgerline_core::walk::{Batch, Step, Walk};
+use ledgerline_core::walk::{Batch, Lane, Step, Walk};
 use ledgerline_core::{Access, Engine, Mode, NodeId, Rules, TileId};
 
 /// A kernel here is the byte that it adds to its inputs' first bytes.
@@ -19,6 +19,7 @@ struct Cluster {
 }
 
 const RELAY_BYTES: usize = 1024;
+const MEMORY: usize = 1 << 24;
 
 impl Cluster {
     /// Tile n, of `bytes`, is on node n.
@@ -29,7 +30,7 @@ impl Cluster {
                 nodes,
                 window: 1000,
                 receive_buffer: 1 << 20,
-                memory: 1 << 24,
+                memory: MEMORY as u64,
                 copy_budget: 1 << 20,
                 replay_budget: 0,
                 relay_bytes: RELAY_BYTES as u32,
@@ -63,7 +64,19 @@ impl Cluster {
             walk.end(batch).unwrap();
             engine.apply(batch);
         }
-        while self.nodes.iter().any(|node| !node.engine.is_idle()) {
+        self.run_workers();
+        let collect = |(tile, Node { walk, engine, .. }): (TileId, &mut Node)| {
+            assert!(engine.is_computed());
+            engine.collect(walk.current(tile));
+            let Some(Work::Collect(_, name, buffer)) = engine.next_work() else { panic!("tile {tile} is not held") };
+            (name.version, buffer.bytes()[0])
+        };
+        (0..).zip(&mut self.nodes).map(collect).collect()
+    }
+
+    /// Passes messages and runs the workers' tasks, until there are none.
+    fn run_workers(&mut self) {
+        while self.nodes.iter().any(|node| node.engine.has_work() || node.engine.has_messages()) {
             (0..self.nodes.len()).for_each(|me| self.send(me));
             for Node { engine, .. } in &mut self.nodes {
                 while let Some(Work::Run(ticket, add, job)) = engine.next_work() {
@@ -72,13 +85,6 @@ impl Cluster {
                 }
             }
         }
-        let collect = |(tile, Node { walk, engine, .. }): (TileId, &mut Node)| {
-            assert!(engine.is_computed());
-            engine.collect(walk.current(tile));
-            let Some(Work::Collect(_, name, buffer)) = engine.next_work() else { panic!("tile {tile} is not held") };
-            (name.version, buffer.bytes()[0])
-        };
-        (0..).zip(&mut self.nodes).map(collect).collect()
     }
 
     fn send(&mut self, me: usize) {
@@ -133,4 +139,51 @@ fn a_node_that_waits_for_a_log_keeps_no_reader_waiting() {
     let mut sent = Vec::new();
     engine.poll_messages(|to, message, _| sent.push((to, message)));
     assert!(matches!(sent[..], [(1, Message::Want(Route::Log(0), _)), (1, Message::Gone(_))]), "{sent:?}");
+}
+
+#[test]
+fn workers_never_get_the_tasks_of_a_call_and_the_call_lasts_until_they_have_run() {
+    let mut cluster = Cluster::new(2, 8);
+    cluster.task(7, &[], 0);
+    cluster.nodes[1].batch.lane = Lane::Program;
+    cluster.task(1, &[0], 1);
+    cluster.nodes.iter_mut().for_each(|node| node.engine.apply(&mut node.batch));
+    assert!(cluster.nodes[0].engine.call_is_done() && cluster.nodes[0].engine.next_call_work().is_none());
+    cluster.run_workers();
+
+    let engine = &mut cluster.nodes[1].engine;
+    assert!(!engine.call_is_done() && !engine.is_idle());
+    // Its own tile's zeros are a worker's job.
+    assert!(engine.next_call_work().is_none());
+    cluster.run_workers();
+    let engine = &mut cluster.nodes[1].engine;
+    let Some(Work::Run(ticket, Some(1), job)) = engine.next_call_work() else { panic!("the task is not ready") };
+    assert!(!engine.call_is_done());
+    engine.finish(ticket, job.run(|views| add_up(1, views)).unwrap());
+    assert!(engine.call_is_done());
+    assert_eq!(cluster.finish(), [(1, 7), (2, 8)]);
+}
+
+#[test]
+fn first_values_of_a_call_are_made_once_and_spilled_when_memory_is_short() {
+    let Node { mut walk, mut batch, mut engine } = Cluster::new(1, 8).nodes.pop().unwrap();
+    batch.lane = Lane::Program;
+    for recipe in 1..=5 {
+        walk.declare(MEMORY / 2, 0.into(), 0, &mut batch, || Some(recipe)).unwrap();
+    }
+    engine.apply(&mut batch);
+    let (mut made, mut spilled) = (Vec::new(), 0);
+    while !engine.call_is_done() {
+        assert!(!engine.is_idle() && !engine.has_work());
+        if let Some(Work::Run(ticket, Some(recipe), job)) = engine.next_call_work() {
+            made.push(recipe);
+            engine.finish(ticket, job.zeros());
+        }
+        while let Some(Action::Spill(pin, _)) = engine.poll_action() {
+            spilled += 1;
+            engine.spilled(pin, ());
+        }
+    }
+    assert_eq!((made, spilled), (vec![1, 2, 3, 4, 5], 3));
+    assert_eq!(engine.counters().peak_memory_bytes, MEMORY as u64);
 }

@@ -18,8 +18,8 @@ pub struct Shape {
     pub fingerprint: u64,
 }
 
-/// Calls the function that it is given, in which the program's thread sleeps.
-pub type WaitWrapper = fn(&(dyn Fn() + Sync));
+/// Calls the function that it is given, in which the program's thread sleeps or runs kernels.
+pub type WaitWrapper = fn(&mut (dyn FnMut() + Send));
 
 /// One way to carry out a list. Each method moves `walk` past its call.
 pub(crate) trait Backend: Send {
@@ -33,6 +33,12 @@ pub(crate) trait Backend: Send {
 
     /// Takes a task that the walk can't skip.
     fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()>;
+
+    /// The tasks and recipes from here to [`Backend::end_call`] must run on this thread.
+    fn begin_call(&mut self) {}
+
+    /// Returns once this process's tasks and recipes since [`Backend::begin_call`] have run.
+    fn end_call(&mut self) {}
 
     /// Returns a tile's current value.
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>>;

@@ -7,7 +7,7 @@ use ledgerline_core::walk::Walk;
 
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
-use crate::kernel::{Kernel, Outcome};
+use crate::kernel::{Foreign, Kernel, Outcome};
 use crate::raw::{Access, View};
 use crate::sequential::Sequential;
 use crate::{Accesses, Arg, Error, Group, Result, Tile};
@@ -21,6 +21,8 @@ pub struct Flow {
     pub(crate) backend: Box<dyn Backend>,
     pub(crate) exports: Exports,
     pub(crate) planning: bool,
+    /// The code of the call that is being made, if it is in another language.
+    pub(crate) foreign: Option<Foreign>,
     nodes: usize,
     accesses: Vec<Access>,
     error: Option<Error>,
@@ -48,6 +50,7 @@ impl Flow {
             backend,
             exports: Exports::of(node),
             planning: false,
+            foreign: None,
             nodes: nodes.into(),
             accesses: Vec::new(),
             error: None,

@@ -29,11 +29,21 @@ impl<E: Display> Outcome for Result<(), E> {
 
 type Function = dyn Fn(&mut [View]) -> Result<(), String> + Send + Sync;
 
+/// A function in another language, whose compiler doesn't keep it from reading or changing the program's variables.
+#[derive(Clone, Copy, Debug)]
+pub struct Foreign {
+    /// Tells it from the program's other functions, so that the first call of each is audited.
+    pub id: usize,
+    /// Whether the program declares it to be a function of its tiles and arguments alone, and safe on any thread.
+    pub pure: bool,
+}
+
 /// A named function over a task's buffers, with its arguments bound.
 #[derive(Clone)]
 pub struct Kernel {
     pub(crate) name: &'static str,
     function: Arc<Function>,
+    foreign: Option<Foreign>,
 }
 
 impl Kernel {
@@ -42,7 +52,7 @@ impl Kernel {
 
     /// A kernel that gets one view for each access, in declared order. The audit may call it twice.
     pub fn new(name: &'static str, run: impl Fn(&mut [View]) -> Result<(), String> + Send + Sync + 'static) -> Self {
-        Self { name, function: Arc::new(run) }
+        Self { name, function: Arc::new(run), foreign: None }
     }
 
     /// The kernel that has `recipe` write a tile's first value into zeros.
@@ -51,6 +61,15 @@ impl Kernel {
             [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
             _ => unreachable!("a recipe is handed one output"),
         })
+    }
+
+    pub(crate) fn of(self, foreign: Option<Foreign>) -> Self {
+        Self { foreign, ..self }
+    }
+
+    /// What tells it from other kernels.
+    fn key(&self) -> (&'static str, usize) {
+        (self.name, self.foreign.map_or(0, |code| code.id))
     }
 
     /// The job and its kernel, for people.
@@ -119,7 +138,7 @@ fn clock_second() -> u64 {
 /// Runs kernels on the thread that made it.
 pub(crate) struct Runner {
     audit: f64,
-    records: HashMap<&'static str, Record>,
+    records: HashMap<(&'static str, usize), Record>,
 }
 
 impl Runner {
@@ -129,7 +148,7 @@ impl Runner {
 
     /// About how long `kernel` takes, if this thread has run it.
     pub fn estimate(&self, kernel: &Kernel) -> Option<Duration> {
-        self.records.get(kernel.name).map(|record| record.recent)
+        self.records.get(&kernel.key()).map(|record| record.recent)
     }
 
     /// Whether the audit can afford to rerun this job.
@@ -137,7 +156,13 @@ impl Runner {
         let affordable = |record: &Record| {
             record.credit >= record.recent.as_secs_f64() + job.output_bytes() as f64 * AUDIT_NANOS_PER_BYTE * 1e-9
         };
-        self.audit >= 1.0 || (self.audit > 0.0 && self.records.get(kernel.name).is_some_and(affordable))
+        let is_due = || self.records.get(&kernel.key()).map_or(kernel.foreign.is_some(), affordable);
+        self.audit >= 1.0 || (self.audit > 0.0 && is_due())
+    }
+
+    /// Whether this is the first call of a kernel in another language, which is audited whatever that costs.
+    pub fn is_first_call(&self, kernel: &Kernel) -> bool {
+        kernel.foreign.is_some() && !self.records.contains_key(&kernel.key())
     }
 
     /// Runs a job, twice if an audit is `due` and the first run shows that it is affordable, and says how long it took.
@@ -149,8 +174,8 @@ impl Runner {
         };
         let affordable = || {
             // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
-            let credit = self.records.get(kernel.name).map_or(0.0, |record| record.credit);
-            audited = self.audit >= 1.0 || began.elapsed().as_secs_f64() <= 2.0 * credit;
+            let credit = self.records.get(&kernel.key()).map_or(0.0, |record| record.credit);
+            audited = self.audit >= 1.0 || self.is_first_call(kernel) || began.elapsed().as_secs_f64() <= 2.0 * credit;
             audited
         };
         let run = || if due { job.audit(function, affordable) } else { job.run(function).map(Some) };
@@ -169,7 +194,7 @@ impl Runner {
         };
         let took = began.elapsed();
         let first = || Record { credit: FIRST_CREDIT.as_secs_f64(), ..Record::default() };
-        let record = self.records.entry(kernel.name).or_insert_with(first);
+        let record = self.records.entry(kernel.key()).or_insert_with(first);
         if due && !audited {
             // Without this charge a kernel whose copies cost more than foreseen would be copied at every task.
             record.credit = 0.0;

@@ -18,7 +18,7 @@ pub use crate::array::RawArray;
 pub use crate::backend::{Shape, WaitWrapper};
 pub use crate::error::exit_code;
 pub use crate::exports::Rows;
-pub use crate::kernel::Kernel;
+pub use crate::kernel::{Foreign, Kernel};
 pub use crate::reduce::{Op, RawReduction, folding};
 use crate::{Error, Flow, Group, Result};
 
@@ -29,10 +29,32 @@ impl Flow {
         self.check().and_then(|()| call(self)).map_err(|error| self.refuse(error)).ok()
     }
 
+    /// Makes one call of a kernel or a recipe in another language: `add` adds its tasks, or declares its tiles.
+    ///
+    /// Such code can read the program's variables. So unless it is pure, this node's share of the call runs on this
+    /// thread before the call returns, in the order in which the inputs arrive.
+    #[inline]
+    pub fn call_foreign<V>(&mut self, code: Foreign, add: impl FnOnce(&mut Self) -> Result<V>) -> Result<V> {
+        self.foreign = Some(code);
+        if !code.pure {
+            self.backend.begin_call();
+        }
+        let added = add(self);
+        self.foreign = None;
+        // After an error the other nodes may never send the inputs.
+        let added = added.and_then(|added| self.check().map(|()| added))?;
+        self.backend.end_call();
+        Ok(added)
+    }
+
     /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
     /// one zeroed output.
     pub fn declare_raw(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
-        let number = self.walk.tiles();
+        let (number, foreign) = (self.walk.tiles(), self.foreign);
+        let local = || {
+            let (name, recipe) = local();
+            (name, recipe.map(|recipe| recipe.of(foreign)))
+        };
         let declared = self.backend.declare(&mut self.walk, shape, &mut once(local));
         declared.map_err(|error| misuse(error, || format!("tile {number}")))
     }
@@ -54,7 +76,7 @@ impl Flow {
     }
 
     /// Has `wrapper` make each of this thread's waits, so that it can let go of a lock that kernels need. Returns false
-    /// if the run is sequential, and so runs kernels within the calls themselves.
+    /// if the run is sequential, and so has no other threads.
     pub fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {
         self.backend.wrap_waits(wrapper)
     }
@@ -94,9 +116,10 @@ impl Flow {
         kernel: &mut dyn FnMut() -> Kernel,
     ) -> Result<()> {
         let number = self.walk.tasks() + u64::from(skipped != Ok(true));
+        let foreign = self.foreign;
         let passed = match skipped {
             Ok(true) => Ok(()),
-            Ok(false) => self.backend.task(&mut self.walk, step, kernel),
+            Ok(false) => self.backend.task(&mut self.walk, step, &mut || kernel().of(foreign)),
             Err(error) => Err(error.into()),
         };
         passed.map_err(|error| misuse(error, || format!("task {number} ({name})")))?;

@@ -3,7 +3,7 @@
 use super::records::{Backing, Key, Kind, Slot, State, TaskKey};
 use super::schedule::Urgency;
 use super::{Engine, Fault};
-use crate::walk::{Batch, Op, Use};
+use crate::walk::{Batch, Lane, Op, Use};
 use crate::{Mode, Name, NodeId, Position, Rule, TileId, stamp};
 
 impl<K: Clone, S: Clone> Engine<K, S> {
@@ -12,9 +12,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         for op in batch.ops.drain(..) {
             match op {
                 _ if self.halted => {}
-                Op::Declare { tile, bytes, recipe } => self.declare(tile, bytes, recipe),
-                Op::Task { position, number, uses, kernel } => {
-                    let kind = kernel.map(|kernel| Kind::Kernel { number, kernel: Some(kernel) });
+                Op::Declare { tile, bytes, recipe, lane } => self.declare(tile, bytes, recipe, lane),
+                Op::Task { position, number, uses, kernel, lane } => {
+                    let kind = kernel.map(|kernel| Kind::Kernel { number, kernel: Some(kernel), lane });
                     self.take_in(position, kind, &batch.uses[uses]);
                 }
                 Op::Read { position, input, logged } => self.read(position, input, logged),
@@ -73,11 +73,17 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.tasks.len() + if counts_all { self.versions.len() } else { self.keeping.owed_versions }
     }
 
-    fn declare(&mut self, tile: TileId, bytes: u32, recipe: Option<K>) {
+    fn declare(&mut self, tile: TileId, bytes: u32, recipe: Option<K>, lane: Lane) {
         let key = self.versions.insert(Name { tile, version: 0 }, bytes, self.config.me, State::Held);
         self.versions[key].stamp = stamp::first(tile);
-        self.versions[key].backing = Backing::Recipe(recipe);
         self.memory.largest_tile = self.memory.largest_tile.max(bytes.into());
+        match (recipe, lane) {
+            (Some(recipe), Lane::Program) => {
+                self.versions[key].backing = Backing::Once(recipe);
+                self.add_errand(Kind::Make, key);
+            }
+            (recipe, _) => self.versions[key].backing = Backing::Recipe(recipe),
+        }
     }
 
     pub(super) fn owe(&mut self, name: Name, reader: NodeId, position: Position) {

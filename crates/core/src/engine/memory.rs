@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::records::{Backing, Key, Version};
 use super::{Action, Engine, Pin};
 use crate::Buffer;
+use crate::walk::Lane;
 
 /// How many versions are compared to choose one to evict.
 const SAMPLE: usize = 16;
@@ -91,16 +92,21 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 let pin = self.lend(key);
                 self.actions.push_back(Action::Load(pin, place));
             }
-            Backing::Recipe(_) => {
+            backing @ (Backing::Recipe(_) | Backing::Once(_)) => {
+                let lane = if matches!(backing, Backing::Once(_)) { Lane::Program } else { Lane::Workers };
                 version.pins += 1;
-                self.schedule.recipes.push_back(key);
+                self.schedule.recipes[lane as usize].push_back(key);
             }
             Backing::None => unreachable!("a task is never linked to a version without bytes"),
         }
     }
 
     pub(super) fn finish_load(&mut self, key: Key, buffer: Arc<Buffer>) {
-        self.versions[key].loading = false;
+        let version = &mut self.versions[key];
+        version.loading = false;
+        if matches!(version.backing, Backing::Once(_)) {
+            version.backing = Backing::None;
+        }
         self.hold(key, buffer);
         self.unpin(key);
     }

@@ -4,6 +4,9 @@
 //! [`Message`]s and finished work, and after each event takes out what is due: [`Engine::next_work`],
 //! [`Engine::poll_messages`] and [`Engine::poll_action`]. `K` is a kernel and `S` a place in the spill file; the
 //! engine only stores them and hands them back. `docs/protocol.md` has the rules, and why nothing deadlocks.
+//!
+//! Work in [the program's lane](crate::walk::Lane::Program) comes only from [`Engine::next_call_work`]. The program's
+//! thread takes it whenever it waits, and returns from a call only once [`Engine::call_is_done`].
 
 mod cuts;
 mod graph;
@@ -182,7 +185,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Whether nothing will happen here until the walk goes on or a message arrives.
     pub fn is_idle(&self) -> bool {
-        let working = self.has_work() || !self.schedule.running.is_empty() || self.schedule.side_jobs > 0;
+        let has_work = self.has_work() || self.has_call_work();
+        let working = has_work || !self.schedule.running.is_empty() || self.schedule.side_jobs > 0;
         !working && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
     }
 

@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use crate::walk::Lane;
 use crate::{Buffer, Mode, Name, NodeId, Position};
 
 /// A version's place among the records. It is reused once the record is gone.
@@ -37,6 +38,8 @@ pub(super) enum Backing<K, S> {
     Spilled(S),
     /// Version 0: zeros, and then what the kernel writes.
     Recipe(Option<K>),
+    /// Version 0, until the program's thread has made it. The kernel might write something else later.
+    Once(K),
 }
 
 /// What becomes of an overwritten version once nobody needs it any more.
@@ -200,13 +203,25 @@ impl<K, S> IndexMut<Key> for Versions<K, S> {
 /// Anything that needs versions in memory goes through the scheduler as a task, so there is one way to make room.
 pub(super) enum Kind<K> {
     /// One of the program's tasks. Its kernel is taken when it starts.
-    Kernel { number: u64, kernel: Option<K> },
+    Kernel { number: u64, kernel: Option<K>, lane: Lane },
     /// A `flow.read`.
     Read,
     /// Sends a version that is not in memory to those who want it.
     Serve,
     /// Hands a final version to the driver.
     Collect,
+    /// Has the program's thread make a version 0.
+    Make,
+}
+
+impl<K> Kind<K> {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Kind::Kernel { lane, .. } => *lane,
+            Kind::Make => Lane::Program,
+            Kind::Read | Kind::Serve | Kind::Collect => Lane::Workers,
+        }
+    }
 }
 
 /// One access of a task.
@@ -243,16 +258,19 @@ pub(super) struct Tasks<K> {
     records: Slab<Task<K>>,
     first: Option<TaskKey>,
     last: Option<TaskKey>,
+    /// How many are in the program's lane.
+    pub of_call: usize,
 }
 
 impl<K> Default for Tasks<K> {
     fn default() -> Self {
-        Self { records: Slab::new(), first: None, last: None }
+        Self { records: Slab::new(), first: None, last: None, of_call: 0 }
     }
 }
 
 impl<K> Tasks<K> {
     pub fn insert(&mut self, position: Position, kind: Kind<K>) -> TaskKey {
+        self.of_call += usize::from(kind.lane() == Lane::Program);
         let slots = SmallVec::new();
         let task = Task { position, kind, slots, footprint: 0, missing: 0, blocked: false, earlier: None, later: None };
         let key = TaskKey(self.records.insert(task) as u32);
@@ -282,7 +300,9 @@ impl<K> Tasks<K> {
     }
 
     pub fn remove(&mut self, key: TaskKey) -> Task<K> {
-        self.records.remove(key.0 as usize)
+        let task = self.records.remove(key.0 as usize);
+        self.of_call -= usize::from(task.kind.lane() == Lane::Program);
+        task
     }
 
     pub fn get(&self, key: TaskKey) -> Option<&Task<K>> {

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::Engine;
 use super::records::{Backing, Key, Kind, Slot, State, TaskKey};
 use crate::job::{Job, Operand, Outputs, Writer};
+use crate::walk::Lane;
 use crate::{Buffer, Mode, Name, Position, Rule};
 
 /// Below this size, a tile is too cheap to fetch again for its successor to jump the queue.
@@ -47,8 +48,8 @@ pub(super) enum Urgency {
 
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// Keyed by urgency in the top two bits, then by position.
-    ready: BinaryHeap<Reverse<(Position, TaskKey)>>,
+    /// For each lane, keyed by urgency in the top two bits, then by position.
+    ready: [BinaryHeap<Reverse<(Position, TaskKey)>>; 2],
     /// Tasks that were ready when walked. They are ranked after their batch, which may show who awaits them.
     pub new: Vec<TaskKey>,
     /// The one task for which room is being made. Nothing else takes memory until it starts.
@@ -58,8 +59,8 @@ pub(super) struct Schedule {
     deferred: Vec<TaskKey>,
     /// Blocked tasks that could copy if the budget allowed. Only a hint: entries may be stale.
     over_budget: VecDeque<TaskKey>,
-    /// Version 0s to make, for which room has been charged.
-    pub recipes: VecDeque<Key>,
+    /// For each lane, version 0s to make, for which room has been charged.
+    pub recipes: [VecDeque<Key>; 2],
     pub running: Vec<TaskKey>,
     /// Recipes and collections that are running.
     pub side_jobs: usize,
@@ -89,24 +90,50 @@ enum Admission {
 impl<K: Clone, S: Clone> Engine<K, S> {
     /// Whether [`Engine::next_work`] is worth calling.
     pub fn has_work(&self) -> bool {
-        let schedule = &self.schedule;
-        let tasks = if schedule.staged.is_some() { schedule.retry_staged } else { !schedule.ready.is_empty() };
-        !self.halted && (tasks || !schedule.recipes.is_empty())
+        self.has_work_in(Lane::Workers)
     }
 
-    /// How many tasks are ready to run.
+    /// Whether [`Engine::next_call_work`] is worth calling.
+    pub fn has_call_work(&self) -> bool {
+        self.has_work_in(Lane::Program)
+    }
+
+    /// Whether all the tasks and recipes in the program's lane have finished, so that its call may return.
+    pub fn call_is_done(&self) -> bool {
+        self.tasks.of_call == 0 && !self.halted
+    }
+
+    /// How many tasks are ready for the workers.
     pub fn ready_tasks(&self) -> usize {
-        self.schedule.ready.len()
+        self.schedule.ready[Lane::Workers as usize].len()
     }
 
-    /// Starts the next piece of work, if any can start. Even when none can, actions and messages may be due.
+    /// Starts a worker's next piece of work, if any can start. Even when none can, actions and messages may be due.
     pub fn next_work(&mut self) -> Option<Work<K>> {
+        self.next_work_in(Lane::Workers)
+    }
+
+    /// Like [`Engine::next_work`], for the program's own thread.
+    pub fn next_call_work(&mut self) -> Option<Work<K>> {
+        self.next_work_in(Lane::Program)
+    }
+
+    fn has_work_in(&self, lane: Lane) -> bool {
+        let schedule = &self.schedule;
+        let tasks = match schedule.staged {
+            Some(task) => schedule.retry_staged && self.tasks[task].kind.lane() == lane,
+            None => !schedule.ready[lane as usize].is_empty(),
+        };
+        !self.halted && (tasks || !schedule.recipes[lane as usize].is_empty())
+    }
+
+    fn next_work_in(&mut self, lane: Lane) -> Option<Work<K>> {
         let mut work = None;
-        while work.is_none() && self.has_work() {
-            if let Some(key) = self.schedule.recipes.pop_front() {
+        while work.is_none() && self.has_work_in(lane) {
+            if let Some(key) = self.schedule.recipes[lane as usize].pop_front() {
                 return Some(self.start_recipe(key));
             }
-            let task = self.schedule.staged.or_else(|| Some(self.schedule.ready.pop()?.0.1))?;
+            let task = self.schedule.staged.or_else(|| Some(self.schedule.ready[lane as usize].pop()?.0.1))?;
             match self.admit(task) {
                 Admission::Now => {
                     self.unstage();
@@ -149,7 +176,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Whether all that [`Engine::fill`] or [`Engine::collect`] began is done.
     pub fn is_drained(&self) -> bool {
-        self.schedule.recipes.is_empty() && self.schedule.side_jobs == 0 && self.tasks.len() == 0
+        self.schedule.recipes.iter().all(VecDeque::is_empty) && self.schedule.side_jobs == 0 && self.tasks.len() == 0
     }
 
     /// A version's bytes are in memory: it was written, received or loaded.
@@ -175,15 +202,16 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     pub(super) fn make_ready(&mut self, key: TaskKey, urgency: Urgency) {
         let task = &self.tasks[key];
-        // A read needs no worker, and the walk is waiting for it.
-        if matches!(task.kind, Kind::Read) && self.versions[task.slots[0].old].data.is_some() {
+        // These need no thread, and the walk is waiting for them.
+        if matches!(task.kind, Kind::Read | Kind::Make) && self.versions[task.slots[0].old].data.is_some() {
             self.start(key);
             return;
         }
         let awaited = |slot: &Slot| slot.new.is_some_and(|new| !self.versions[new].readers.is_empty());
         let awaited = !matches!(task.kind, Kind::Kernel { .. }) || task.slots.iter().any(awaited);
         let urgency = if awaited { Urgency::Awaited } else { urgency };
-        self.schedule.ready.push(Reverse(((urgency as Position) << 62 | task.position, key)));
+        self.schedule.ready[task.kind.lane() as usize]
+            .push(Reverse(((urgency as Position) << 62 | task.position, key)));
     }
 
     pub(super) fn unblock(&mut self, task: TaskKey) {
@@ -313,14 +341,18 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     fn start_recipe(&mut self, key: Key) -> Work<K> {
         self.schedule.side_jobs += 1;
         let version = &self.versions[key];
-        let Backing::Recipe(kernel) = &version.backing else { unreachable!("only recipes are queued") };
-        Work::Run(Ticket(Started::Recipe(key)), kernel.clone(), Job::recipe(version.name.tile, version.bytes as usize))
+        let kernel = match &version.backing {
+            Backing::Recipe(kernel) => kernel.clone(),
+            Backing::Once(kernel) => Some(kernel.clone()),
+            _ => unreachable!("only recipes are queued"),
+        };
+        Work::Run(Ticket(Started::Recipe(key)), kernel, Job::recipe(version.name.tile, version.bytes as usize))
     }
 
     /// Starts a task whose inputs are in memory. The kinds that need no worker also finish here.
     fn start(&mut self, task: TaskKey) -> Option<Work<K>> {
         self.tasks.start(task);
-        if let Kind::Kernel { number, kernel } = &mut self.tasks[task].kind {
+        if let Kind::Kernel { number, kernel, .. } = &mut self.tasks[task].kind {
             let (writer, kernel) = (Writer::Task(*number), kernel.take());
             let operands = self.take_operands(task);
             self.schedule.running.push(task);
@@ -343,6 +375,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 // The walk has stopped at this read, so the version isn't overwritten and needs no settling.
                 return None;
             }
+            Kind::Make => {}
             _ => self.serve(key),
         }
         self.settle(key);

@@ -1,8 +1,9 @@
 //! The node process: the threads, sockets and files around one [`Engine`].
 //!
-//! The program's own thread walks ([`walker`]). Workers run kernels ([`worker`]). One thread waits on the sockets
-//! ([`pump`]), one on the agent ([`control`]), and one spills ([`disk`]). They all work on the engine under one lock,
-//! and whoever has changed it does what has become due, so a task or a message seldom passes between threads.
+//! The program's own thread walks ([`walker`]), and runs the kernels that must run when they are called. Workers run
+//! the other kernels ([`worker`]). One thread waits on the sockets ([`pump`]), one on the agent ([`control`]), and one
+//! spills ([`disk`]). They all work on the engine under one lock, and whoever has changed it does what has become due,
+//! so a task or a message seldom passes between threads.
 //!
 //! Locks are taken in this order: the links, the walk's batch, the state.
 
@@ -70,6 +71,8 @@ struct Node {
     wait_wrapper: OnceLock<WaitWrapper>,
     /// Whether the engine has work, for a polling worker to look at without the lock.
     has_work: AtomicBool,
+    /// Whether the walker has been told to go on, for it to look at in the same way.
+    walker_woken: AtomicBool,
     /// Whether borrowed workers may go on.
     borrowing: AtomicBool,
     busy_nanos: AtomicU64,
@@ -109,6 +112,8 @@ enum Wait {
     Taken,
     /// The log of reads is this long.
     Reads(usize),
+    /// The tasks and recipes of the program's call have run, and the window has room for more.
+    Call,
     Computed,
     /// The end of the process.
     End,
@@ -137,6 +142,7 @@ impl State {
             Wait::Drained => self.engine.is_drained(),
             Wait::Window => self.engine.window_has_room(),
             Wait::Reads(bytes) => self.engine.reads().len() >= bytes,
+            Wait::Call => self.engine.call_is_done() && !self.engine.window_is_full(),
             Wait::Computed => self.engine.is_computed(),
             Wait::Taken => !(self.batch_offered && self.has_short_tasks(PLENTY_READY)),
             Wait::End => false,
@@ -198,17 +204,23 @@ impl Node {
                 state.awake_workers += 1;
             }
         }
-        if state.walker_waits.is_some_and(|wait| state.has_come(wait)) {
+        if state.walker_waits.is_some_and(|wait| state.has_come(wait) || state.engine.has_call_work()) {
             state.walker_waits = None;
+            self.walker_woken.store(true, Relaxed);
             self.wake_walker.notify_one();
         }
     }
 
-    /// The one place where the program's thread sleeps.
+    /// Has the program's thread sleep, outside any call that has work for it.
     fn wait_for(&self, wait: Wait) {
+        self.waiting(|| self.sleep_until(wait));
+    }
+
+    /// The one place where the program's thread may block.
+    fn waiting(&self, mut body: impl FnMut() + Send) {
         match self.wait_wrapper.get() {
-            Some(wrapper) => wrapper(&|| self.sleep_until(wait)),
-            None => self.sleep_until(wait),
+            Some(wrapper) => wrapper(&mut body),
+            None => body(),
         }
     }
 

@@ -112,6 +112,7 @@ impl Node {
             wait_wrapper: OnceLock::new(),
             wake_walker: Condvar::new(),
             has_work: AtomicBool::new(false),
+            walker_woken: AtomicBool::new(false),
             borrowing: AtomicBool::new(true),
             busy_nanos: AtomicU64::new(0),
             progress: AtomicU32::new(u32::MAX),

@@ -1,5 +1,6 @@
 //! This node's share of `trace.json`: its tasks and the versions that it receives, as Chrome trace events.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -17,6 +18,9 @@ enum What {
     Task { kernel: &'static str, number: u64, worker: u32, took: Duration },
     Arrival { name: Name, from: NodeId, bytes: usize },
 }
+
+/// Stands for the program's own thread, in place of a worker's number.
+pub(super) const PROGRAM: u32 = 9_999;
 
 pub(super) struct Trace {
     /// Each with the time at which it ended.
@@ -66,13 +70,15 @@ impl Trace {
             0 => String::new(),
             _ => format!(r#","bind_id":{number},"flow_{end}":true"#),
         };
-        let mut named_workers = 0;
+        let mut named = BTreeSet::new();
         for (ended, what) in events.iter() {
             let ended = clock.saturating_sub(now - *ended);
             match *what {
                 What::Task { kernel, number, worker, took } => {
-                    (named_workers..=worker).for_each(|new| add(1 + new, label("thread", &format!("worker {new}"))));
-                    named_workers = named_workers.max(worker + 1);
+                    if named.insert(worker) {
+                        let name = if worker == PROGRAM { "program".into() } else { format!("worker {worker}") };
+                        add(1 + worker, label("thread", &name));
+                    }
                     let (kernel, began, took) = (Value::from(kernel), micros(ended.saturating_sub(took)), micros(took));
                     let fields = format!(r#""name":{kernel},"ts":{began},"dur":{took},"args":{{"task":{number}}}"#);
                     add(1 + worker, format!(r#""ph":"X",{fields}{}"#, arrow("out", number)));

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use ledgerline_core::TileId;
 use ledgerline_core::control::{Mark, PART_FILE, Report};
-use ledgerline_core::walk::{Batch, Step, Walk};
+use ledgerline_core::walk::{Batch, Lane, Step, Walk};
 use ledgerline_results::{PartWriter, trace_share};
 use parking_lot::MutexGuard;
 
-use super::{Node, SAME_CALLS, Wait};
+use super::worker::Hand;
+use super::{Node, SAME_CALLS, Wait, trace};
 use crate::backend::{Backend, Shape, WaitWrapper};
 use crate::error::is_bad_input;
 use crate::exports::Exports;
@@ -24,11 +25,29 @@ pub(super) struct Walker {
     node: &'static Node,
     /// Whether the first task must wait until all nodes have filled their tiles.
     wait_for_go: bool,
+    /// The lane of the call that the program is making.
+    lane: Lane,
+    /// Whether that call has given this thread anything to run.
+    has_share: bool,
+    /// Made when the first call does.
+    hand: Option<Hand>,
 }
 
 impl Walker {
     pub fn new(node: &'static Node, wait_for_go: bool) -> Self {
-        Self { node, wait_for_go }
+        Self { node, wait_for_go, lane: Lane::Workers, has_share: false, hand: None }
+    }
+
+    /// Waits, and meanwhile runs this node's share of the call.
+    fn wait_for(&mut self, wait: Wait) {
+        let node = self.node;
+        if self.has_share {
+            self.hand.get_or_insert_with(|| Hand::new(node, trace::PROGRAM));
+        }
+        match &mut self.hand {
+            Some(hand) => node.waiting(|| node.work_until(hand, wait)),
+            None => node.wait_for(wait),
+        }
     }
 
     #[inline]
@@ -37,7 +56,7 @@ impl Walker {
             let node = self.node;
             self.hand_over(node.batch.lock(), None);
             node.update(|state| state.engine.fill());
-            node.wait_for(Wait::Drained);
+            self.wait_for(Wait::Drained);
             node.agent.report(Report::Ready);
             node.wait_for(Wait::Go);
         }
@@ -47,19 +66,19 @@ impl Walker {
     ///
     /// While the workers have plenty of short tasks, one of them takes it in just before it is needed. Its records
     /// are then made in that core's cache, and are still there when they are used.
-    fn gather(&self, batch: MutexGuard<Batch<Kernel>>) {
+    fn gather(&mut self, batch: MutexGuard<Batch<Kernel>>) {
         let (node, full) = (self.node, batch.len() >= BATCH);
         drop(batch);
         if !full {
             return node.pump.remind();
         }
         node.lock().batch_offered = true;
-        node.wait_for(Wait::Taken);
+        self.wait_for(Wait::Taken);
         self.hand_over(node.batch.lock(), None);
     }
 
     /// Gives the engine the batch, and waits for `wait`, or else for room in the window.
-    fn hand_over(&self, mut batch: MutexGuard<Batch<Kernel>>, wait: Option<Wait>) {
+    fn hand_over(&mut self, mut batch: MutexGuard<Batch<Kernel>>, wait: Option<Wait>) {
         let node = self.node;
         let mut state = node.lock();
         state.take_in(&mut batch);
@@ -72,7 +91,7 @@ impl Walker {
             node.flush_within(if wait.is_some() { Duration::MAX } else { Duration::ZERO }, false);
         }
         if let Some(wait) = wait {
-            node.wait_for(wait);
+            self.wait_for(wait);
         }
     }
 
@@ -103,9 +122,11 @@ impl Backend for Walker {
     ) -> Result<TileId> {
         let (node, tile) = (self.node, walk.tiles());
         let mut batch = node.batch.lock();
+        batch.lane = self.lane;
         walk.declare(shape.bytes, shape.group, shape.fingerprint, &mut batch, || {
             let (name, recipe) = local();
             node.names.write().push((tile, name));
+            self.has_share |= self.lane == Lane::Program && recipe.is_some();
             recipe
         })?;
         if walk.owner(tile) == node.launch.node {
@@ -117,9 +138,25 @@ impl Backend for Walker {
     fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()> {
         self.begin();
         let mut batch = self.node.batch.lock();
-        walk.task(step, &mut batch, kernel)?;
+        batch.lane = self.lane;
+        walk.task(step, &mut batch, || {
+            self.has_share |= self.lane == Lane::Program;
+            kernel()
+        })?;
         self.gather(batch);
         Ok(())
+    }
+
+    fn begin_call(&mut self) {
+        self.lane = Lane::Program;
+    }
+
+    fn end_call(&mut self) {
+        self.lane = Lane::Workers;
+        if self.has_share {
+            self.hand_over(self.node.batch.lock(), Some(Wait::Call));
+            self.has_share = false;
+        }
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {

@@ -1,16 +1,17 @@
-//! A thread that runs kernels.
+//! The threads that run kernels: the workers, and the program's own.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use ledgerline_core::control::{Cores, Report};
-use ledgerline_core::engine::{Ticket, Work};
+use ledgerline_core::engine::Work;
 use ledgerline_core::job::{Job, Outputs, Writer};
 use ledgerline_core::{Buffer, Name};
 use parking_lot::MutexGuard;
 
 use super::pump::GATHER;
-use super::{Node, PLENTY_READY, State, UNKNOWN_TASK_TIME, crash};
+use super::{Node, PLENTY_READY, State, UNKNOWN_TASK_TIME, Wait, crash};
 use crate::kernel::{Failure, Kernel, Runner};
 
 /// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
@@ -27,22 +28,30 @@ const SEND_HERE_UP_TO: u64 = 256 << 10;
 
 type Locked = MutexGuard<'static, State>;
 
-/// Finished work, which the engine has yet to hear of.
-struct Done {
-    ticket: Ticket,
-    outputs: Outputs,
-    /// Memory set aside for an audit.
-    audit_bytes: u64,
-    took: Duration,
+/// What a thread that runs kernels keeps between them.
+pub(super) struct Hand {
+    /// Its row in a trace.
+    row: u32,
+    runner: Runner,
+    /// About how long its tasks take. A few short ones between long ones don't hide those.
+    pace: Duration,
+}
+
+impl Hand {
+    pub fn new(node: &Node, row: u32) -> Self {
+        Self { row, runner: Runner::new(node.launch.settings.audit), pace: Duration::ZERO }
+    }
+
+    fn patience(&self) -> Duration {
+        (self.pace * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
+    }
 }
 
 impl Node {
     /// Runs tasks for as long as the process lives or, if this worker is borrowed, until the node has caught up.
     pub(super) fn work(&'static self, worker: u32) {
         let borrowed = worker >= self.launch.settings.workers.max(1);
-        let mut runner = Runner::new(self.launch.settings.audit);
-        // About how long this worker's tasks take. A few short ones between long ones don't hide those.
-        let mut pace = Duration::ZERO;
+        let mut hand = Hand::new(self, worker);
         let mut state = self.lock();
         state.awake_workers += 1;
         while !borrowed || self.borrowing.load(Relaxed) {
@@ -58,49 +67,64 @@ impl Node {
             {
                 state.take_in(&mut batch);
             }
-            let work = state.engine.next_work();
-            let audit = match &work {
-                Some(Work::Run(_, Some(kernel), job)) if runner.audit_is_due(kernel, job) => job.output_bytes() as u64,
-                _ => 0,
-            };
-            let audit = if audit > 0 && state.engine.borrow(audit) { audit } else { 0 };
-            self.dispatch(&mut state);
-            let to_send = state.engine.has_messages().then(|| state.engine.bytes_to_send());
-            let backlog = state.task_time * state.engine.ready_tasks().min(1000) as u32;
-            let leave_to_pump = backlog > GATHER && self.pump_has_core(&state);
-            let Some(work) = work else {
-                state = self.idle(state, worker, pace);
+            let Some(work) = state.engine.next_work() else {
+                self.dispatch(&mut state);
+                state = self.idle(state, worker, &hand);
                 continue;
             };
-            drop(state);
-            match (to_send, &work) {
-                (None, _) => {}
-                (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
-                (Some(_), Work::Run(_, Some(kernel), _)) => {
-                    self.flush_within(runner.estimate(kernel).unwrap_or(Duration::MAX), leave_to_pump);
-                }
-                (Some(_), _) => self.flush(),
-            }
-            let Done { ticket, outputs, audit_bytes, took } = self.perform(worker, &mut runner, work, audit);
-            pace = took.max(pace / 2);
-            state = self.lock();
+            let took;
+            (state, took) = self.perform(state, &mut hand, work);
             state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
-            if audit_bytes > 0 {
-                state.engine.give_back(audit_bytes);
-            }
-            state.engine.finish(ticket, outputs);
         }
         drop(state);
         self.update(|state| state.awake_workers -= 1);
     }
 
+    /// Has the program's thread run its call's tasks, as their inputs arrive, until `wait` has come.
+    pub(super) fn work_until(&'static self, hand: &mut Hand, wait: Wait) {
+        let mut state = self.lock();
+        while !state.has_come(wait) {
+            if let Some(work) = state.engine.next_call_work() {
+                state = self.perform(state, hand, work).0;
+                continue;
+            }
+            self.dispatch(&mut state);
+            if !state.has_come(wait) {
+                state = self.idle_in_call(state, hand, wait);
+            }
+        }
+        self.dispatch(&mut state);
+        if state.engine.has_messages() {
+            drop(state);
+            self.flush();
+        }
+    }
+
+    /// Sends what is due, and waits until the program's thread has work or `wait` has come.
+    fn idle_in_call(&'static self, mut state: Locked, hand: &Hand, wait: Wait) -> Locked {
+        let poll = self.launch.cores != Cores::Shared && state.awake_workers == 0;
+        state.walker_waits = Some(wait);
+        self.walker_woken.store(false, Relaxed);
+        drop(state);
+        self.flush();
+        if poll {
+            self.poll(&self.walker_woken, hand.patience(), Duration::ZERO);
+        }
+        state = self.lock();
+        while state.walker_waits.is_some() {
+            self.pump.end_lease();
+            self.wake_walker.wait(&mut state);
+        }
+        state
+    }
+
     /// Sends what is due, and waits until there may be work.
-    fn idle(&'static self, mut state: Locked, worker: u32, pace: Duration) -> Locked {
-        let patience = (pace * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL);
+    fn idle(&'static self, mut state: Locked, worker: u32, hand: &Hand) -> Locked {
+        let patience = hand.patience();
         // Several workers that all polled for short tasks would fight over each one.
         let poll = self.launch.cores != Cores::Shared && (state.polling_workers == 0 || patience > SHORTEST_POLL);
         // Without a core of its own, the pump's thread could serve the sockets only by interrupting a kernel.
-        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { pace };
+        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.pace };
         let (to_send, mut work_came) = (state.engine.has_messages(), false);
         state.polling_workers += usize::from(poll);
         if to_send || poll {
@@ -108,7 +132,7 @@ impl Node {
             if to_send {
                 self.flush();
             }
-            work_came = poll && self.poll(patience, away_for);
+            work_came = poll && self.poll(&self.has_work, patience, away_for);
             state = self.lock();
             state.polling_workers -= usize::from(poll);
         }
@@ -122,11 +146,11 @@ impl Node {
         state
     }
 
-    /// Serves the sockets until there is work, or for at most `patience`. Says whether work came.
-    fn poll(&'static self, patience: Duration, away_for: Duration) -> bool {
+    /// Serves the sockets until `has_work` is set, or for at most `patience`. Says whether work came.
+    fn poll(&'static self, has_work: &AtomicBool, patience: Duration, away_for: Duration) -> bool {
         let began = Instant::now();
         let work_came = loop {
-            let (has_work, now) = (self.has_work.load(Relaxed), Instant::now());
+            let (has_work, now) = (has_work.load(Relaxed), Instant::now());
             if has_work || now - began >= patience {
                 break has_work;
             }
@@ -154,22 +178,50 @@ impl Node {
         }
     }
 
-    fn perform(&self, worker: u32, runner: &mut Runner, work: Work<Kernel>, audit_bytes: u64) -> Done {
+    /// Sends what is due, does work that has started, and tells the engine. Says how long the work took.
+    fn perform(&'static self, mut state: Locked, hand: &mut Hand, work: Work<Kernel>) -> (Locked, Duration) {
+        let (mut audited, mut audit_bytes) = (false, 0);
+        if let Work::Run(_, Some(kernel), job) = &work
+            && hand.runner.audit_is_due(kernel, job)
+        {
+            let bytes = job.output_bytes() as u64;
+            audit_bytes = if state.engine.borrow(bytes) { bytes } else { 0 };
+            audited = audit_bytes > 0 || hand.runner.is_first_call(kernel);
+        }
+        self.dispatch(&mut state);
+        let to_send = state.engine.has_messages().then(|| state.engine.bytes_to_send());
+        let backlog = state.task_time * state.engine.ready_tasks().min(1000) as u32;
+        let leave_to_pump = backlog > GATHER && self.pump_has_core(&state);
+        drop(state);
+        match (to_send, &work) {
+            (None, _) => {}
+            (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
+            (Some(_), Work::Run(_, Some(kernel), _)) => {
+                self.flush_within(hand.runner.estimate(kernel).unwrap_or(Duration::MAX), leave_to_pump);
+            }
+            (Some(_), _) => self.flush(),
+        }
         let (ticket, (outputs, took)) = match work {
-            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(worker, runner, &kernel, job, audit_bytes > 0)),
+            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(hand, &kernel, job, audited)),
             Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, &buffer))),
         };
-        Done { ticket, outputs, audit_bytes, took }
+        hand.pace = took.max(hand.pace / 2);
+        let mut state = self.lock();
+        if audit_bytes > 0 {
+            state.engine.give_back(audit_bytes);
+        }
+        state.engine.finish(ticket, outputs);
+        (state, took)
     }
 
-    fn run(&self, worker: u32, runner: &mut Runner, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
+    fn run(&self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
         let task = if let Writer::Task(number) = job.writer { number } else { 0 };
-        match crash::blaming(task, kernel.name, || runner.run(kernel, job, audited)) {
+        match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
             Ok((outputs, took)) => {
                 self.busy_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
                 if let Some(trace) = &self.trace {
-                    trace.task(kernel.name, task, worker, took);
+                    trace.task(kernel.name, task, hand.row, took);
                 }
                 (outputs, took)
             }
