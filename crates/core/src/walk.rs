@@ -197,6 +197,8 @@ pub struct Walk {
     tasks: u64,
     list_hash: u64,
     placement_hash: u64,
+    /// Of what [`Walk::note_data`] was given, or 0.
+    data_hash: u64,
     next_stop: Position,
     read_bytes: usize,
     saved_walked: Position,
@@ -231,6 +233,7 @@ impl Walk {
             tasks: 0,
             list_hash: GOLDEN,
             placement_hash: 0,
+            data_hash: 0,
             next_stop: 1,
             read_bytes: 0,
             saved_walked: restored.map_or(0, |cut| cut.walked),
@@ -341,6 +344,11 @@ impl Walk {
         self.list_hash = absorb(self.list_hash, fingerprint);
     }
 
+    /// Folds in data that each node has loaded for itself. Nodes compare it, but it is no part of the list's hash.
+    pub fn note_data(&mut self, digest: u64) {
+        self.data_hash = absorb(self.data_hash, digest);
+    }
+
     /// Whether [`Walk::stop`] is due. Check after every task and read.
     #[inline(always)]
     pub fn at_stop(&self) -> bool {
@@ -355,9 +363,11 @@ impl Walk {
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
+        // Release 0.1.0 saved no hash of the data.
+        let is_as_saved = self.saved_hash == hash || self.saved_hash == hash ^ self.data_hash;
         Stop {
             mark: (next_mark(position - 1) == position).then_some(hash),
-            differs_from_save: position == self.saved_walked && hash != self.saved_hash,
+            differs_from_save: position == self.saved_walked && !is_as_saved,
         }
     }
 
@@ -467,7 +477,7 @@ impl Walk {
     }
 
     fn walk_hash(&self) -> u64 {
-        absorb(self.list_hash, self.placement_hash)
+        absorb(self.list_hash, self.placement_hash) ^ self.data_hash
     }
 
     fn publish<K>(&self, batch: &mut Batch<K>) {

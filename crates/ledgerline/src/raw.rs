@@ -102,6 +102,11 @@ impl Flow {
         self.exports.export(&mut self.walk, tile, Some(rows), file, offset)
     }
 
+    /// Has the nodes compare the digest of data that each has loaded for itself.
+    pub fn note_data(&mut self, digest: u64) {
+        self.walk.note_data(digest);
+    }
+
     /// A tile's group.
     pub fn group_raw(&self, tile: TileId) -> Result<Group> {
         Ok(self.walk.group(tile)?)
