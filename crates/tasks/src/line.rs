@@ -15,6 +15,20 @@ const NAME_BYTES_MAX: usize = 1 << 20;
 #[derive(Deserialize)]
 pub(crate) struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
+/// A whole number. Many tools write one as `4096.0` or `1e6`.
+struct Whole(u64);
+
+impl<'a> Deserialize<'a> for Whole {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = serde_json::Number::deserialize(deserializer)?;
+        // From here up, whoever wrote a float may have rounded it.
+        let is_exact = |float: &f64| (0.0..(1_u64 << f64::MANTISSA_DIGITS) as f64).contains(float);
+        let from_float = || number.as_f64().filter(|float| is_exact(float) && float.fract() == 0.0);
+        let whole = number.as_u64().or_else(|| from_float().map(|float| float as u64));
+        whole.map(Self).ok_or_else(|| D::Error::custom("not a whole number"))
+    }
+}
+
 pub(crate) enum Line<'a> {
     Blank,
     Tile { name: Cow<'a, str>, bytes: u32, group: Option<u64>, seed: Option<u64> },
@@ -71,9 +85,10 @@ struct Field {
     wants: &'static str,
 }
 
-const NUMBER: &str = "a whole number from 0 to 18446744073709551615, with no quotes, point or exponent";
+const NUMBER: &str =
+    "a whole number from 0 to 18446744073709551615, with no quotes, and from 2^53 up with no point or exponent";
 const NAMES: &str = "a list of tile names, such as [\"a\", \"b\"]";
-const SIZE: &str = "a multiple of 8, from 8 to 1073741824 (1 GiB)";
+const SIZE: &str = "a number with no quotes: a multiple of 8, from 8 to 1073741824 (1 GiB)";
 
 static FIELDS: [Field; 11] = [
     Field { name: "task", of: Kind::Task, wants: "a kernel's name, such as \"mix\"" },
@@ -176,13 +191,13 @@ impl<'a> Visitor<'a> for &mut Fields<'a> {
                 "read" => self.read = map.next_value()?,
                 "update" => self.update = map.next_value()?,
                 "write" => self.write = map.next_value()?,
-                "arg" => self.mix.arg = map.next_value()?,
-                "work" => self.mix.work = map.next_value()?,
-                "sleep_us" => self.mix.sleep_us = map.next_value()?,
+                "arg" => self.mix.arg = map.next_value::<Whole>()?.0,
+                "work" => self.mix.work = map.next_value::<Whole>()?.0,
+                "sleep_us" => self.mix.sleep_us = map.next_value::<Whole>()?.0,
                 "tile" => self.tile = Some(map.next_value()?),
-                "bytes" => self.bytes = Some(map.next_value()?),
-                "group" => self.group = Some(map.next_value()?),
-                "seed" => self.seed = Some(map.next_value()?),
+                "bytes" => self.bytes = Some(map.next_value::<Whole>()?.0),
+                "group" => self.group = Some(map.next_value::<Whole>()?.0),
+                "seed" => self.seed = Some(map.next_value::<Whole>()?.0),
                 _ => unreachable!("every field of the table has an arm"),
             }
             self.reading = None;

@@ -62,6 +62,17 @@ fn defaults_are_filled_in() {
 }
 
 #[test]
+fn whole_numbers_may_have_a_point_or_an_exponent() {
+    let text = r#"{"tile":"a","bytes":4096.0,"group":-0.0,"seed":9007199254740991.0}
+                  {"task":"mix","write":["a"],"arg":7.00,"work":1e6,"sleep_us":2.5E+1}"#;
+    let expected = [
+        json!({"tile": "a", "bytes": 4096, "group": 0, "seed": 9007199254740991_u64}),
+        json!({"task": "mix", "read": [], "update": [], "write": ["a"], "arg": 7, "work": 1000000, "sleep_us": 25}),
+    ];
+    assert_eq!(round_trip(text).unwrap(), expected);
+}
+
+#[test]
 fn each_broken_rule_is_refused_with_its_line() {
     let long_name = format!(r#"{{"tile":"{}","bytes":8}}"#, "x".repeat((1 << 20) + 1));
     let cases = [
@@ -73,7 +84,9 @@ fn each_broken_rule_is_refused_with_its_line() {
         (r#"{"tile":"c","bytes":0}"#, "multiple of 8"),
         (r#"{"tile":"c","bytes":12}"#, "multiple of 8"),
         (r#"{"tile":"c","bytes":1073741832}"#, "1 GiB"),
-        (r#"{"tile":"c","bytes":8.0}"#, "\"bytes\" must be"),
+        (r#"{"tile":"c","bytes":8.5}"#, "\"bytes\" must be"),
+        (r#"{"tile":"c","bytes":"8"}"#, "no quotes"),
+        (r#"{"tile":"c","bytes":8,"seed":9007199254740993.0}"#, "from 2^53 up with no point"),
         (r#"{"tile":"c","bytes":8,"group":-1}"#, "\"group\" must be a whole number"),
         (r#"{"tile":"c","bytes":8,"group":null}"#, "\"group\" must be a whole number"),
         (r#"{"tile":"c","bytes":8,"seed":18446744073709551616}"#, "\"seed\" must be a whole number"),
