@@ -1,7 +1,8 @@
 //! Connections to an agent's one port: mutual TLS, then a frame that names the service, then the agent's verdict.
 //!
 //! A peer that doesn't offer Ledgerline's ALPN protocol, such as `curl` with a credentials file, sends no such frame
-//! and gets [`Service::Http`].
+//! and gets [`Service::Http`]. The protocol's name has the release in it, since any message may differ between two
+//! releases and still decode. All releases also share one name, under which the agent only says why it refuses.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -20,7 +21,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credentials::{Credentials, Role};
 use crate::{frame, socket, tls};
 
-const ALPN: &[u8] = b"ledgerline";
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const ALPN: &[u8] = concat!("ledgerline/", env!("CARGO_PKG_VERSION")).as_bytes();
+const ALPN_ANY_RELEASE: &[u8] = b"ledgerline";
+/// The version of the two frames that are sent under [`ALPN_ANY_RELEASE`]. It never changes.
+const ANY_RELEASE_FRAME: u8 = 2;
 const OPENING_FRAME_LIMIT: usize = 1024;
 /// How long a peer has to prove who it is.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -87,6 +92,22 @@ impl Link {
         frame::read_async(self, limit).await
     }
 
+    fn protocol(&self) -> Option<&[u8]> {
+        self.stream.get_ref().1.alpn_protocol()
+    }
+
+    async fn send_to_any_release(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let mut frame = frame::encode(message)?;
+        frame[0] = ANY_RELEASE_FRAME;
+        self.write_all(&frame).await?;
+        self.flush().await
+    }
+
+    async fn recv_from_any_release<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.read_u8().await?;
+        frame::read_async(&mut [frame::VERSION].chain(self), OPENING_FRAME_LIMIT).await
+    }
+
     /// Sends a request and receives its reply. After an error the link must be dropped.
     pub async fn call<T: DeserializeOwned>(
         &mut self,
@@ -116,7 +137,7 @@ impl Dialer {
     /// A dialer that shows these credentials.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         let mut config = credentials.client_config()?;
-        config.alpn_protocols = vec![ALPN.to_vec()];
+        config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec()];
         Ok(Self(Arc::new(config).into()))
     }
 
@@ -125,6 +146,13 @@ impl Dialer {
         let dial = async {
             let socket = buffered(TcpStream::connect(address).await?)?;
             let mut link = Link::new(self.0.connect(tls::any_server(), socket).await.map_err(explain)?.into())?;
+            if link.protocol() != Some(ALPN) {
+                link.send_to_any_release(&service).await?;
+                // Only the first release admits a peer under that name.
+                let verdict: Result<(), String> = link.recv_from_any_release().await?;
+                let why = verdict.err().unwrap_or_else(|| another_release("0.1.0"));
+                return Err(refusal(&format!("{why}. This is {RELEASE}")));
+            }
             link.send(&service).await?;
             link.recv::<Result<(), String>>(OPENING_FRAME_LIMIT).await?.map_err(|why| refusal(&why))?;
             Ok(link)
@@ -144,7 +172,7 @@ where
     // A whole cluster may dial at once, and a dial that finds the queue full waits a second. The kernel caps this.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let mut config = credentials.server_config()?;
-    config.alpn_protocols = vec![ALPN.to_vec(), b"http/1.1".to_vec()];
+    config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec(), b"http/1.1".to_vec()];
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
     let mut connections = JoinSet::new();
     loop {
@@ -165,14 +193,24 @@ where
 
 async fn admit(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Service, Link)> {
     let mut link = Link::new(acceptor.accept(buffered(socket)?).await?.into())?;
-    if link.stream.get_ref().1.alpn_protocol() != Some(ALPN) {
-        return Ok((Service::Http, link));
+    match link.protocol() {
+        Some(ALPN) => {}
+        Some(ALPN_ANY_RELEASE) => {
+            link.recv_from_any_release::<u8>().await?;
+            link.send_to_any_release(&Err::<(), _>(another_release(RELEASE))).await?;
+            return Err(refusal("the peer is of another release"));
+        }
+        _ => return Ok((Service::Http, link)),
     }
     let service: Service = link.recv(OPENING_FRAME_LIMIT).await?;
     let verdict = service.admits(&link.peer);
     link.send(&verdict).await?;
     verdict.map_err(|why| refusal(&why))?;
     Ok((service, link))
+}
+
+fn another_release(cluster: &str) -> String {
+    format!("the cluster runs release {cluster} of Ledgerline, and its commands and agents must be of the same")
 }
 
 fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -214,5 +252,52 @@ impl AsyncWrite for Link {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn listen() -> (Credentials, TcpListener, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        (Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap(), listener, address)
+    }
+
+    #[tokio::test]
+    async fn a_client_of_another_release_is_told_the_clusters() {
+        let (machine, listener, address) = listen().await;
+        let mut config = machine.client_config().unwrap();
+        tokio::spawn(async move { serve(listener, &machine, |_, _| async { Ok(()) }).await });
+        for offered in [&["ledgerline"][..], &["ledgerline/99.0.0", "ledgerline"]] {
+            config.alpn_protocols = offered.iter().map(|name| name.as_bytes().to_vec()).collect();
+            let socket = TcpStream::connect(address).await.unwrap();
+            let mut stream =
+                TlsConnector::from(Arc::new(config.clone())).connect(tls::any_server(), socket).await.unwrap();
+            // `Service::Client`, as 0.1.0 sends it.
+            stream.write_all(&[2, 1, 0, 0, 0, 3]).await.unwrap();
+            let mut reply = Vec::new();
+            let _ = stream.read_to_end(&mut reply).await;
+            assert_eq!(reply[0], 2);
+            let verdict: Result<(), String> = postcard::from_bytes(&reply[frame::HEADER_BYTES..]).unwrap();
+            assert!(verdict.unwrap_err().contains(&format!("release {RELEASE}")));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cluster_of_the_first_release_is_refused_though_it_admits_anyone() {
+        let (machine, listener, address) = listen().await;
+        let mut config = machine.server_config().unwrap();
+        config.alpn_protocols = vec![b"ledgerline".to_vec()];
+        tokio::spawn(async move {
+            let mut stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await?.0).await?;
+            stream.read_exact(&mut [0; 6]).await?;
+            stream.write_all(&[2, 1, 0, 0, 0, 0]).await?;
+            stream.flush().await
+        });
+        let error = Dialer::new(&machine).unwrap().dial(address, Service::Client).await.err().unwrap();
+        assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+        assert!(error.to_string().contains("release 0.1.0") && error.to_string().contains(RELEASE), "{error}");
     }
 }
