@@ -67,16 +67,20 @@ impl Identity {
         })
     }
 
-    fn difference(&self, earlier: &Self) -> String {
-        if self.nodes != earlier.nodes {
-            format!("a run on {} nodes, not {}", earlier.nodes, self.nodes)
-        } else if self.program != earlier.program {
+    /// What `earlier` is, if it is another run. A task list's result is fixed by the list, whichever build runs it.
+    fn difference(&self, earlier: &Self) -> Option<String> {
+        let is_task_list = self.args == ["program", "tasks", "--", "\u{0}0"].map(str::as_bytes);
+        Some(if self.program != earlier.program && !is_task_list {
             "a run of another program, or another build of it".into()
         } else if self.args != earlier.args {
             "a run with other arguments".into()
-        } else {
+        } else if self.inputs != earlier.inputs {
             "a run with another input".into()
-        }
+        } else if self.nodes != earlier.nodes {
+            format!("a run on {} nodes, not {}", earlier.nodes, self.nodes)
+        } else {
+            return None;
+        })
     }
 }
 
@@ -121,14 +125,14 @@ impl State {
 
     /// Binds the folder to one run, or says why it belongs to another. Returns the folder of the run's disks.
     pub(super) fn claim(&self, identity: Option<&Identity>) -> io::Result<Result<PathBuf, String>> {
-        let hash = blake3::hash(&postcard::to_stdvec(&identity).map_err(io::Error::other)?);
+        let earlier: Option<Identity> = disk::load(&self.dir.join(IDENTITY)).unwrap_or_default();
+        let hash = blake3::hash(&postcard::to_stdvec(&earlier.as_ref().or(identity)).map_err(io::Error::other)?);
         let disks = self.dir.join(format!("{DISKS_PREFIX}{}", &hash.to_hex()[..16]));
         let Some(identity) = identity else { return Ok(Ok(disks)) };
-        let earlier: Option<Identity> = disk::load(&self.dir.join(IDENTITY)).unwrap_or_default();
-        let other = match &earlier {
-            Some(earlier) if earlier != identity => identity.difference(earlier),
+        let other = match earlier.map(|earlier| identity.difference(&earlier)) {
+            Some(Some(other)) => other,
             _ if self.disks().any(|found| found != disks) => "a run of another program, input or node count".into(),
-            Some(_) => return Ok(Ok(disks)),
+            Some(None) => return Ok(Ok(disks)),
             None => return disk::store(&self.dir.join(IDENTITY), identity).map(|()| Ok(disks)),
         };
         let dir = self.dir.display();
