@@ -1,56 +1,45 @@
-//! The coordinator's state, and the order in which it takes its decisions.
+//! Routes events to the policies, and polls them in order.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::cmp::Ordering;
 
-use ledgerline_core::NodeId;
-use ledgerline_core::control::Order;
-use ledgerline_core::stamp::scramble;
+use ledgerline_core::control::{Report, Status};
+use ledgerline_core::{NodeId, Rule, TileId};
 
+use crate::collection::Collection;
 use crate::deadlock::Deadlock;
-use crate::hosts::Host;
+use crate::disk_search::DiskSearch;
+use crate::failures::Failures;
 use crate::names::Names;
-use crate::nodes::{History, Nodes};
+use crate::nodes::Phase;
 use crate::outbox::Outbox;
 use crate::partition::Partition;
-use crate::record::Seat;
+use crate::record::Assignment;
 use crate::recovery::Recovery;
+use crate::relocation::{self, Relocation};
+use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::stall::Stall;
-use crate::survey::Survey;
+use crate::startup::{self, Startup};
 use crate::walks::Walks;
-use crate::{Action, Cause, Config, Event, Instance, MachineId, Outcome, Record, Time};
+use crate::{Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, Time, View, view};
 
 /// One run's state machine. See the [crate's documentation](crate).
 pub struct Coordinator {
-    pub(crate) config: Config,
-    pub(crate) now: Time,
-    pub(crate) record: Record,
-    pub(crate) outbox: Outbox,
-    pub(crate) hosts: BTreeMap<MachineId, Host>,
-    pub(crate) nodes: Nodes,
-    pub(crate) history: Vec<History>,
-    /// How the node that ended last did so, and its last line of output, if it had any.
-    pub(crate) last_words: Option<(String, String)>,
-    pub(crate) recovery: Recovery,
-    pub(crate) survey: Survey,
-    pub(crate) saves: Saves,
-    pub(crate) stall: Stall,
-    pub(crate) partition: Partition,
-    pub(crate) deadlock: Deadlock,
-    pub(crate) walks: Walks,
-    pub(crate) names: Names,
-    /// How many nodes have yet to answer the newest probe.
-    pub(crate) unprobed: u64,
-    /// The time up to which `Record::ran_for` counts.
-    timed_until: Time,
-    /// When the last task ended, unless work has been lost since.
-    pub(crate) computed_at: Option<Time>,
-    /// Whether the nodes have been asked for their final counters, and then for their parts.
-    pub(crate) counting: bool,
-    pub(crate) collecting: bool,
-    pub(crate) outcome: Option<Outcome>,
-    deadline: Option<Time>,
+    run: Run,
+    /// When it gives up on the record's machines that it has not heard of.
+    patient_until: Time,
+    recovery: Recovery,
+    startup: Startup,
+    relocation: Relocation,
+    failures: Failures,
+    search: DiskSearch,
+    saves: Saves,
+    stall: Stall,
+    partition: Partition,
+    deadlock: Deadlock,
+    walks: Walks,
+    names: Names,
+    collection: Collection,
 }
 
 impl Coordinator {
@@ -58,236 +47,342 @@ impl Coordinator {
     ///
     /// Send [`Event::MachineUp`] for the machines at hand before the first [`poll`](Self::poll), which places the nodes.
     pub fn new(config: Config, record: Option<Record>, now: Time) -> Self {
-        let record = record.filter(|record| record.seats.len() == usize::from(config.nodes));
-        let resumed = record.is_some();
-        let mut run = Self {
-            now,
-            record: record
-                .unwrap_or_else(|| Record { seats: vec![Seat::default(); config.nodes.into()], ..Record::default() }),
-            outbox: Outbox::default(),
-            hosts: BTreeMap::new(),
-            nodes: Nodes::new(config.nodes, config.replay_budget),
-            history: (0..config.nodes).map(|_| History::default()).collect(),
-            last_words: None,
-            recovery: Recovery::default(),
-            survey: Survey::default(),
-            saves: Saves::new(now),
+        let record = record.filter(|record| record.nodes.len() == usize::from(config.nodes));
+        let inherited = record.is_some();
+        let blank = || Record { nodes: vec![Assignment::default(); config.nodes.into()], ..Record::default() };
+        let record = record.unwrap_or_else(blank);
+        let mut run = Run::new(config, record, now);
+        let mut collection = Collection::default();
+        collection.start_timing(now);
+        Self {
+            patient_until: now + run.config.patience * 2,
+            recovery: Recovery::new(&run),
+            startup: Startup::default(),
+            relocation: Relocation::default(),
+            failures: Failures::default(),
+            search: DiskSearch::new(&mut run, inherited),
+            saves: Saves::new(&mut run, inherited),
             stall: Stall::default(),
             partition: Partition::default(),
             deadlock: Deadlock::default(),
             walks: Walks::default(),
             names: Names::default(),
-            unprobed: 0,
-            timed_until: now,
-            computed_at: None,
-            counting: false,
-            collecting: false,
-            outcome: None,
-            deadline: Some(now),
-            config,
-        };
-        run.outbox.tasks_saved = run.record.tasks_saved();
-        if resumed {
-            (run.survey.inherited, run.survey.unchecked) = (run.record.announced, true);
-            let random = run.draw();
-            run.saves.leap(random);
-            run.inherit_nodes();
-        } else {
-            run.draw_epoch();
+            collection,
+            run,
         }
-        run
+    }
+
+    /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come.
+    pub fn name_machine(&mut self, machine: MachineId, name: &str) {
+        self.run.hosts.set_name(machine, name);
     }
 
     /// Takes note of an event. Its work does not grow with the number of nodes.
     pub fn handle(&mut self, now: Time, event: Event) {
-        if self.outcome.is_some() {
+        let run = &mut self.run;
+        if run.outcome().is_some() {
             return;
         }
-        self.now = now;
+        run.clock.advance(now);
         match event {
             Event::MachineUp(machine) => self.machine_up(machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
-            Event::MachineDraining(machine) => self.machine_draining(machine),
-            Event::Room(machine, nodes) => self.hosts.entry(machine).or_default().room = Some(nodes),
+            Event::MachineDraining(machine) => {
+                run.hosts.drain(machine);
+                self.relocation.look_again();
+            }
+            Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
             Event::Spawned(machine, process) => self.spawned(machine, process),
-            Event::Exited { instance, signalled, how, crash } => self.exited(instance, signalled, &how, crash),
+            Event::Exited { instance, signalled, how, crash } if run.is_current(instance) => {
+                self.failures.exited(run, instance.node, signalled, &how, crash.as_deref())
+            }
             Event::Report(instance, report) => self.report(instance, report),
-            Event::Persisted => self.outbox.persisted(),
-            Event::Collected => self.end(Outcome::Complete),
-            Event::CollectFailed(instance, error) if self.is_current(instance) => self.broken(instance.node, &error),
-            Event::Move(node) if node < self.config.nodes => self.move_on_request(node),
-            Event::CollectFailed(..) | Event::Move(_) => {}
-            Event::Cancel => self.end(Outcome::Cancelled),
+            Event::Persisted => run.outbox.persisted(),
+            Event::Collected => run.end(Outcome::Complete),
+            Event::CollectFailed(instance, error) if run.is_current(instance) => {
+                self.failures.broken(run, instance.node, &error)
+            }
+            Event::Move(node) if run.has_node(node) => relocation::move_on_request(run, node),
+            Event::Exited { .. } | Event::CollectFailed(..) | Event::Move(_) => {}
+            Event::Cancel => run.end(Outcome::Cancelled),
         }
+        self.pass_on_changes();
     }
 
     /// Decides what follows from the events so far and from the time, and returns what to do.
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
-        self.now = now;
-        self.deadline = None;
-        self.give_up_on_unheard_hosts();
-        // Any of their nodes may show that the record is old, which a newer record would hide.
-        if !self.recovery.unheard.is_empty() && self.outcome.is_none() {
-            return self.outbox.drain_ready();
+        self.run.clock.begin_poll(now);
+        if !self.run.hosts.unheard().is_empty() && self.run.clock.due(self.patient_until) {
+            self.run.hosts.unheard().clone().into_iter().for_each(|machine| self.machine_lost(machine));
+            self.pass_on_changes();
         }
-        let steps: [fn(&mut Self); 10] = [
-            Self::tend_partition,
-            Self::tend_stall,
-            Self::tend_deadlock,
-            Self::tend_hosts,
-            Self::recover,
+        // Any of their nodes may show that the record is old, which a newer record would hide.
+        if !self.run.hosts.unheard().is_empty() && self.run.outcome().is_none() {
+            return self.run.outbox.drain_ready();
+        }
+        let steps: [fn(&mut Self); _] = [
+            |this| this.partition.poll(&mut this.run),
+            |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
+            |this| this.deadlock.poll(&mut this.run),
+            |this| this.relocation.poll(&mut this.run),
+            |this| this.recovery.decide(&mut this.run),
+            |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
-            Self::go,
-            Self::confirm_save,
-            Self::tend_saves,
-            Self::collect,
+            |this| startup::go(&mut this.run),
+            |this| this.saves.poll(&mut this.run),
+            |this| this.collection.poll(&mut this.run),
         ];
         for step in steps {
-            if self.outcome.is_none() {
+            if self.run.outcome().is_none() {
                 step(self);
+                self.pass_on_changes();
             }
         }
-        self.record.ran_for = self.ran_for(now);
-        self.timed_until = now;
-        if self.outcome.is_some() {
-            self.outbox.close();
+        self.collection.record_time(&mut self.run);
+        let run = &mut self.run;
+        if run.outcome().is_some() {
+            run.outbox.close();
         }
-        self.outbox.drain(|| self.record.clone())
+        run.outbox.drain(|| run.record.clone())
     }
 
     /// When [`poll`](Self::poll) is next due if no event comes first. Polling more often is harmless.
     pub fn deadline(&self) -> Option<Time> {
-        self.deadline.filter(|_| self.outcome.is_none())
+        self.run.clock.deadline().filter(|_| self.run.outcome().is_none())
     }
 
-    /// Whether `time` has come. If not, a poll is due then.
-    pub(crate) fn due(&mut self, time: Time) -> bool {
-        if time > self.now {
-            self.wake_at(time);
+    /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
+    pub fn view(&self, now: Time) -> View {
+        let Self { run, stall, saves, partition, .. } = self;
+        let mut view = view::of(run, saves, stall, self.walks.end(), stall.reason(run, &self.search, partition));
+        view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
+        if run.outcome() != Some(&Outcome::Complete) {
+            view.missing_tiles = stall.missing_tiles(partition);
         }
-        time <= self.now
+        view
     }
 
-    pub(crate) fn wake_at(&mut self, time: Time) {
-        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    /// The names known so far of these tiles, each given with its owner. The next [`poll`](Self::poll) asks the owners
+    /// for the rest.
+    pub fn tile_names(&mut self, tiles: &[(NodeId, TileId)]) -> Vec<(TileId, String)> {
+        // While a partition stalls the run, an answer would be taken for the list of missing tiles.
+        self.names.look_up(&mut self.run, tiles, !self.partition.is_stalled())
     }
 
-    pub(crate) fn ran_for(&self, now: Time) -> Option<Duration> {
-        let until = self.computed_at.unwrap_or(if self.outcome.is_some() { self.now } else { now });
-        Some(self.record.ran_for? + until.saturating_sub(self.timed_until))
-    }
-
-    /// Lets the first tasks start, and starts the run's clock.
-    pub(crate) fn begin(&mut self) {
-        if self.record.ran_for.is_none() {
-            self.record.ran_for = Some(Duration::ZERO);
-            self.timed_until = self.now;
-            self.saves.begin(self.now);
-            self.outbox.record_changed();
-        }
-    }
-
-    fn go(&mut self) {
-        if self.record.ran_for.is_none() && self.nodes.tally.ready == self.nodes.count() {
-            self.begin();
-            // A new leader that missed this would only say it again, so the run need not wait for the record.
-            self.outbox.push_now(Action::Broadcast(self.record.epoch, Order::Go));
+    /// Tells each policy what the others have done that concerns it.
+    fn pass_on_changes(&mut self) {
+        loop {
+            let changes = self.run.take_changes();
+            if changes.is_empty() {
+                return;
+            }
+            changes.into_iter().for_each(|change| self.pass_on(change));
         }
     }
 
-    fn collect(&mut self) {
-        if self.collecting || !self.nodes.all_computed() {
+    fn pass_on(&mut self, change: Change) {
+        let now = self.run.now();
+        match change {
+            Change::Began => {
+                self.collection.start_timing(now);
+                self.saves.begin(now);
+            }
+            Change::Restarted { node, had_run } => {
+                if had_run {
+                    self.recovery.work_lost();
+                }
+                self.collection.node_restarted();
+                self.saves.interrupt();
+                self.partition.forget(node);
+                self.deadlock.disturb();
+            }
+            Change::Moved => self.relocation.look_again(),
+            Change::MustRollBack => self.recovery.roll_back(),
+            Change::RolledBack => {
+                self.recovery.rolled_back();
+                self.saves.rolled_back();
+            }
+            Change::Started => self.search.epoch_used(),
+            Change::NeedsBackups(node) => self.startup.needs_backups(node),
+            Change::BackupsOrdered => self.saves.interrupt(),
+            Change::Introduced => self.partition.restart_clocks(now),
+            Change::SaveAnnounced => self.search.save_announced(),
+            Change::SaveChosen => self.stall.forget_tries(),
+            Change::SaveCommitted => {
+                self.search.save_committed();
+                self.partition.save_committed();
+            }
+            Change::RecordIsStale => self.search.record_is_stale(&mut self.run),
+        }
+    }
+
+    fn start_nodes(&mut self) {
+        let run = &mut self.run;
+        let none_started = run.nodes.tally.of(Phase::Up) == run.nodes.count();
+        if !run.nodes.all_up() || none_started && !self.search.choose_save(run) {
             return;
         }
-        // A node goes on sending after its own last task, so its counters are final only once all have finished.
-        if !std::mem::replace(&mut self.counting, true) {
-            self.probe();
+        if self.startup.is_due(run) {
+            // The last leader may have been lost between a move and its repair.
+            self.recovery.repair_backups(run, self.startup.will_repeat());
+            self.startup.start_nodes(run);
+            self.pass_on_changes();
         }
-        if self.unprobed == 0 && self.nodes.tally.delivered == self.nodes.count() {
-            self.collecting = true;
-            let parts = self.nodes.ids().filter_map(|node| Some((self.seat(node).machine?, self.instance(node))));
-            self.outbox.push(Action::Collect(parts.collect()));
+        self.startup.order_backups(&mut self.run);
+    }
+
+    fn machine_up(&mut self, machine: Machine) {
+        let arrival = self.run.hosts.connect(&machine);
+        let mut absent = self.run.hosts[machine.id].nodes.clone();
+        self.relocation.look_again();
+        self.startup.repeat_orders();
+        // It may have missed a probe.
+        self.saves.interrupt();
+        self.deadlock.disturb();
+        self.collection.count_again();
+        for node in machine.folders.into_iter().filter(|&node| node < self.run.config.nodes) {
+            self.run.hosts.add_folder(node, machine.id);
+            self.search.folder_seen(node, machine.id);
         }
-    }
-
-    /// Fresh random bits.
-    pub(crate) fn draw(&mut self) -> u64 {
-        self.config.seed = scramble(self.config.seed);
-        self.config.seed
-    }
-
-    pub(crate) fn draw_epoch(&mut self) {
-        self.record.epoch = self.draw();
-        self.record.announced = 0;
-        (self.survey.epoch_unused, self.survey.inherited, self.survey.unchecked) = (true, 0, false);
-        self.outbox.record_changed();
-    }
-
-    pub(crate) fn seat(&self, node: NodeId) -> &Seat {
-        &self.record.seats[usize::from(node)]
-    }
-
-    pub(crate) fn seat_mut(&mut self, node: NodeId) -> &mut Seat {
-        self.outbox.record_changed();
-        &mut self.record.seats[usize::from(node)]
-    }
-
-    pub(crate) fn instance(&self, node: NodeId) -> Instance {
-        Instance { epoch: self.record.epoch, node, incarnation: self.seat(node).incarnation }
-    }
-
-    pub(crate) fn is_current(&self, instance: Instance) -> bool {
-        instance.node < self.config.nodes && instance == self.instance(instance.node)
-    }
-
-    pub(crate) fn order(&mut self, node: NodeId, order: Order) {
-        if let Some(machine) = self.seat(node).machine {
-            self.outbox.push(Action::Order(machine, self.instance(node), order));
+        if arrival.was_away {
+            self.stall.retry_now();
+            self.search.retry_all_saves();
         }
-    }
-
-    pub(crate) fn broadcast(&mut self, order: Order) {
-        self.outbox.push(Action::Broadcast(self.record.epoch, order));
-    }
-
-    /// Asks every node for its status. An answer also shows that the node has obeyed all earlier orders.
-    pub(crate) fn probe(&mut self) {
-        self.record.probe += 1;
-        self.unprobed = self.nodes.count();
-        self.outbox.record_changed();
-        self.broadcast(Order::Probe(self.record.probe));
-    }
-
-    pub(crate) fn log(&mut self, line: String) {
-        if self.outcome.is_none() {
-            self.outbox.push_now(Action::Log(line));
+        for (process, latest) in machine.processes {
+            let instance = process.instance;
+            // This leader has spawned nothing here, so it has given out an incarnation that was already taken.
+            if arrival.first_meeting && self.run.is_current(instance) && !self.run.nodes[instance.node].inherited {
+                self.search.record_is_stale(&mut self.run);
+            }
+            self.spawned(machine.id, process);
+            if self.run.is_current(instance) {
+                absent.remove(&instance.node);
+                // Its order to start may have been lost.
+                self.run.nodes.edit(instance.node, |state| {
+                    if state.phase == Phase::Restoring {
+                        (state.phase, state.inherited) = (Phase::Up, true);
+                    }
+                });
+                latest.0.into_iter().for_each(|report| self.report(instance, report));
+            }
+        }
+        for node in absent {
+            if self.run.nodes[node].phase != Phase::Unplaced {
+                self.run.restart(node, Destination::Here);
+            }
         }
     }
 
-    pub(crate) fn fail(&mut self, error: String) {
-        self.end(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() });
+    fn machine_lost(&mut self, machine: MachineId) {
+        let run = &mut self.run;
+        let nodes = run.hosts.disconnect(machine);
+        if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
+            run.log(format!("machine {} is lost, with {} of the run's nodes", run.hosts.name_of(machine), nodes.len()));
+        }
+        nodes.into_iter().for_each(|node| run.restart(node, Destination::Here));
     }
 
-    pub(crate) fn end(&mut self, outcome: Outcome) {
-        if self.outcome.is_none() {
-            self.outbox.push_now(Action::End(outcome.clone()));
-            self.outcome = Some(outcome);
+    fn spawned(&mut self, machine: MachineId, process: Process) {
+        let (run, instance) = (&mut self.run, process.instance);
+        let ours = run.has_node(instance.node) && instance.epoch == run.record.epoch;
+        let is_unknown = |assignment: &Assignment| match instance.incarnation.cmp(&assignment.incarnation) {
+            Ordering::Less => false,
+            Ordering::Equal => assignment.machine != Some(machine),
+            Ordering::Greater => true,
+        };
+        // Another epoch may be an earlier one or a later one, and only the disks can tell.
+        let is_news = if ours { is_unknown(run.assignment(instance.node)) } else { self.search.is_record_unchecked() };
+        if is_news {
+            self.search.record_is_stale(run);
+        }
+        if run.is_current(instance) {
+            run.nodes
+                .edit(instance.node, |state| (state.dir, state.process) = (Some(process.dir.clone()), Some(process)));
+        } else if run.config.rules.on(Rule::Fencing) {
+            // A replaced node would obey a broadcast that is already queued, and file its own part of a later save.
+            let replaced = ours && instance.incarnation < run.assignment(instance.node).incarnation;
+            let queue = if replaced { Outbox::push_first } else { Outbox::push };
+            queue(&mut run.outbox, Action::Kill(machine, instance));
         }
     }
-}
 
-/// `base` doubled `times` times, short of overflow.
-pub(crate) fn doubled(base: Duration, times: u32) -> Duration {
-    base * (1 << times.min(10))
-}
+    fn report(&mut self, instance: Instance, report: Report) {
+        self.pass_on_changes();
+        let (run, node) = (&mut self.run, instance.node);
+        if !run.is_current(instance) {
+            if let (Report::Saved(ack), false) = (report, run.config.rules.on(Rule::Fencing)) {
+                self.saves.saved(run, ack);
+            }
+            return;
+        }
+        match report {
+            Report::Up(acks) => self.search.node_up(run, node, acks),
+            Report::Restored => {
+                // An earlier leader may have started it without the wait, and then it never says that it is ready.
+                run.nodes
+                    .edit(node, |state| (state.phase, state.ready) = (Phase::Running, state.ready || state.inherited));
+                self.search.folder_in_use(run, node);
+                self.startup.needs_backups(node);
+                self.stall.found(node);
+            }
+            Report::Missing { tiles, all_answered } => self.stall.missing(run, node, tiles, all_answered),
+            Report::Found => {
+                self.stall.found(node);
+                run.restart(node, Destination::Here);
+            }
+            Report::Ready => run.nodes.edit(node, |state| state.ready = true),
+            Report::Status(status) => self.status(node, status),
+            Report::Marks(marks) => self.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
+            Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
+            Report::Saved(ack) => self.saves.saved(run, ack),
+            Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),
+            Report::Copied { save, ticket } => {
+                if Some(save) == run.record.save && Some(ticket) == run.nodes[node].ticket {
+                    run.nodes.edit(node, |state| state.short_of_copies = false);
+                }
+            }
+            // A node reports each version that is gone, and one roll-back answers them all.
+            Report::Gone { .. } if self.recovery.will_roll_back() => {}
+            Report::Gone { owner, tile } => self.failures.version_gone(run, node, owner, tile),
+            Report::Names(names) => {
+                self.names.learn(&names);
+                self.partition.named(node, names);
+            }
+            Report::Computed => {
+                run.nodes.edit(node, |state| state.computed = true);
+                if run.nodes.all_computed() {
+                    self.collection.all_computed(run.now());
+                }
+            }
+            Report::Delivered => run.nodes.edit(node, |state| state.delivered = true),
+            Report::Panicked { task, error } => {
+                run.log(format!("{}: {error}", run.describe(node)));
+                self.failures.kernel_failed(run, node, task, &error);
+            }
+            Report::Broken(error) => self.failures.broken(run, node, &error),
+            Report::Failed { error, bad_input } => {
+                let cause = if bad_input { Cause::BadInput } else { Cause::Other };
+                run.end(Outcome::Failed { error, cause, missing_tiles: Vec::new() });
+            }
+        }
+        self.pass_on_changes();
+    }
 
-/// The first few of `items`, for a message.
-pub(crate) fn some_of<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
-    const SHOWN: usize = 8;
-    let mut items = items.into_iter();
-    let shown: Vec<String> = items.by_ref().take(SHOWN).map(|item| item.to_string()).collect();
-    match items.count() {
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
+    fn status(&mut self, node: NodeId, mut status: Status) {
+        let run = &mut self.run;
+        if status.probe > run.record.probe {
+            self.search.record_is_stale(run);
+            run.record.probe = status.probe;
+            return;
+        }
+        status.unreachable.retain(|&other| run.has_node(other));
+        status.waits_for.retain(|&(owner, _)| run.has_node(owner));
+        // A node counts its restored tasks only as its walk passes them.
+        status.counters.tasks_done = status.counters.tasks_done.max(run.assignment(node).tasks);
+        self.deadlock.compare(&run.nodes[node].status, &status);
+        self.failures.progress(node, status.counters.tasks_done);
+        self.partition.note(node, !status.unreachable.is_empty(), run.now());
+        self.saves.advanced(node, status.prefix);
+        run.set_status(node, status);
     }
 }

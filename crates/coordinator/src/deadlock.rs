@@ -6,8 +6,11 @@
 
 use std::time::Duration;
 
-use crate::coordinator::some_of;
-use crate::{Coordinator, Time};
+use ledgerline_core::control::Status;
+
+use crate::Time;
+use crate::run::{Change, Run};
+use crate::text::some_of;
 
 /// How long all nodes must look idle before each probe.
 const QUIET_FOR: Duration = Duration::from_millis(500);
@@ -24,39 +27,45 @@ impl Deadlock {
     pub fn disturb(&mut self) {
         self.watch = None;
     }
-}
 
-impl Coordinator {
-    pub(crate) fn tend_deadlock(&mut self) {
-        let tally = self.nodes.tally;
-        let quiet = self.nodes.all_running() && tally.idle == self.nodes.count() && tally.in_flight == 0;
-        if !quiet || self.nodes.all_computed() || self.record.ran_for.is_none() {
-            return self.deadlock.disturb();
-        }
-        let (next, probes) = *self.deadlock.watch.get_or_insert((self.now + QUIET_FOR, 0));
-        if probes > 0 && self.unprobed > 0 {
-            return;
-        }
-        if probes == 2 {
-            self.deadlocked(tally.tasks_done);
-        } else if self.due(next) {
-            self.deadlock.watch = Some((self.now + QUIET_FOR, probes + 1));
-            self.probe();
+    /// Takes note of a node's new status.
+    pub fn compare(&mut self, old: &Status, new: &Status) {
+        let activity = |status: &Status| (status.idle, status.sent, status.received, status.walked, status.counters);
+        if activity(old) != activity(new) {
+            self.disturb();
         }
     }
 
-    fn deadlocked(&mut self, tasks_done: u64) {
-        let waiting = self.nodes.ids().filter(|&node| !self.nodes[node].computed).map(|node| {
-            let status = &self.nodes[node].status;
+    pub fn poll(&mut self, run: &mut Run) {
+        let tally = run.nodes.tally;
+        let quiet = run.nodes.all_running() && tally.idle == run.nodes.count() && tally.in_flight == 0;
+        if !quiet || run.nodes.all_computed() || !run.has_begun() {
+            return self.disturb();
+        }
+        let (next, probes) = *self.watch.get_or_insert((run.now() + QUIET_FOR, 0));
+        if probes > 0 && !run.is_probed() {
+            return;
+        }
+        if probes == 2 {
+            self.deadlocked(run, tally.tasks_done);
+        } else if run.clock.due(next) {
+            self.watch = Some((run.now() + QUIET_FOR, probes + 1));
+            run.probe();
+        }
+    }
+
+    fn deadlocked(&mut self, run: &mut Run, tasks_done: u64) {
+        let waiting = run.nodes.ids().filter(|&node| !run.nodes[node].computed).map(|node| {
+            let status = &run.nodes[node].status;
             let wait = status.waits_for.first().map(|(owner, tile)| format!(" for tile {tile} of node {owner}"));
             format!("node {node} waits at position {}{}", status.prefix + 1, wait.unwrap_or_default())
         });
         let what = format!("all nodes are idle with nothing in flight: {}", some_of(waiting));
-        if self.deadlock.stuck_at.replace(tasks_done).is_some_and(|before| tasks_done <= before) {
-            return self.fail(format!("{what}. The nodes probably walk different lists. {}", crate::walks::ADVICE));
+        if self.stuck_at.replace(tasks_done).is_some_and(|before| tasks_done <= before) {
+            return run.fail(format!("{what}. The nodes probably walk different lists. {}", crate::walks::ADVICE));
         }
-        self.log(what);
-        self.deadlock.disturb();
-        self.recovery.must_roll_back = true;
+        run.log(what);
+        self.disturb();
+        run.note(Change::MustRollBack);
     }
 }

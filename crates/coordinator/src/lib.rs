@@ -16,10 +16,17 @@
 //! run.handle(Time::ZERO, Event::Persisted);
 //! assert!(matches!(run.poll(Time::ZERO)[..], [Action::Spawn { .. }, Action::Spawn { .. }]));
 //! ```
+//!
+//! Inside, `run::Run` holds what every decision looks at: the machines, the nodes and the durable record. Each other
+//! module is one policy, which owns its state and acts on the `Run`. `coordinator.rs` routes events to them.
 
+mod clock;
+mod collection;
 mod config;
 mod coordinator;
 mod deadlock;
+mod disk_search;
+mod failures;
 mod hosts;
 mod interface;
 mod names;
@@ -29,10 +36,12 @@ mod partition;
 mod placement;
 mod record;
 mod recovery;
-mod reports;
+mod relocation;
+mod run;
 mod saves;
 mod stall;
-mod survey;
+mod startup;
+mod text;
 mod view;
 mod walks;
 

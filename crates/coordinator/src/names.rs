@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use ledgerline_core::control::Order;
 use ledgerline_core::{NodeId, TileId};
 
-use crate::Coordinator;
 use crate::nodes::Phase;
+use crate::run::Run;
 
 /// How many names are remembered, roughly.
 const NAMES_KEPT: usize = 4096;
@@ -24,26 +24,22 @@ impl Names {
         };
         self.0.extend(names.iter().take(NAMES_KEPT).map(|(tile, name)| (*tile, shorten(name))));
     }
-}
 
-impl Coordinator {
-    /// The names known so far of these tiles, each given with its owner. The next [`poll`](Self::poll) asks the owners
-    /// for the rest.
-    pub fn tile_names(&mut self, tiles: &[(NodeId, TileId)]) -> Vec<(TileId, String)> {
+    /// The names known so far of these tiles. If it `may_ask`, it asks their owners for the rest.
+    pub fn look_up(&mut self, run: &mut Run, tiles: &[(NodeId, TileId)], may_ask: bool) -> Vec<(TileId, String)> {
         let (mut known, mut wanted) = (Vec::new(), BTreeMap::<NodeId, Vec<TileId>>::new());
         for &(owner, tile) in tiles {
-            match self.names.0.get(&tile) {
+            match self.0.get(&tile) {
                 Some(name) => known.push((tile, name.clone())),
                 None => wanted.entry(owner).or_default().push(tile),
             }
         }
-        if self.names.0.len() >= NAMES_KEPT {
-            self.names.0.clear();
+        if self.0.len() >= NAMES_KEPT {
+            self.0.clear();
         }
         for (owner, tiles) in wanted {
-            // While a partition stalls the run, an answer would be taken for the list of missing tiles.
-            if owner < self.config.nodes && self.nodes[owner].phase == Phase::Running && !self.partition.stalled {
-                self.order(owner, Order::Name(tiles));
+            if run.has_node(owner) && run.nodes[owner].phase == Phase::Running && may_ask {
+                run.order(owner, Order::Name(tiles));
             }
         }
         known

@@ -1,16 +1,15 @@
 //! What is known of each node's current incarnation, with running totals so that no event looks at all nodes.
 
-use std::collections::BTreeSet;
 use std::ops::Index;
 use std::path::PathBuf;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Status;
 
-use crate::{Instance, MachineId, Process};
+use crate::{Instance, Process};
 
 /// Keeping less than this for replay costs too little to be worth a save.
-const SWOLLEN_FROM: u64 = 8 << 20;
+const REPLAY_HEAVY_FROM: u64 = 8 << 20;
 
 /// How far an incarnation has come, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,13 +28,15 @@ pub(crate) enum Phase {
     Running,
 }
 
-/// One incarnation.
+/// A node's current incarnation.
 #[derive(Default)]
-pub(crate) struct Life {
+pub(crate) struct Node {
     pub phase: Phase,
     /// Whether an earlier leader spawned it, and so may have started it.
     pub inherited: bool,
     pub process: Option<Process>,
+    /// Its folder, or that of the last incarnation that had one.
+    pub dir: Option<PathBuf>,
     /// The processes that held its save when it was started.
     pub holders: Vec<Instance>,
     pub status: Status,
@@ -48,7 +49,7 @@ pub(crate) struct Life {
     pub ticket: Option<u64>,
 }
 
-impl Life {
+impl Node {
     /// Whether peers may have heard from it, so that its loss is a loss of work.
     pub fn may_have_run(&self) -> bool {
         match self.phase {
@@ -57,19 +58,6 @@ impl Life {
             Phase::Restoring | Phase::Running => true,
         }
     }
-}
-
-/// What outlasts a node's incarnations, but not the leader.
-#[derive(Default)]
-pub(crate) struct History {
-    /// The machines that have a folder of this node.
-    pub folders: BTreeSet<MachineId>,
-    pub dir: Option<PathBuf>,
-    /// The most tasks that any incarnation has finished.
-    pub most_done: u64,
-    /// Its failures since the run last got further, which it did at `strikes_as_of`.
-    pub strikes: u32,
-    pub strikes_as_of: u64,
 }
 
 /// Totals over all current incarnations.
@@ -83,7 +71,7 @@ pub(crate) struct Tally {
     pub idle: u64,
     pub replay_broken: u64,
     /// Nodes whose memory is mostly versions kept for replay.
-    pub swollen: u64,
+    pub replay_heavy: u64,
     pub near_budget: u64,
     pub tasks_done: u64,
     /// Messages sent less messages received, modulo 2^64.
@@ -95,17 +83,20 @@ impl Tally {
         self.phases[phase as usize]
     }
 
-    fn count(&mut self, life: &Life, replay_budget: u64, apply: fn(u64, u64) -> u64) {
-        let status = &life.status;
+    fn count(&mut self, state: &Node, replay_budget: u64, apply: fn(u64, u64) -> u64) {
+        let status = &state.status;
         for (total, part) in [
-            (&mut self.phases[life.phase as usize], 1),
-            (&mut self.ready, life.ready.into()),
-            (&mut self.computed, life.computed.into()),
-            (&mut self.delivered, life.delivered.into()),
-            (&mut self.short_of_copies, life.short_of_copies.into()),
+            (&mut self.phases[state.phase as usize], 1),
+            (&mut self.ready, state.ready.into()),
+            (&mut self.computed, state.computed.into()),
+            (&mut self.delivered, state.delivered.into()),
+            (&mut self.short_of_copies, state.short_of_copies.into()),
             (&mut self.idle, (status.idle && status.unreachable.is_empty()).into()),
             (&mut self.replay_broken, status.replay_broken.into()),
-            (&mut self.swollen, (status.replay_bytes > SWOLLEN_FROM.max(status.counters.peak_memory_bytes / 2)).into()),
+            (
+                &mut self.replay_heavy,
+                (status.replay_bytes > REPLAY_HEAVY_FROM.max(status.counters.peak_memory_bytes / 2)).into(),
+            ),
             (&mut self.near_budget, (status.replay_bytes > replay_budget / 2).into()),
             (&mut self.tasks_done, status.counters.tasks_done),
             (&mut self.in_flight, status.sent.wrapping_sub(status.received)),
@@ -116,7 +107,7 @@ impl Tally {
 }
 
 pub(crate) struct Nodes {
-    lives: Vec<Life>,
+    nodes: Vec<Node>,
     replay_budget: u64,
     pub tally: Tally,
 }
@@ -125,15 +116,15 @@ impl Nodes {
     pub fn new(count: NodeId, replay_budget: u64) -> Self {
         let mut tally = Tally::default();
         tally.phases[Phase::Unplaced as usize] = count.into();
-        Self { lives: (0..count).map(|_| Life::default()).collect(), replay_budget, tally }
+        Self { nodes: (0..count).map(|_| Node::default()).collect(), replay_budget, tally }
     }
 
     pub fn count(&self) -> u64 {
-        self.lives.len() as u64
+        self.nodes.len() as u64
     }
 
     pub fn ids(&self) -> std::ops::Range<NodeId> {
-        0..self.lives.len() as NodeId
+        0..self.nodes.len() as NodeId
     }
 
     pub fn all_running(&self) -> bool {
@@ -149,19 +140,19 @@ impl Nodes {
         self.tally.of(Phase::Unplaced) + self.tally.of(Phase::Launching) == 0
     }
 
-    pub fn edit<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Life) -> T) -> T {
-        let life = &mut self.lives[usize::from(node)];
-        self.tally.count(life, self.replay_budget, u64::wrapping_sub);
-        let result = change(life);
-        self.tally.count(life, self.replay_budget, u64::wrapping_add);
+    pub fn edit<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Node) -> T) -> T {
+        let state = &mut self.nodes[usize::from(node)];
+        self.tally.count(state, self.replay_budget, u64::wrapping_sub);
+        let result = change(state);
+        self.tally.count(state, self.replay_budget, u64::wrapping_add);
         result
     }
 }
 
 impl Index<NodeId> for Nodes {
-    type Output = Life;
+    type Output = Node;
 
-    fn index(&self, node: NodeId) -> &Life {
-        &self.lives[usize::from(node)]
+    fn index(&self, node: NodeId) -> &Node {
+        &self.nodes[usize::from(node)]
     }
 }

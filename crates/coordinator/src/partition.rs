@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_core::control::Order;
 use ledgerline_core::{NodeId, TileId};
 
-use crate::coordinator::{doubled, some_of};
-use crate::{Coordinator, MachineId, Time};
+use crate::clock::doubled;
+use crate::relocation::move_some;
+use crate::run::{Destination, Run};
+use crate::text::some_of;
+use crate::{MachineId, Time};
 
 #[derive(Default)]
 pub(crate) struct Partition {
@@ -15,9 +18,9 @@ pub(crate) struct Partition {
     /// When they are next looked at, so that a wide partition costs nothing for each event.
     look_at: Option<Time>,
     /// How many machines have been given up since the last commit. Each doubles the patience.
-    pub moves: u32,
+    moves: u32,
     /// Whether there is nowhere left to move them to.
-    pub stalled: bool,
+    stalled: bool,
     /// The names of the tiles that they wait for, by owner.
     names: BTreeMap<NodeId, Vec<String>>,
 }
@@ -51,39 +54,45 @@ impl Partition {
     pub fn tiles(&self) -> impl Iterator<Item = &String> {
         self.names.values().flatten()
     }
-}
 
-impl Coordinator {
-    pub(crate) fn tend_partition(&mut self) {
-        if self.partition.cut_off.is_empty() || !self.nodes.all_running() {
+    pub fn is_stalled(&self) -> bool {
+        self.stalled
+    }
+
+    pub fn save_committed(&mut self) {
+        self.moves = 0;
+    }
+
+    pub fn poll(&mut self, run: &mut Run) {
+        if self.cut_off.is_empty() || !run.nodes.all_running() {
             return;
         }
-        if self.partition.look_at.is_some_and(|time| !self.due(time)) {
+        if self.look_at.is_some_and(|time| !run.clock.due(time)) {
             return;
         }
-        let patience = doubled(self.config.patience, self.partition.moves.min(3));
-        let oldest = self.partition.cut_off.values().copied().min().unwrap_or(self.now);
-        let overdue = oldest + patience <= self.now;
-        let next = if overdue { self.now + patience } else { oldest + patience };
-        self.partition.look_at = Some(next);
-        self.wake_at(next);
-        if overdue && !self.move_cut_off_nodes() {
-            self.partition.stalled = true;
-            self.ask_for_names();
+        let patience = doubled(run.config.patience, self.moves.min(3));
+        let oldest = self.cut_off.values().copied().min().unwrap_or(run.now());
+        let overdue = oldest + patience <= run.now();
+        let next = if overdue { run.now() + patience } else { oldest + patience };
+        self.look_at = Some(next);
+        run.clock.wake_at(next);
+        if overdue && !self.move_cut_off_nodes(run) {
+            self.stalled = true;
+            self.ask_for_names(run);
         }
     }
 
     /// Each node that is cut off, with a peer that it can't reach.
-    fn broken_links(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
-        let peers = |&node: &NodeId| self.nodes[node].status.unreachable.iter().map(move |&peer| (node, peer));
-        self.partition.cut_off.keys().flat_map(peers)
+    fn broken_links(&self, run: &Run) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let peers = |&node: &NodeId| run.nodes[node].status.unreachable.iter().map(move |&peer| (node, peer));
+        self.cut_off.keys().flat_map(peers)
     }
 
     /// Takes the nodes with broken links off the machine that is cut off from the most others.
-    fn move_cut_off_nodes(&mut self) -> bool {
+    fn move_cut_off_nodes(&mut self, run: &mut Run) -> bool {
         let mut machines: BTreeMap<MachineId, (BTreeSet<MachineId>, BTreeSet<NodeId>, usize)> = BTreeMap::new();
-        for (node, peer) in self.broken_links() {
-            let (Some(from), Some(to)) = (self.seat(node).machine, self.seat(peer).machine) else { continue };
+        for (node, peer) in self.broken_links(run) {
+            let (Some(from), Some(to)) = (run.machine_of(node), run.machine_of(peer)) else { continue };
             for (here, there, end) in [(from, to, node), (to, from, peer)] {
                 let (others, nodes, times_sought) = machines.entry(here).or_default();
                 others.insert(there);
@@ -93,39 +102,40 @@ impl Coordinator {
             }
         }
         let worst = machines.into_iter().max_by_key(|(machine, (others, _, times_sought))| {
-            (!self.hosts[machine].welcomes(self.now), others.len(), *times_sought)
+            (!run.hosts[*machine].accepts_nodes(run.now()), others.len(), *times_sought)
         });
         let Some((_, (_, nodes, _))) = worst else { return false };
-        let Some(&first) = nodes.first().filter(|&&node| self.has_elsewhere(node)) else { return false };
-        self.log(format!("moving {} and any others there that are cut off from their peers", self.describe(first)));
-        self.shun_host_of(first);
-        self.move_some(nodes);
-        self.partition.moves += 1;
-        self.partition.stalled = false;
-        self.partition.names.clear();
+        let Some(&first) = nodes.first().filter(|&&node| run.has_elsewhere(node)) else { return false };
+        run.log(format!("moving {} and any others there that are cut off from their peers", run.describe(first)));
+        run.avoid_machine_of(first);
+        move_some(run, nodes.into_iter().map(|node| (node, Destination::Elsewhere)));
+        self.moves += 1;
+        self.stalled = false;
+        self.names.clear();
         true
     }
 
-    fn ask_for_names(&mut self) {
+    fn ask_for_names(&self, run: &mut Run) {
         let mut wanted: BTreeMap<NodeId, BTreeSet<TileId>> = BTreeMap::new();
-        for (reader, owner) in self.broken_links().flat_map(|(node, peer)| [(node, peer), (peer, node)]) {
-            for &(_, tile) in self.nodes[reader].status.waits_for.iter().filter(|&&(from, _)| from == owner) {
+        for (reader, owner) in self.broken_links(run).flat_map(|(node, peer)| [(node, peer), (peer, node)]) {
+            for &(_, tile) in run.nodes[reader].status.waits_for.iter().filter(|&&(from, _)| from == owner) {
                 wanted.entry(owner).or_default().insert(tile);
             }
         }
         for (owner, tiles) in wanted {
-            self.order(owner, Order::Name(tiles.into_iter().collect()));
+            run.order(owner, Order::Name(tiles.into_iter().collect()));
         }
     }
 
-    pub(crate) fn why_cut_off(&self) -> Option<String> {
-        self.partition.stalled.then(|| {
-            let link = |(node, peer)| format!("{} can't reach {}", self.describe(node), self.describe(peer));
-            let tiles = some_of(self.partition.tiles());
+    /// What the run waits for, if there is nowhere left to move nodes to.
+    pub fn reason(&self, run: &Run) -> Option<String> {
+        self.stalled.then(|| {
+            let link = |(node, peer)| format!("{} can't reach {}", run.describe(node), run.describe(peer));
+            let tiles = some_of(self.tiles());
             let tiles = if tiles.is_empty() { String::new() } else { format!("tiles {tiles} are out of reach: ") };
             format!(
                 "{tiles}{}. Mend the network between them, or add a machine",
-                some_of(self.broken_links().map(link))
+                some_of(self.broken_links(run).map(link))
             )
         })
     }

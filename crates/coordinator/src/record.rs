@@ -31,12 +31,12 @@ pub struct Record {
     pub(crate) retired: Counters,
     /// The tasks whose kernels have failed once.
     pub(crate) suspect_tasks: Vec<u64>,
-    pub(crate) seats: Vec<Seat>,
+    pub(crate) nodes: Vec<Assignment>,
 }
 
-/// The durable part of one node's state.
+/// The durable part of one node's state: where it runs, and where its saves are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct Assignment {
     pub machine: Option<MachineId>,
     pub incarnation: Incarnation,
     pub backups: Vec<NodeId>,
@@ -54,7 +54,7 @@ impl Record {
     /// The record for a new command that resumes the run: its counters and its clock start from zero.
     #[must_use]
     pub fn resumed(mut self) -> Self {
-        self.seats.iter_mut().for_each(|seat| seat.counters = Counters::default());
+        self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {
             saves: 0,
@@ -79,17 +79,17 @@ impl Record {
 
     /// The machine that has a node's folder.
     pub fn machine(&self, node: NodeId) -> Option<MachineId> {
-        self.seats.get(usize::from(node))?.machine
+        self.nodes.get(usize::from(node))?.machine
     }
 
     /// The nodes that back a node up.
     pub fn backups(&self, node: NodeId) -> &[NodeId] {
-        self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.backups)
+        self.nodes.get(usize::from(node)).map_or(&[], |assignment| &assignment.backups)
     }
 
     /// The other nodes whose disks may hold a node's part of the save.
     pub fn holders(&self, node: NodeId) -> &[NodeId] {
-        self.seats.get(usize::from(node)).map_or(&[], |seat| &seat.holders)
+        self.nodes.get(usize::from(node)).map_or(&[], |assignment| &assignment.holders)
     }
 
     /// How many tasks are safe. The save to restart from may hold more.
@@ -103,6 +103,17 @@ impl Record {
     }
 
     pub(crate) fn tasks_in_save(&self) -> u64 {
-        self.seats.iter().map(|seat| seat.tasks).sum()
+        self.nodes.iter().map(|assignment| assignment.tasks).sum()
     }
+}
+
+/// Adds one incarnation's counters to a run's.
+pub(crate) fn add_counters(total: &mut Counters, part: &Counters) {
+    total.tasks_executed += part.tasks_executed;
+    total.transfers += part.transfers;
+    total.transfer_bytes += part.transfer_bytes;
+    total.backup_bytes += part.backup_bytes;
+    total.busy_micros += part.busy_micros;
+    total.peak_receive_bytes = total.peak_receive_bytes.max(part.peak_receive_bytes);
+    total.peak_memory_bytes = total.peak_memory_bytes.max(part.peak_memory_bytes);
 }

@@ -1,344 +1,199 @@
-//! Restarting nodes: one at a time for replay, or all of them for a roll-back.
+//! Spawning nodes: the first ones, lost ones for a replay, or all of them for a roll-back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use ledgerline_core::control::{Counters, Order, Peer, Start};
-use ledgerline_core::{NodeId, Rule};
+use ledgerline_core::NodeId;
 
 use crate::hosts::Host;
-use crate::nodes::{Life, Phase};
-use crate::{Action, Coordinator, MachineId, Time, placement};
+use crate::nodes::Phase;
+use crate::run::{Change, Destination, Run};
+use crate::{Action, MachineId, placement};
 
-/// Where a node is to restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Destination {
-    /// In its folder, unless its machine is lost.
-    Here,
-    /// On another machine, if there is one.
-    Elsewhere,
-    At(MachineId),
-}
+/// The nodes that are spawned together, by machine.
+type Batch = BTreeMap<MachineId, Vec<NodeId>>;
 
-#[derive(Default)]
 pub(crate) struct Recovery {
     /// Whether the nodes have been given their first machines.
-    pub placed: bool,
-    /// The nodes to spawn, with where and the earliest time.
-    pub waiting: BTreeMap<NodeId, (Destination, Time)>,
+    placed: bool,
     /// Whether a node that had run has been lost since the last poll.
     work_lost: bool,
     /// Whether replay is known not to work.
-    pub must_roll_back: bool,
-    /// The running nodes that must be told their backups, which makes them copy the committed save.
-    pub to_copy: BTreeSet<NodeId>,
-    /// Whether an agent has reconnected, so that its nodes may have missed broadcasts.
-    pub repeat_orders: bool,
-    /// Whether a node has moved since backups were last checked.
+    must_roll_back: bool,
+    /// Whether a node may have moved since the backups were last checked.
     moved: bool,
-    pub hosts_changed: bool,
-    /// The machines that the record names and that this leader has yet to hear of.
-    pub unheard: BTreeSet<MachineId>,
-    pub unheard_until: Time,
-    /// Rises whenever a task gets further than ever before.
-    pub advances: u64,
 }
 
-/// Adds one incarnation's counters to a run's.
-pub(crate) fn add_counters(total: &mut Counters, part: &Counters) {
-    total.tasks_executed += part.tasks_executed;
-    total.transfers += part.transfers;
-    total.transfer_bytes += part.transfer_bytes;
-    total.backup_bytes += part.backup_bytes;
-    total.busy_micros += part.busy_micros;
-    total.peak_receive_bytes = total.peak_receive_bytes.max(part.peak_receive_bytes);
-    total.peak_memory_bytes = total.peak_memory_bytes.max(part.peak_memory_bytes);
-}
-
-impl Coordinator {
-    /// Fences off the node's incarnation, and queues the next one.
-    pub(crate) fn restart(&mut self, node: NodeId, to: Destination) {
-        if self.nodes[node].computed && !self.config.rules.on(Rule::FinishedNodesServe) {
-            return;
-        }
-        let entry = self.recovery.waiting.entry(node).or_insert((to, self.now));
-        if to != Destination::Here {
-            entry.0 = to;
-        }
-        if self.nodes[node].phase == Phase::Unplaced {
-            return;
-        }
-        if let Some(machine) = self.seat(node).machine {
-            self.outbox.push(Action::Kill(machine, self.instance(node)));
-        }
-        let mut next = Life { short_of_copies: self.record.save.is_some(), ..Life::default() };
-        next.status.counters.tasks_done = self.seat(node).tasks;
-        let old = self.nodes.edit(node, |life| std::mem::replace(life, next));
-        self.recovery.work_lost |= old.may_have_run();
-        add_counters(&mut self.record.retired, &old.status.counters);
-        let seat = self.seat_mut(node);
-        seat.incarnation += 1;
-        seat.counters = Counters::default();
-        (self.computed_at, self.counting, self.collecting) = (None, false, false);
-        self.saves.interrupt();
-        self.partition.forget(node);
-        self.deadlock.disturb();
-        self.wake_at(self.now);
+impl Recovery {
+    pub fn new(run: &Run) -> Self {
+        let placed = run.nodes.ids().any(|node| run.machine_of(node).is_some());
+        Self { placed, work_lost: false, must_roll_back: false, moved: false }
     }
 
-    /// Restarts all nodes under a new epoch, so that nothing said under the old one counts.
-    pub(crate) fn renew_epoch(&mut self) {
-        for node in self.nodes.ids() {
-            self.restart(node, Destination::Here);
-        }
-        self.draw_epoch();
+    pub fn work_lost(&mut self) {
+        self.work_lost = true;
     }
 
-    /// Chooses between replay and roll-back, and spawns the nodes that wait.
-    pub(crate) fn recover(&mut self) {
-        let can_replay = self.config.replay_budget > 0 && !self.config.force_roll_back;
-        let lost = take(&mut self.recovery.work_lost);
-        let roll_back =
-            take(&mut self.recovery.must_roll_back) || lost && (!can_replay || self.nodes.tally.replay_broken > 0);
-        if (lost || roll_back) && self.record.ran_for.is_some() {
-            self.record.recoveries += u64::from(lost);
-            self.record.roll_backs += u64::from(roll_back);
-            let who =
-                if roll_back { "all nodes".into() } else { format!("{} of the nodes", self.recovery.waiting.len()) };
-            self.log(format!("restarting {who} from the last save, of {} tasks", self.record.tasks_in_save()));
+    pub fn roll_back(&mut self) {
+        self.must_roll_back = true;
+    }
+
+    pub fn will_roll_back(&self) -> bool {
+        self.must_roll_back
+    }
+
+    /// Chooses between replay and roll-back.
+    pub fn decide(&mut self, run: &mut Run) {
+        let can_replay = run.config.replay_budget > 0 && !run.config.force_roll_back;
+        let lost = take(&mut self.work_lost);
+        let roll_back = take(&mut self.must_roll_back) || lost && (!can_replay || run.nodes.tally.replay_broken > 0);
+        if (lost || roll_back) && run.has_begun() {
+            run.record.recoveries += u64::from(lost);
+            run.record.roll_backs += u64::from(roll_back);
+            let who = if roll_back { "all nodes".into() } else { format!("{} of the nodes", run.to_spawn.len()) };
+            run.log(format!("restarting {who} from the last save, of {} tasks", run.record.tasks_in_save()));
         }
         if roll_back {
-            for node in self.nodes.ids() {
-                if self.nodes[node].may_have_run() {
-                    self.restart(node, Destination::Here);
+            for node in run.nodes.ids() {
+                if run.nodes[node].may_have_run() {
+                    run.restart(node, Destination::Here);
                 }
             }
-            self.recovery.work_lost = false;
-            self.saves.rolled_back();
-        }
-        if !self.recovery.placed {
-            self.place_all();
-        }
-        if !self.recovery.waiting.is_empty() {
-            self.spawn_waiting();
+            run.note(Change::RolledBack);
         }
     }
 
-    fn place_all(&mut self) {
-        let shares = |welcoming: bool| -> Vec<(MachineId, u32)> {
-            let usable = self.hosts.iter().filter(|(_, host)| host.connected && host.welcomes(self.now) == welcoming);
-            usable.map(|(&id, host)| (id, host.share)).collect()
-        };
-        let Some(shares) = [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty()) else { return };
-        let mut homes = placement::blocks(self.config.nodes, &shares);
-        for (home, history) in homes.iter_mut().zip(&self.history) {
-            if !history.folders.contains(home) {
-                *home = history.folders.iter().copied().find(|&machine| self.is_connected(machine)).unwrap_or(*home);
-            }
-        }
-        let backups = placement::first_backups(&homes, self.config.copies.max(2).into());
-        for ((node, home), backups) in self.nodes.ids().zip(homes).zip(backups) {
-            self.seat_mut(node).backups = backups;
-            self.recovery.waiting.insert(node, (Destination::At(home), self.now));
-        }
-        self.recovery.placed = true;
+    /// The nodes that a roll-back has restarted need no recovery of their own.
+    pub fn rolled_back(&mut self) {
+        self.work_lost = false;
     }
 
-    fn spawn_waiting(&mut self) {
-        let mut batch: BTreeMap<MachineId, Vec<NodeId>> = BTreeMap::new();
-        for (node, (to, not_before)) in take(&mut self.recovery.waiting) {
-            match self.due(not_before).then(|| self.choose_machine(node, to, &batch)).flatten() {
+    /// Spawns the nodes that wait.
+    pub fn spawn(&mut self, run: &mut Run) {
+        if !self.placed {
+            self.placed = place_all(run);
+        }
+        if run.to_spawn.is_empty() {
+            return;
+        }
+        let mut batch = Batch::new();
+        for (node, (to, not_before)) in take(&mut run.to_spawn) {
+            match run.clock.due(not_before).then(|| choose_machine(run, node, to, &batch)).flatten() {
                 Some(machine) => {
-                    self.assign(node, machine);
+                    self.assign(run, node, machine);
                     batch.entry(machine).or_default().push(node);
                 }
-                None => drop(self.recovery.waiting.insert(node, (to, not_before))),
+                None => drop(run.to_spawn.insert(node, (to, not_before))),
             }
         }
-        if self.recovery.waiting.is_empty() {
-            self.repair_backups();
+        if run.to_spawn.is_empty() {
+            self.repair_backups(run, false);
         }
-        // The survivors remember this probe's number, which shows up any later leader whose record is older.
-        if !batch.is_empty() && self.nodes.tally.of(Phase::Unplaced) < self.nodes.count() {
-            self.probe();
+        // The survivors remember this probe's number, which exposes any later leader whose record is older.
+        if !batch.is_empty() && run.nodes.tally.of(Phase::Unplaced) < run.nodes.count() {
+            run.probe();
         }
         // Only a replay leaves cores idle: the survivors soon wait for the nodes that catch up.
-        let replay = self.nodes.tally.of(Phase::Running) > 0;
+        let replay = run.nodes.tally.of(Phase::Running) > 0;
         for (machine, nodes) in batch {
-            let spare = if replay { self.hosts[&machine].spare_workers } else { 0 };
+            let spare = if replay { run.hosts[machine].spare_workers } else { 0 };
             for &node in &nodes {
-                self.nodes.edit(node, |life| life.phase = Phase::Launching);
+                run.nodes.edit(node, |state| state.phase = Phase::Launching);
                 let borrowed_workers = spare / nodes.len() as u32;
-                self.outbox.push(Action::Spawn { machine, instance: self.instance(node), borrowed_workers });
+                run.outbox.push(Action::Spawn { machine, instance: run.instance(node), borrowed_workers });
             }
         }
     }
 
-    /// Spreads the nodes of one `batch` over as many machines as it can.
-    fn choose_machine(
-        &self,
-        node: NodeId,
-        to: Destination,
-        batch: &BTreeMap<MachineId, Vec<NodeId>>,
-    ) -> Option<MachineId> {
-        let home = self.seat(node).machine;
-        let wish = match to {
-            Destination::Here => home,
-            Destination::At(machine) => Some(machine),
-            Destination::Elsewhere => None,
-        };
-        if wish.is_some_and(|machine| self.is_connected(machine)) {
-            return wish;
-        }
-        let backups = &self.seat(node).backups;
-        let partners =
-            self.nodes.ids().filter(|&other| backups.contains(&other) || self.seat(other).backups.contains(&node));
-        let partners: BTreeSet<MachineId> = partners.filter_map(|other| self.seat(other).machine).collect();
-        let usable = self.hosts.iter().filter(|(_, host)| host.connected);
-        // Safety comes before room: if the run spans too few machines, some save has two copies on one.
-        let is_shared = |host: &Host| host.nodes.iter().any(|&other| other != node);
-        let too_narrow = usable.clone().filter(|(_, host)| is_shared(host)).count() < self.machines_needed();
-        let best = usable.min_by_key(|&(id, host)| {
-            let overload = host.nodes.len() as i64 - i64::from(host.room.unwrap_or(host.share));
-            (
-                !host.welcomes(self.now),
-                Some(*id) == home,
-                too_narrow && is_shared(host),
-                overload >= 0,
-                batch.get(id).map_or(0, Vec::len),
-                overload,
-                partners.contains(id),
-            )
-        });
-        best.map(|(&id, _)| id)
-    }
-
-    fn assign(&mut self, node: NodeId, machine: MachineId) {
-        let old = self.seat_mut(node).machine.replace(machine);
-        if let Some(host) = old.and_then(|old| self.hosts.get_mut(&old)) {
-            host.nodes.remove(&node);
-        }
-        self.hosts.entry(machine).or_default().nodes.insert(node);
-        self.history[usize::from(node)].folders.insert(machine);
+    fn assign(&mut self, run: &mut Run, node: NodeId, machine: MachineId) {
+        let old = run.assignment_mut(node).machine.replace(machine);
+        run.hosts.assign(node, old, machine);
         if old != Some(machine) {
-            (self.recovery.moved, self.recovery.hosts_changed) = (true, true);
+            self.moved = true;
+            run.note(Change::Moved);
         }
     }
 
-    /// Starts the nodes that are up, once every node is, so that each finds its save's holders and its peers.
-    pub(crate) fn start_nodes(&mut self) {
-        if !self.nodes.all_up() {
-            return;
-        }
-        if self.nodes.tally.of(Phase::Up) == self.nodes.count() && !self.choose_save() {
-            return;
-        }
-        let repeat = take(&mut self.recovery.repeat_orders);
-        if self.nodes.tally.of(Phase::Up) > 0 || repeat {
-            // The last leader may have been lost between a move and its repair.
-            self.recovery.moved |= repeat;
-            self.repair_backups();
-            let new: Vec<NodeId> = self.nodes.ids().filter(|&node| self.nodes[node].phase == Phase::Up).collect();
-            self.introduce(&new, repeat);
-            if repeat && self.record.save.is_some() {
-                self.broadcast(Order::Probe(self.record.probe));
-            }
-            new.iter().for_each(|&node| self.start(node));
-            for node in self.nodes.ids() {
-                if self.seat(node).backups.iter().any(|backup| new.binary_search(backup).is_ok()) {
-                    self.recovery.to_copy.insert(node);
-                }
-            }
-            if repeat && self.record.ran_for.is_some() {
-                self.broadcast(Order::Go);
-            }
-            self.partition.restart_clocks(self.now);
-        }
-        for node in take(&mut self.recovery.to_copy) {
-            self.order_copies(node);
-        }
-    }
-
-    /// Tells the new nodes where all are, and all where the new ones are.
-    fn introduce(&mut self, new: &[NodeId], to_all: bool) {
-        let peer = |node: NodeId| {
-            let process = self.nodes[node].process.as_ref()?;
-            Some(Peer { node, incarnation: process.instance.incarnation, address: process.address })
-        };
-        let all: Vec<Peer> = self.nodes.ids().filter_map(peer).collect();
-        if to_all || new.len() * 8 >= all.len() {
-            return self.broadcast(Order::Peers(all));
-        }
-        self.broadcast(Order::Peers(new.iter().copied().filter_map(peer).collect()));
-        new.iter().for_each(|&node| self.order(node, Order::Peers(all.clone())));
-    }
-
-    fn start(&mut self, node: NodeId) {
-        self.survey.epoch_unused = false;
-        if self.record.save.is_some() {
-            self.begin();
-        }
-        let seat = self.seat(node);
-        let start = Start {
-            save: self.record.save,
-            holders: seat.holders.clone(),
-            walked: seat.walked,
-            tasks: seat.tasks,
-            announced: self.record.announced,
-            wait_for_go: self.record.ran_for.is_none(),
-        };
-        let holders = start.holders.iter().map(|&holder| self.instance(holder)).collect();
-        self.order(node, Order::Start(start));
-        self.nodes.edit(node, |life| (life.phase, life.holders) = (Phase::Restoring, holders));
-    }
-
-    fn order_copies(&mut self, node: NodeId) {
-        if self.nodes[node].phase != Phase::Running {
-            return;
-        }
-        let backups = self.seat(node).backups.clone();
-        if let Some(save) = self.record.save {
-            self.nodes.edit(node, |life| life.short_of_copies = true);
-            for &backup in &backups {
-                if !self.seat(node).holders.contains(&backup) {
-                    self.seat_mut(node).holders.push(backup);
-                }
-            }
-            // A save that was only found on the disks may lack a copy, so older ones stay until the next commit.
-            if save.epoch == self.record.epoch {
-                self.order(node, Order::Committed(save));
-            }
-        }
-        // Tickets are random, so that an answer to an earlier leader fits none.
-        let ticket = self.draw();
-        self.nodes.edit(node, |life| life.ticket = Some(ticket));
-        self.order(node, Order::Backups { backups, ticket });
-        self.saves.interrupt();
-    }
-
-    /// A run may be resumed with another number of copies than its record has.
-    fn resize_backups(&mut self, homes: &[MachineId]) {
-        let copies = self.machines_needed();
-        if self.record.seats.iter().all(|seat| seat.backups.len() + 1 == copies) {
-            return;
-        }
-        for (node, fresh) in self.nodes.ids().zip(placement::first_backups(homes, copies)) {
-            let backups = &mut self.seat_mut(node).backups;
-            let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
-            backups.extend(others);
-            backups.truncate(copies - 1);
-            self.recovery.to_copy.insert(node);
-        }
-    }
-
-    fn repair_backups(&mut self) {
-        let homes: Option<Vec<MachineId>> = self.record.seats.iter().map(|seat| seat.machine).collect();
-        let Some(homes) = homes.filter(|_| take(&mut self.recovery.moved)) else { return };
-        self.resize_backups(&homes);
-        let backups: Vec<&[NodeId]> = self.record.seats.iter().map(|seat| &seat.backups[..]).collect();
+    /// Gives new backups to the nodes whose copies share a machine, if any node has moved or `in_any_case`.
+    pub fn repair_backups(&mut self, run: &mut Run, in_any_case: bool) {
+        self.moved |= in_any_case;
+        let homes: Option<Vec<MachineId>> = run.nodes.ids().map(|node| run.machine_of(node)).collect();
+        let Some(homes) = homes.filter(|_| take(&mut self.moved)) else { return };
+        resize_backups(run, &homes);
+        let backups: Vec<&[NodeId]> = run.record.nodes.iter().map(|assignment| &assignment.backups[..]).collect();
         for (node, backups) in placement::repair(&homes, &backups) {
-            self.seat_mut(node).backups = backups;
-            self.recovery.to_copy.insert(node);
+            run.assignment_mut(node).backups = backups;
+            run.note(Change::NeedsBackups(node));
         }
+    }
+}
+
+/// Gives every node its first machine and backups. Says whether there was a machine.
+fn place_all(run: &mut Run) -> bool {
+    let shares = |accepting: bool| -> Vec<(MachineId, u32)> {
+        let usable = run.hosts.connected().filter(|(_, host)| host.accepts_nodes(run.now()) == accepting);
+        usable.map(|(id, host)| (id, host.share)).collect()
+    };
+    let Some(shares) = [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty()) else {
+        return false;
+    };
+    let mut homes = placement::blocks(run.config.nodes, &shares);
+    for (node, home) in (0..).zip(&mut homes) {
+        let mut folders = run.hosts.folders_of(node);
+        if !folders.clone().any(|machine| machine == *home) {
+            *home = folders.find(|&machine| run.hosts.is_connected(machine)).unwrap_or(*home);
+        }
+    }
+    let backups = placement::first_backups(&homes, run.config.copies.max(2).into());
+    for ((node, home), backups) in run.nodes.ids().zip(homes).zip(backups) {
+        run.assignment_mut(node).backups = backups;
+        run.to_spawn.insert(node, (Destination::At(home), run.now()));
+    }
+    true
+}
+
+/// Spreads the nodes of one `batch` over as many machines as it can.
+fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Option<MachineId> {
+    let home = run.machine_of(node);
+    let wish = match to {
+        Destination::Here => home,
+        Destination::At(machine) => Some(machine),
+        Destination::Elsewhere => None,
+    };
+    if wish.is_some_and(|machine| run.hosts.is_connected(machine)) {
+        return wish;
+    }
+    let backs_up = |backup: NodeId, owner: NodeId| run.assignment(owner).backups.contains(&backup);
+    let partners = run.nodes.ids().filter(|&other| backs_up(other, node) || backs_up(node, other));
+    let partners: BTreeSet<MachineId> = partners.filter_map(|other| run.machine_of(other)).collect();
+    // Safety comes before room: if the run spans too few machines, some save has two copies on one.
+    let is_shared = |host: &Host| host.nodes.iter().any(|&other| other != node);
+    let too_narrow = run.hosts.connected().filter(|(_, host)| is_shared(host)).count() < run.machines_needed();
+    let best = run.hosts.connected().min_by_key(|&(id, host)| {
+        (
+            !host.accepts_nodes(run.now()),
+            Some(id) == home,
+            too_narrow && is_shared(host),
+            host.overload() >= 0,
+            batch.get(&id).map_or(0, Vec::len),
+            host.overload(),
+            partners.contains(&id),
+        )
+    });
+    best.map(|(id, _)| id)
+}
+
+/// A run may be resumed with another number of copies than its record has.
+fn resize_backups(run: &mut Run, homes: &[MachineId]) {
+    let copies = run.machines_needed();
+    if run.record.nodes.iter().all(|assignment| assignment.backups.len() + 1 == copies) {
+        return;
+    }
+    for (node, fresh) in run.nodes.ids().zip(placement::first_backups(homes, copies)) {
+        let backups = &mut run.assignment_mut(node).backups;
+        let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
+        backups.extend(others);
+        backups.truncate(copies - 1);
+        run.note(Change::NeedsBackups(node));
     }
 }

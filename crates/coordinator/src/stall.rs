@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use ledgerline_core::NodeId;
 
-use crate::coordinator::{doubled, some_of};
+use crate::clock::doubled;
+use crate::disk_search::DiskSearch;
 use crate::nodes::Phase;
-use crate::recovery::Destination;
-use crate::{Cause, Coordinator, MachineId, Outcome, Time};
+use crate::partition::Partition;
+use crate::run::{Destination, Run};
+use crate::text::some_of;
+use crate::{Cause, MachineId, Outcome, Time};
 
 /// The wait before the first new try. It doubles after each one that found no other folder to look in.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
+/// A node's part of the save, which it can't restore.
 #[derive(Default)]
 struct Lack {
     tiles: Vec<String>,
@@ -45,76 +49,69 @@ impl Stall {
     pub fn lacks(&self, node: NodeId) -> bool {
         self.lacks.contains_key(&node)
     }
-}
 
-impl Coordinator {
-    pub(crate) fn missing(&mut self, node: NodeId, tiles: Vec<String>, all_answered: bool) {
-        self.nodes.edit(node, |life| life.phase = Phase::Missing);
-        let Lack { mut tried, met_silence, .. } = self.stall.lacks.remove(&node).unwrap_or_default();
+    pub fn missing(&mut self, run: &mut Run, node: NodeId, tiles: Vec<String>, all_answered: bool) {
+        run.nodes.edit(node, |state| state.phase = Phase::Missing);
+        let Lack { mut tried, met_silence, .. } = self.lacks.remove(&node).unwrap_or_default();
         // A holder that has restarted since may not have been asked, in either of its folders.
-        let asked = self.nodes[node].holders.iter().filter(|&&holder| self.is_current(holder));
+        let asked = run.nodes[node].holders.iter().filter(|&&holder| run.is_current(holder));
         let disks = asked.map(|holder| holder.node).chain([node]);
-        tried.extend(disks.filter_map(|disk| Some((disk, self.seat(disk).machine?))));
-        self.stall.lacks.insert(node, Lack { tiles, all_answered, tried, met_silence: met_silence || !all_answered });
+        tried.extend(disks.filter_map(|disk| Some((disk, run.machine_of(disk)?))));
+        self.lacks.insert(node, Lack { tiles, all_answered, tried, met_silence: met_silence || !all_answered });
     }
 
     /// A machine has returned, perhaps with a missing disk.
-    pub(crate) fn retry_stall_now(&mut self) {
-        (self.stall.retry_at, self.stall.retries) = (self.stall.since, 0);
-        self.stall.forget_tries();
-        self.survey.unusable.clear();
+    pub fn retry_now(&mut self) {
+        (self.retry_at, self.retries) = (self.since, 0);
+        self.forget_tries();
     }
 
-    fn has_no_machine(&self) -> bool {
-        self.nodes.tally.of(Phase::Unplaced) > 0 && !self.hosts.values().any(|host| host.connected)
-    }
-
-    pub(crate) fn tend_stall(&mut self) {
-        let homeless = self.has_no_machine();
-        if self.stall.lacks.is_empty() && !homeless && !self.partition.stalled {
-            self.stall = Stall::default();
+    pub fn poll(&mut self, run: &mut Run, search: &mut DiskSearch, partition: &Partition) {
+        let no_machine = has_no_machine(run);
+        if self.lacks.is_empty() && !no_machine && !partition.is_stalled() {
+            *self = Self::default();
             return;
         }
-        let begins = self.stall.since.is_none();
-        let since = *self.stall.since.get_or_insert(self.now);
+        let begins = self.since.is_none();
+        let since = *self.since.get_or_insert(run.now());
         if begins {
-            self.log(format!("stalled: {}", self.why_stalled().unwrap_or_default()));
+            run.log(format!("stalled: {}", self.reason(run, search, partition).unwrap_or_default()));
         }
-        let timed_out = self.due(since + self.config.stall_timeout);
+        let timed_out = run.clock.due(since + run.config.stall_timeout);
         // Until all nodes have answered, the list of tiles is partial, and some may be on their way back.
-        let tally = &self.nodes.tally;
-        let answered = self.nodes.all_up() && tally.of(Phase::Up) + tally.of(Phase::Restoring) == 0;
-        if !answered && !homeless {
+        let tally = &run.nodes.tally;
+        let answered = run.nodes.all_up() && tally.of(Phase::Up) + tally.of(Phase::Restoring) == 0;
+        if !answered && !no_machine {
             return;
         }
-        let retry_at = *self.stall.retry_at.get_or_insert(self.now + doubled(RETRY_AFTER, self.stall.retries.min(6)));
-        let retry = !homeless && (timed_out || self.due(retry_at));
+        let retry_at = *self.retry_at.get_or_insert(run.now() + doubled(RETRY_AFTER, self.retries.min(6)));
+        let retry = !no_machine && (timed_out || run.clock.due(retry_at));
         // While a holder is silent, the likeliest cure is a moment's wait.
-        let waiting_is_vain = !homeless && self.stall.lacks.values().any(|lack| lack.all_answered);
-        let is_gone = !homeless && self.stall.lacks.values().any(|lack| lack.all_answered && !lack.met_silence);
-        if (retry || waiting_is_vain) && self.try_other_folders() || is_gone && self.doubt_save() {
+        let waiting_is_vain = !no_machine && self.lacks.values().any(|lack| lack.all_answered);
+        let is_gone = !no_machine && self.lacks.values().any(|lack| lack.all_answered && !lack.met_silence);
+        if (retry || waiting_is_vain) && self.try_other_folders(run) || is_gone && search.doubt_save(run) {
             return;
         }
-        if timed_out && !self.stall.lacks.is_empty() && !self.stall.searched_last {
+        if timed_out && !self.lacks.is_empty() && !self.searched_last {
             // Tries are far apart by now, and a folder may have been put back since the last.
-            self.log("searching all folders once more before giving up".into());
-            self.stall.searched_last = true;
-            self.retry_in_place();
+            run.log("searching all folders once more before giving up".into());
+            self.searched_last = true;
+            self.retry_in_place(run);
         } else if timed_out {
-            self.give_up();
+            self.give_up(run, search, partition);
         } else if retry {
-            self.retry_in_place();
+            self.retry_in_place(run);
         }
     }
 
     /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether it tries anew.
     ///
     /// Only one disk of each such save moves at a time. The others carry what has been found so far.
-    fn try_other_folders(&mut self) -> bool {
-        let lacks = &self.stall.lacks;
+    fn try_other_folders(&self, run: &mut Run) -> bool {
+        let lacks = &self.lacks;
         let mut saves_on = BTreeMap::<NodeId, Vec<NodeId>>::new();
         for &node in lacks.keys() {
-            for &disk in self.seat(node).holders.iter().chain([&node]) {
+            for &disk in run.assignment(node).holders.iter().chain([&node]) {
                 saves_on.entry(disk).or_default().push(node);
             }
         }
@@ -122,65 +119,66 @@ impl Coordinator {
         for (disk, owners) in saves_on {
             let is_untried =
                 |machine: MachineId| owners.iter().any(|node| !lacks[node].tried.contains(&(disk, machine)));
-            let home = self.seat(disk).machine;
-            let mut folders = home.into_iter().chain(self.history[usize::from(disk)].folders.iter().copied());
-            let untried = folders.find(|&machine| self.is_connected(machine) && is_untried(machine));
+            let home = run.machine_of(disk);
+            let mut folders = home.into_iter().chain(run.hosts.folders_of(disk));
+            let untried = folders.find(|&machine| run.hosts.is_connected(machine) && is_untried(machine));
             if let Some(machine) = untried.filter(|_| owners.iter().all(|node| !askers.contains(node))) {
                 moves.extend((Some(machine) != home).then_some((disk, machine)));
                 askers.extend(owners);
             }
         }
-        askers.iter().for_each(|&node| self.restart(node, Destination::Here));
-        moves.into_iter().for_each(|(disk, machine)| self.restart(disk, Destination::At(machine)));
+        askers.iter().for_each(|&node| run.restart(node, Destination::Here));
+        moves.into_iter().for_each(|(disk, machine)| run.restart(disk, Destination::At(machine)));
         !askers.is_empty()
     }
 
     /// Restarts the nodes that lack their saves: a folder may have been put back, or another machine may reach a holder.
-    fn retry_in_place(&mut self) {
-        (self.stall.retry_at, self.stall.retries) = (None, self.stall.retries + 1);
-        self.stall.forget_tries();
-        let is_cut_off = |lack: &Lack| !lack.all_answered && self.stall.retries > 1;
-        let lacking: Vec<_> = self.stall.lacks.iter().map(|(&node, lack)| (node, is_cut_off(lack))).collect();
+    fn retry_in_place(&mut self, run: &mut Run) {
+        (self.retry_at, self.retries) = (None, self.retries + 1);
+        self.forget_tries();
+        let is_cut_off = |lack: &Lack| !lack.all_answered && self.retries > 1;
+        let lacking: Vec<_> = self.lacks.iter().map(|(&node, lack)| (node, is_cut_off(lack))).collect();
         for (node, cut_off) in lacking {
-            self.restart(node, if cut_off { Destination::Elsewhere } else { Destination::Here });
+            run.restart(node, if cut_off { Destination::Elsewhere } else { Destination::Here });
         }
     }
 
-    fn give_up(&mut self) {
-        if self.record.floor() == 0 && !self.stall.lacks.is_empty() && !self.survey.unusable.is_empty() {
+    fn give_up(&mut self, run: &mut Run, search: &mut DiskSearch, partition: &Partition) {
+        if run.record.floor() == 0 && !self.lacks.is_empty() && search.has_unusable_saves() {
             // The save was only found on the disks, and may never have had its second copy.
-            self.log("no save can be restored, and none is known to have committed: starting from zero".into());
-            self.stall = Stall::default();
-            self.record.save = None;
-            for seat in &mut self.record.seats {
-                (seat.holders, seat.walked, seat.tasks) = (Vec::new(), 0, 0);
+            run.log("no save can be restored, and none is known to have committed: starting from zero".into());
+            *self = Self::default();
+            run.record.save = None;
+            for assignment in &mut run.record.nodes {
+                (assignment.holders, assignment.walked, assignment.tasks) = (Vec::new(), 0, 0);
             }
-            return self.renew_epoch();
+            return search.renew_epoch(run);
         }
-        let (why, waited) = (self.why_stalled().unwrap_or_default(), self.config.stall_timeout.as_secs_f64());
+        let (why, waited) =
+            (self.reason(run, search, partition).unwrap_or_default(), run.config.stall_timeout.as_secs_f64());
         let error = format!("gave up after {waited} s: {why}");
-        self.end(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: self.missing_tiles() });
+        run.end(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: self.missing_tiles(partition) });
     }
 
-    pub(crate) fn missing_tiles(&self) -> Vec<String> {
-        let saved = self.stall.lacks.values().flat_map(|lack| &lack.tiles);
-        saved.chain(self.partition.tiles()).cloned().collect()
+    pub fn missing_tiles(&self, partition: &Partition) -> Vec<String> {
+        let saved = self.lacks.values().flat_map(|lack| &lack.tiles);
+        saved.chain(partition.tiles()).cloned().collect()
     }
 
     /// What the run waits for and what to do about it, if it is stalled.
-    pub(crate) fn why_stalled(&self) -> Option<String> {
+    pub fn reason(&self, run: &Run, search: &DiskSearch, partition: &Partition) -> Option<String> {
         // Before its first poll a run has heard of no machine, which is no stall.
-        if self.stall.since.is_some() && self.has_no_machine() {
+        if self.since.is_some() && has_no_machine(run) {
             return Some("no machine is left to run the nodes, so all tiles are out of reach. Bring one back".into());
         }
-        if self.survey.waiting_since.is_some() {
+        if search.waits_for_folders() {
             return Some("the disks hold only part of a save. Bring back the machines that ran the other nodes".into());
         }
-        if self.stall.lacks.is_empty() {
-            return self.why_cut_off();
+        if self.lacks.is_empty() {
+            return partition.reason(run);
         }
-        let tiles = some_of(self.stall.lacks.values().flat_map(|lack| &lack.tiles));
-        let disks = some_of(self.stall.lacks.keys().map(|&node| match &self.seat(node).holders[..] {
+        let tiles = some_of(self.lacks.values().flat_map(|lack| &lack.tiles));
+        let disks = some_of(self.lacks.keys().map(|&node| match &run.assignment(node).holders[..] {
             [] => format!("node {node} (no backup)"),
             holders => format!("node {node} (backed up by node {})", some_of(holders)),
         }));
@@ -195,4 +193,8 @@ impl Coordinator {
              nodes' machines or folders while the run waits, or else run it again from the start"
         ))
     }
+}
+
+fn has_no_machine(run: &Run) -> bool {
+    run.nodes.tally.of(Phase::Unplaced) > 0 && run.hosts.connected().next().is_none()
 }

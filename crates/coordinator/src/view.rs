@@ -8,8 +8,11 @@ use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::nodes::Phase;
-use crate::recovery::add_counters;
-use crate::{Coordinator, MachineId, Outcome, Time};
+use crate::record::add_counters;
+use crate::run::Run;
+use crate::saves::Saves;
+use crate::stall::Stall;
+use crate::{MachineId, Outcome};
 
 /// Where a run stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,107 +115,101 @@ pub struct NodeView {
     pub saving: bool,
 }
 
-impl Coordinator {
-    /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
-    pub fn view(&self, now: Time) -> View {
-        let waited_for_by = self.waited_for_by();
-        let nodes: Vec<NodeView> =
-            self.nodes.ids().zip(&waited_for_by).map(|(node, &by)| self.node_view(node, by)).collect();
-        let mut counters = Counters { tasks_done: self.nodes.tally.tasks_done, ..self.record.retired };
-        nodes.iter().for_each(|node| add_counters(&mut counters, &node.counters));
-        let (state, error) = self.state();
-        if let (State::Complete, Some((_, end))) = (state, self.walks.end) {
-            // A node may have been lost after its part was taken.
-            counters.tasks_done = end.tasks;
-        }
-        let progress = self.nodes.ids().filter_map(|node| self.nodes[node].status.progress).min();
-        let copies_wait = self.nodes.tally.short_of_copies > 0;
-        let mut machines: Vec<MachineId> = self.record.seats.iter().filter_map(|seat| seat.machine).collect();
-        machines.extend(self.history.iter().filter(|_| copies_wait).flat_map(|history| &history.folders));
-        machines.sort_unstable();
-        machines.dedup();
-        View {
-            state,
-            tasks_done: counters.tasks_done.max(self.outbox.tasks_saved),
-            tasks_saved: self.outbox.tasks_saved,
-            missing_tiles: if state == State::Complete { Vec::new() } else { self.missing_tiles() },
-            error,
-            progress: progress.map(|millionths| f64::from(millionths) / 1e6),
-            walk: self.walks.end.map(|(_, end)| end),
-            counters,
-            saves: self.record.saves,
-            save_seconds: self.saves.cost.map(|cost| cost.as_secs_f64()),
-            recoveries: self.record.recoveries,
-            roll_backs: self.record.roll_backs,
-            short_of_copies: self.nodes.tally.short_of_copies as u32,
-            run_seconds: self.ran_for(now).unwrap_or_default().as_secs_f64(),
-            straggler: nodes
-                .iter()
-                .filter(|node| node.waited_for_by > 0)
-                .max_by_key(|node| node.waited_for_by)
-                .map(|node| node.node),
-            machines,
-            nodes,
-        }
+/// The run as it stands, but for its time and its missing tiles. `stalled` says why it is stalled, if it is.
+pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>, stalled: Option<String>) -> View {
+    let waited_for_by = waited_for_by(run);
+    let nodes: Vec<NodeView> =
+        run.nodes.ids().zip(&waited_for_by).map(|(node, &by)| node_view(run, saves, stall, node, by)).collect();
+    let mut counters = Counters { tasks_done: run.nodes.tally.tasks_done, ..run.record.retired };
+    nodes.iter().for_each(|node| add_counters(&mut counters, &node.counters));
+    let (state, error) = state(run, saves, stalled);
+    if let (State::Complete, Some(end)) = (state, walk) {
+        // A node may have been lost after its part was taken.
+        counters.tasks_done = end.tasks;
     }
+    let progress = run.nodes.ids().filter_map(|node| run.nodes[node].status.progress).min();
+    let copies_wait = run.nodes.tally.short_of_copies > 0;
+    let mut machines: Vec<MachineId> = run.record.nodes.iter().filter_map(|assignment| assignment.machine).collect();
+    machines.extend(run.hosts.with_folders().filter(|_| copies_wait));
+    machines.sort_unstable();
+    machines.dedup();
+    View {
+        state,
+        tasks_done: counters.tasks_done.max(run.outbox.tasks_saved),
+        tasks_saved: run.outbox.tasks_saved,
+        missing_tiles: Vec::new(),
+        error,
+        progress: progress.map(|millionths| f64::from(millionths) / 1e6),
+        walk,
+        counters,
+        saves: run.record.saves,
+        save_seconds: saves.last_duration().map(|cost| cost.as_secs_f64()),
+        recoveries: run.record.recoveries,
+        roll_backs: run.record.roll_backs,
+        short_of_copies: run.nodes.tally.short_of_copies as u32,
+        run_seconds: 0.0,
+        straggler: nodes
+            .iter()
+            .filter(|node| node.waited_for_by > 0)
+            .max_by_key(|node| node.waited_for_by)
+            .map(|node| node.node),
+        machines,
+        nodes,
+    }
+}
 
-    fn state(&self) -> (State, Option<String>) {
-        let trouble = || self.saves.trouble.as_ref().map(|trouble| trouble.error.clone());
-        match (&self.outcome, self.why_stalled()) {
-            (Some(Outcome::Complete), _) => (State::Complete, None),
-            (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
-            (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
-            (None, Some(why)) => (State::Stalled, Some(why)),
-            (None, None) if self.record.ran_for.is_none() => (State::Starting, None),
-            (None, None) if self.nodes.all_running() => (State::Running, trouble()),
-            (None, None) => (State::Recovering, trouble()),
-        }
+fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<String>) {
+    match (run.outcome(), stalled) {
+        (Some(Outcome::Complete), _) => (State::Complete, None),
+        (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
+        (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
+        (None, Some(why)) => (State::Stalled, Some(why)),
+        (None, None) if !run.has_begun() => (State::Starting, None),
+        (None, None) if run.nodes.all_running() => (State::Running, saves.error()),
+        (None, None) => (State::Recovering, saves.error()),
     }
+}
 
-    fn node_view(&self, node: NodeId, waited_for_by: u32) -> NodeView {
-        let (life, seat) = (&self.nodes[node], self.seat(node));
-        let state = match life.phase {
-            _ if self.stall.lacks(node) => State::Stalled,
-            Phase::Running if life.computed => State::Complete,
-            _ if self.record.ran_for.is_none() => State::Starting,
-            Phase::Running => State::Running,
-            _ => State::Recovering,
-        };
-        NodeView {
-            node,
-            pid: life.process.as_ref().map(|process| process.pid),
-            machine: seat.machine.map(|machine| self.name_of(machine)),
-            dir: self.history[usize::from(node)].dir.clone(),
-            address: life.process.as_ref().map(|process| process.address),
-            backups: seat.backups.clone(),
-            incarnation: seat.incarnation,
-            state,
-            counters: life.status.counters,
-            waits_for: life.status.waits_for.clone(),
-            waited_for_by,
-            saving: self.saves.waits_for(node),
-        }
+fn node_view(run: &Run, saves: &Saves, stall: &Stall, node: NodeId, waited_for_by: u32) -> NodeView {
+    let (current, assignment) = (&run.nodes[node], run.assignment(node));
+    let state = match current.phase {
+        _ if stall.lacks(node) => State::Stalled,
+        Phase::Running if current.computed => State::Complete,
+        _ if !run.has_begun() => State::Starting,
+        Phase::Running => State::Running,
+        _ => State::Recovering,
+    };
+    NodeView {
+        node,
+        pid: current.process.as_ref().map(|process| process.pid),
+        machine: assignment.machine.map(|machine| run.hosts.name_of(machine)),
+        dir: current.dir.clone(),
+        address: current.process.as_ref().map(|process| process.address),
+        backups: assignment.backups.clone(),
+        incarnation: assignment.incarnation,
+        state,
+        counters: current.status.counters,
+        waits_for: current.status.waits_for.clone(),
+        waited_for_by,
+        saving: saves.waits_for(node),
     }
+}
 
-    /// For each node that waits for nobody, how many nodes' chains of waiting end at it.
-    fn waited_for_by(&self) -> Vec<u32> {
-        let mut waiters = vec![Vec::new(); self.config.nodes.into()];
-        for node in self.nodes.ids() {
-            if let Some(&(owner, _)) = self.nodes[node].status.waits_for.first() {
-                waiters[usize::from(owner)].push(node);
-            }
+/// For each node that waits for nobody, how many nodes' chains of waiting end at it.
+fn waited_for_by(run: &Run) -> Vec<u32> {
+    let mut waiters = vec![Vec::new(); run.record.nodes.len()];
+    for node in run.nodes.ids() {
+        if let Some(&(owner, _)) = run.nodes[node].status.waits_for.first() {
+            waiters[usize::from(owner)].push(node);
         }
-        let count = |root: NodeId| {
-            let (mut open, mut count) = (vec![root], 0);
-            while let Some(node) = open.pop() {
-                open.extend(&waiters[usize::from(node)]);
-                count += waiters[usize::from(node)].len() as u32;
-            }
-            count
-        };
-        self.nodes
-            .ids()
-            .map(|node| if self.nodes[node].status.waits_for.is_empty() { count(node) } else { 0 })
-            .collect()
     }
+    let count = |root: NodeId| {
+        let (mut open, mut count) = (vec![root], 0);
+        while let Some(node) = open.pop() {
+            open.extend(&waiters[usize::from(node)]);
+            count += waiters[usize::from(node)].len() as u32;
+        }
+        count
+    };
+    run.nodes.ids().map(|node| if run.nodes[node].status.waits_for.is_empty() { count(node) } else { 0 }).collect()
 }

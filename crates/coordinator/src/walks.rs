@@ -15,10 +15,15 @@ pub(crate) const ADVICE: &str = "Every node must declare the same tiles and task
 pub(crate) struct Walks {
     /// The first report of each mark.
     marks: BTreeMap<Position, (NodeId, Mark)>,
-    pub end: Option<(NodeId, WalkEnd)>,
+    end: Option<(NodeId, WalkEnd)>,
 }
 
 impl Walks {
+    /// How the list ends, once a node has walked that far.
+    pub fn end(&self) -> Option<WalkEnd> {
+        self.end.map(|(_, end)| end)
+    }
+
     pub fn passed(&mut self, node: NodeId, marks: Vec<Mark>) -> Result<(), String> {
         for mark in marks {
             match self.marks.get(&mark.position) {

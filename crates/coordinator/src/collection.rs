@@ -1,0 +1,63 @@
+//! The end of a run: its final counters, its time, and the gathering of its results.
+
+use std::time::Duration;
+
+use crate::run::Run;
+use crate::{Action, Time};
+
+#[derive(Default)]
+pub(crate) struct Collection {
+    /// The time up to which `Record::ran_for` counts.
+    timed_until: Time,
+    /// When the last task ended, unless work has been lost since.
+    computed_at: Option<Time>,
+    /// Whether the nodes have been asked for their final counters, and then for their parts.
+    counting: bool,
+    collecting: bool,
+}
+
+impl Collection {
+    pub fn start_timing(&mut self, now: Time) {
+        self.timed_until = now;
+    }
+
+    /// How long the run has computed, if it has begun.
+    pub fn ran_for(&self, run: &Run, now: Time) -> Option<Duration> {
+        let until = self.computed_at.unwrap_or(if run.outcome().is_some() { run.now() } else { now });
+        Some(run.record.ran_for? + until.saturating_sub(self.timed_until))
+    }
+
+    /// Brings the record's time up to date.
+    pub fn record_time(&mut self, run: &mut Run) {
+        run.record.ran_for = self.ran_for(run, run.now());
+        self.timed_until = run.now();
+    }
+
+    pub fn all_computed(&mut self, now: Time) {
+        self.computed_at.get_or_insert(now);
+    }
+
+    pub fn node_restarted(&mut self) {
+        *self = Self { timed_until: self.timed_until, ..Self::default() };
+    }
+
+    /// A machine may have missed the request for final counters.
+    pub fn count_again(&mut self) {
+        self.counting = false;
+    }
+
+    pub fn poll(&mut self, run: &mut Run) {
+        if self.collecting || !run.nodes.all_computed() {
+            return;
+        }
+        // A node goes on sending after its own last task, so its counters are final only once all have finished.
+        if !std::mem::replace(&mut self.counting, true) {
+            run.probe();
+        }
+        if run.is_probed() && run.nodes.tally.delivered == run.nodes.count() {
+            self.collecting = true;
+            let parts = run.nodes.ids().filter_map(|node| Some((run.machine_of(node)?, run.instance(node))));
+            run.outbox.push(Action::Collect(parts.collect()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Nodes that fail by themselves: restarting them with backoff, and failing a run that gets no further.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_core::{NodeId, TileId};
+
+use crate::clock::doubled;
+use crate::run::{Change, Destination, Run};
+
+/// The pause before a node's third restart in a row without progress. It doubles with each further one.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// A process that exits of its own accord will do so again, so it uses up its restarts sooner, and without pauses.
+const WEIGHT_OF_AN_EXIT: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Failures {
+    /// The most tasks that any incarnation of each node has finished.
+    most_done: BTreeMap<NodeId, u64>,
+    /// Each node's weighted failures since a task last got further than ever before.
+    counts: BTreeMap<NodeId, u32>,
+    /// How the node that ended last did so, and its last line of output, if it had any.
+    last_exit: Option<(String, String)>,
+}
+
+impl Failures {
+    pub fn progress(&mut self, node: NodeId, tasks_done: u64) {
+        let most = self.most_done.entry(node).or_default();
+        if tasks_done > *most {
+            *most = tasks_done;
+            self.counts.clear();
+        }
+    }
+
+    pub fn exited(&mut self, run: &mut Run, node: NodeId, signalled: bool, how: &str, crash: Option<&str>) {
+        self.log_exit(run, node, how);
+        let crash = crash.and_then(|line| line.trim_end().split_once(' '));
+        match crash.and_then(|(task, kernel)| Some((task.parse().ok()?, kernel))) {
+            Some((task, kernel)) => {
+                self.kernel_failed(run, node, task, &format!("task {task} ({kernel}) killed its node: {how}"))
+            }
+            None => _ = self.restart(run, node, if signalled { 1 } else { WEIGHT_OF_AN_EXIT }, how),
+        }
+    }
+
+    /// A mistake in a program ends every node with one long message, which is logged once.
+    fn log_exit(&mut self, run: &mut Run, node: NodeId, how: &str) {
+        let exit = how.split_once('\n').zip(how.rsplit_once('\n'));
+        let exit = exit.map(|((cause, _), (_, last))| (cause.to_owned(), last.to_owned()));
+        let repeated = exit.as_ref().filter(|_| exit == self.last_exit);
+        let how = repeated.map_or_else(|| format!("ended: {how}"), |(_, line)| format!("ended likewise: {line}"));
+        run.log(format!("{} {how}", run.describe(node)));
+        self.last_exit = exit;
+    }
+
+    pub fn kernel_failed(&mut self, run: &mut Run, node: NodeId, task: u64, error: &str) {
+        if run.record.suspect_tasks.contains(&task) {
+            let node = run.describe(node);
+            return run.fail(format!("{error}. It failed twice, on {node}: fix the kernel or its input"));
+        }
+        run.record.suspect_tasks.push(task);
+        self.restart(run, node, 1, error);
+    }
+
+    /// The node can't go on where it is. The second time in a row, another machine's disk is tried.
+    pub fn broken(&mut self, run: &mut Run, node: NodeId, error: &str) {
+        run.log(format!("{} can't go on: {error}", run.describe(node)));
+        if self.restart(run, node, 1, error) > 1 && run.has_elsewhere(node) {
+            run.avoid_machine_of(node);
+            run.restart(node, Destination::Elsewhere);
+        }
+    }
+
+    /// An owner no longer holds a version that a replay needs.
+    pub fn version_gone(&mut self, run: &mut Run, node: NodeId, owner: NodeId, tile: TileId) {
+        let why = format!("node {owner} no longer holds a version of tile {tile} that node {node} needs");
+        run.log(why.clone());
+        run.note(Change::MustRollBack);
+        self.count(run, node, 1, &why);
+    }
+
+    /// Restarts a node, after a pause if it keeps failing. Returns its count of failures.
+    fn restart(&mut self, run: &mut Run, node: NodeId, weight: u32, why: &str) -> u32 {
+        let (count, now) = (self.count(run, node, weight, why), run.now());
+        run.restart(node, Destination::Here);
+        if let Some((_, not_before)) = run.to_spawn.get_mut(&node).filter(|_| weight == 1 && count > 2) {
+            *not_before = now + doubled(FIRST_PAUSE, (count - 3).min(5));
+        }
+        count
+    }
+
+    fn count(&mut self, run: &mut Run, node: NodeId, weight: u32, why: &str) -> u32 {
+        let count = self.counts.entry(node).or_default();
+        *count += weight;
+        if *count >= run.config.restart_limit {
+            // A program that exits by itself has usually said why, and its machine is not to blame.
+            let advice = if weight == WEIGHT_OF_AN_EXIT { "" } else { " Check its machine's memory and disk." };
+            run.fail(format!(
+                "{} was restarted again and again, and no task got further.{advice} The last time: {why}",
+                run.describe(node)
+            ));
+        }
+        *count
+    }
+}

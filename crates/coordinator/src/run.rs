@@ -1,0 +1,276 @@
+//! What every policy looks at and acts on: the run's machines, its nodes and its durable record.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_core::control::{Counters, Order, Status};
+use ledgerline_core::manifest::Ack;
+use ledgerline_core::stamp::scramble;
+use ledgerline_core::{NodeId, Rule, SaveId};
+
+use crate::clock::Clock;
+use crate::hosts::Hosts;
+use crate::nodes::{Node, Nodes, Phase};
+use crate::outbox::Outbox;
+use crate::record::{Assignment, add_counters};
+use crate::{Action, Cause, Config, Instance, MachineId, Outcome, Record, Time};
+
+/// Where a node is to restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Destination {
+    /// In its folder, unless its machine is lost.
+    Here,
+    /// On another machine, if there is one.
+    Elsewhere,
+    At(MachineId),
+}
+
+/// Something that one policy has done, and that others must know of. The coordinator passes it on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Change {
+    /// The first tasks may start.
+    Began,
+    /// The node's incarnation has been fenced off. If it had run, work is lost.
+    Restarted {
+        node: NodeId,
+        had_run: bool,
+    },
+    /// A node has been assigned to another machine.
+    Moved,
+    /// Replay can't work, so all nodes must restart.
+    MustRollBack,
+    RolledBack,
+    /// A node has been given its first order under this epoch.
+    Started,
+    /// A node must be told its backups again.
+    NeedsBackups(NodeId),
+    /// A node has been told its backups.
+    BackupsOrdered,
+    /// Nodes have been told their peers' addresses.
+    Introduced,
+    SaveAnnounced,
+    /// The record names another save to restart from.
+    SaveChosen,
+    SaveCommitted,
+    /// A node knows of something that the record doesn't.
+    RecordIsStale,
+}
+
+pub(crate) struct Run {
+    pub config: Config,
+    pub clock: Clock,
+    pub record: Record,
+    pub outbox: Outbox,
+    pub hosts: Hosts,
+    pub nodes: Nodes,
+    /// The nodes to spawn, with where and the earliest time.
+    pub to_spawn: BTreeMap<NodeId, (Destination, Time)>,
+    /// How many nodes have yet to answer the newest probe.
+    unprobed: u64,
+    changes: Vec<Change>,
+    outcome: Option<Outcome>,
+}
+
+impl Run {
+    pub fn new(config: Config, record: Record, now: Time) -> Self {
+        let mut run = Self {
+            clock: Clock::new(now),
+            outbox: Outbox::default(),
+            hosts: Hosts::default(),
+            nodes: Nodes::new(config.nodes, config.replay_budget),
+            to_spawn: BTreeMap::new(),
+            unprobed: 0,
+            changes: Vec::new(),
+            outcome: None,
+            record,
+            config,
+        };
+        run.outbox.tasks_saved = run.record.tasks_saved();
+        // The processes that the record names are expected, until their agents say otherwise.
+        for node in run.nodes.ids() {
+            let &Assignment { machine: Some(machine), counters, .. } = run.assignment(node) else { continue };
+            run.hosts.inherit(node, machine);
+            run.nodes.edit(node, |state| {
+                (state.phase, state.inherited, state.status.counters) = (Phase::Launching, true, counters);
+            });
+        }
+        run
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn note(&mut self, change: Change) {
+        self.changes.push(change);
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Fresh random bits.
+    pub fn draw(&mut self) -> u64 {
+        self.config.seed = scramble(self.config.seed);
+        self.config.seed
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.record.ran_for.is_some()
+    }
+
+    /// Lets the first tasks start, and starts the run's clock.
+    pub fn begin(&mut self) {
+        if !self.has_begun() {
+            self.record.ran_for = Some(Duration::ZERO);
+            self.outbox.record_changed();
+            self.note(Change::Began);
+        }
+    }
+
+    pub fn assignment(&self, node: NodeId) -> &Assignment {
+        &self.record.nodes[usize::from(node)]
+    }
+
+    pub fn assignment_mut(&mut self, node: NodeId) -> &mut Assignment {
+        self.outbox.record_changed();
+        &mut self.record.nodes[usize::from(node)]
+    }
+
+    pub fn machine_of(&self, node: NodeId) -> Option<MachineId> {
+        self.record.machine(node)
+    }
+
+    pub fn instance(&self, node: NodeId) -> Instance {
+        Instance { epoch: self.record.epoch, node, incarnation: self.assignment(node).incarnation }
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        usize::from(node) < self.record.nodes.len()
+    }
+
+    pub fn is_current(&self, instance: Instance) -> bool {
+        self.has_node(instance.node) && instance == self.instance(instance.node)
+    }
+
+    /// `node 3 on m1`.
+    pub fn describe(&self, node: NodeId) -> String {
+        match self.machine_of(node) {
+            Some(machine) => format!("node {node} on {}", self.hosts.name_of(machine)),
+            None => format!("node {node}"),
+        }
+    }
+
+    /// How many machines the run must span for each save's copies to be on different ones.
+    pub fn machines_needed(&self) -> usize {
+        usize::from(self.config.copies.max(2)).min(self.config.nodes.into())
+    }
+
+    /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
+    pub fn has_elsewhere(&self, node: NodeId) -> bool {
+        (self.record.save.is_none() || self.config.nodes > 1)
+            && self.hosts.iter().any(|(id, host)| Some(id) != self.machine_of(node) && host.accepts_nodes(self.now()))
+    }
+
+    /// Makes the node's machine the last choice for a while.
+    pub fn avoid_machine_of(&mut self, node: NodeId) {
+        if let Some(machine) = self.machine_of(node) {
+            self.hosts.avoid(machine, self.now());
+        }
+    }
+
+    pub fn order(&mut self, node: NodeId, order: Order) {
+        if let Some(machine) = self.machine_of(node) {
+            self.outbox.push(Action::Order(machine, self.instance(node), order));
+        }
+    }
+
+    pub fn broadcast(&mut self, order: Order) {
+        self.outbox.push(Action::Broadcast(self.record.epoch, order));
+    }
+
+    /// Asks every node for its status. An answer also shows that the node has obeyed all earlier orders.
+    pub fn probe(&mut self) {
+        self.record.probe += 1;
+        self.unprobed = self.nodes.count();
+        self.outbox.record_changed();
+        self.broadcast(Order::Probe(self.record.probe));
+    }
+
+    /// Whether every node has answered the newest probe.
+    pub fn is_probed(&self) -> bool {
+        self.unprobed == 0
+    }
+
+    pub fn set_status(&mut self, node: NodeId, status: Status) {
+        if self.nodes[node].status.probe < status.probe && status.probe == self.record.probe {
+            self.unprobed = self.unprobed.saturating_sub(1);
+        }
+        // Counters are stored with the next record, and are not worth one of their own.
+        self.record.nodes[usize::from(node)].counters = status.counters;
+        self.nodes.edit(node, |state| state.status = status);
+    }
+
+    /// Fences off the node's incarnation, and queues the next one.
+    pub fn restart(&mut self, node: NodeId, to: Destination) {
+        if self.nodes[node].computed && !self.config.rules.on(Rule::FinishedNodesServe) {
+            return;
+        }
+        let now = self.now();
+        let queued = self.to_spawn.entry(node).or_insert((to, now));
+        if to != Destination::Here {
+            queued.0 = to;
+        }
+        if self.nodes[node].phase == Phase::Unplaced {
+            return;
+        }
+        if let Some(machine) = self.machine_of(node) {
+            self.outbox.push(Action::Kill(machine, self.instance(node)));
+        }
+        let dir = self.nodes[node].dir.clone();
+        let mut next = Node { dir, short_of_copies: self.record.save.is_some(), ..Node::default() };
+        next.status.counters.tasks_done = self.assignment(node).tasks;
+        let old = self.nodes.edit(node, |state| std::mem::replace(state, next));
+        add_counters(&mut self.record.retired, &old.status.counters);
+        let assignment = self.assignment_mut(node);
+        assignment.incarnation += 1;
+        assignment.counters = Counters::default();
+        self.note(Change::Restarted { node, had_run: old.may_have_run() });
+        self.clock.wake_at(now);
+    }
+
+    /// Makes `save`, with each node's acknowledgement in order, the one to restart from.
+    pub fn use_save(&mut self, save: SaveId, acks: &[&Ack]) {
+        self.record.save = Some(save);
+        // A node that acts on this save then knows a probe number that exposes any record which doesn't name it.
+        self.probe();
+        self.note(Change::SaveChosen);
+        for ack in acks {
+            let is_holder = |disk: &NodeId| *disk != ack.node && usize::from(*disk) < acks.len();
+            let assignment = self.assignment_mut(ack.node);
+            assignment.holders = ack.disks.iter().copied().filter(is_holder).collect();
+            (assignment.walked, assignment.tasks) = (ack.walked, ack.tasks);
+        }
+    }
+
+    pub fn log(&mut self, line: String) {
+        if self.outcome.is_none() {
+            self.outbox.push_now(Action::Log(line));
+        }
+    }
+
+    pub fn outcome(&self) -> Option<&Outcome> {
+        self.outcome.as_ref()
+    }
+
+    pub fn fail(&mut self, error: String) {
+        self.end(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() });
+    }
+
+    pub fn end(&mut self, outcome: Outcome) {
+        if self.outcome.is_none() {
+            self.outbox.push_now(Action::End(outcome.clone()));
+            self.outcome = Some(outcome);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Telling spawned nodes their peers, where to begin, and their backups.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Order, Peer, Start};
+
+use crate::Action;
+use crate::nodes::Phase;
+use crate::run::{Change, Run};
+
+#[derive(Default)]
+pub(crate) struct Startup {
+    /// The running nodes that must be told their backups, which makes them copy the committed save.
+    need_backups: BTreeSet<NodeId>,
+    /// Whether an agent has reconnected, so that its nodes may have missed broadcasts.
+    must_repeat: bool,
+}
+
+impl Startup {
+    pub fn needs_backups(&mut self, node: NodeId) {
+        self.need_backups.insert(node);
+    }
+
+    pub fn repeat_orders(&mut self) {
+        self.must_repeat = true;
+    }
+
+    pub fn will_repeat(&self) -> bool {
+        self.must_repeat
+    }
+
+    /// Whether [`Startup::start_nodes`] has something to do.
+    pub fn is_due(&self, run: &Run) -> bool {
+        run.nodes.tally.of(Phase::Up) > 0 || self.must_repeat
+    }
+
+    /// Starts the nodes that are up. Call it once all are, so that each finds its save's holders and its peers.
+    pub fn start_nodes(&mut self, run: &mut Run) {
+        let repeat = take(&mut self.must_repeat);
+        let new: Vec<NodeId> = run.nodes.ids().filter(|&node| run.nodes[node].phase == Phase::Up).collect();
+        introduce(run, &new, repeat);
+        if repeat && run.record.save.is_some() {
+            run.broadcast(Order::Probe(run.record.probe));
+        }
+        new.iter().for_each(|&node| start(run, node));
+        let has_new_backup =
+            |&node: &NodeId| run.assignment(node).backups.iter().any(|backup| new.binary_search(backup).is_ok());
+        self.need_backups.extend(run.nodes.ids().filter(has_new_backup));
+        if repeat && run.has_begun() {
+            run.broadcast(Order::Go);
+        }
+        run.note(Change::Introduced);
+    }
+
+    pub fn order_backups(&mut self, run: &mut Run) {
+        for node in take(&mut self.need_backups) {
+            if run.nodes[node].phase == Phase::Running {
+                order_backups(run, node);
+            }
+        }
+    }
+}
+
+/// Lets the first tasks start once every node has filled its tiles.
+pub(crate) fn go(run: &mut Run) {
+    if !run.has_begun() && run.nodes.tally.ready == run.nodes.count() {
+        run.begin();
+        // A new leader that missed this would only say it again, so the run need not wait for the record.
+        run.outbox.push_now(Action::Broadcast(run.record.epoch, Order::Go));
+    }
+}
+
+/// Tells the new nodes where all are, and all where the new ones are.
+fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
+    let peer = |node: NodeId| {
+        let process = run.nodes[node].process.as_ref()?;
+        Some(Peer { node, incarnation: process.instance.incarnation, address: process.address })
+    };
+    let all: Vec<Peer> = run.nodes.ids().filter_map(peer).collect();
+    if to_all || new.len() * 8 >= all.len() {
+        return run.broadcast(Order::Peers(all));
+    }
+    run.broadcast(Order::Peers(new.iter().copied().filter_map(peer).collect()));
+    new.iter().for_each(|&node| run.order(node, Order::Peers(all.clone())));
+}
+
+fn start(run: &mut Run, node: NodeId) {
+    run.note(Change::Started);
+    if run.record.save.is_some() {
+        run.begin();
+    }
+    let assignment = run.assignment(node);
+    let start = Start {
+        save: run.record.save,
+        holders: assignment.holders.clone(),
+        walked: assignment.walked,
+        tasks: assignment.tasks,
+        announced: run.record.announced,
+        wait_for_go: !run.has_begun(),
+    };
+    let holders = start.holders.iter().map(|&holder| run.instance(holder)).collect();
+    run.order(node, Order::Start(start));
+    run.nodes.edit(node, |state| (state.phase, state.holders) = (Phase::Restoring, holders));
+}
+
+fn order_backups(run: &mut Run, node: NodeId) {
+    let backups = run.assignment(node).backups.clone();
+    if let Some(save) = run.record.save {
+        run.nodes.edit(node, |state| state.short_of_copies = true);
+        for &backup in &backups {
+            if !run.assignment(node).holders.contains(&backup) {
+                run.assignment_mut(node).holders.push(backup);
+            }
+        }
+        // A save that was only found on the disks may lack a copy, so older ones stay until the next commit.
+        if save.epoch == run.record.epoch {
+            run.order(node, Order::Committed(save));
+        }
+    }
+    // Tickets are random, so that an answer to an earlier leader fits none.
+    let ticket = run.draw();
+    run.nodes.edit(node, |state| state.ticket = Some(ticket));
+    run.order(node, Order::Backups { backups, ticket });
+    run.note(Change::BackupsOrdered);
+}
