@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness import MIB, Bench, Result, Words, children, figure, header, row, spread
+from harness import MIB, Bench, Result, Words, figure, header, nodes_of, row, spread
 from shapes import ListWriter
 
 MACHINES, CORES_EACH = 8, 4
@@ -59,7 +59,7 @@ def idle(bench: Bench, options: str) -> tuple[float, float]:
         while ask(bench.command, "status", "--state", state, "--json").get("state") != "running":
             time.sleep(0.2)
         time.sleep(2)
-        nodes = list(children(launcher.pid))
+        nodes = list(nodes_of(launcher.pid))
         pids = [*nodes, str(launcher.pid)]
         before, began = cpu_seconds(pids), time.monotonic()
         time.sleep(20)

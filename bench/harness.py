@@ -156,8 +156,13 @@ class MemoryWatch:
         while not self._closed.wait(0.02):
             # A process may end between any two of these reads.
             with contextlib.suppress(OSError):
-                for pid in children(launcher):
+                for pid in nodes_of(launcher):
                     self.peaks[pid] = peak_resident_bytes(pid) or self.peaks.get(pid, 0)
+
+
+def nodes_of(launcher: int) -> Iterator[str]:
+    for supervisor in children(launcher):
+        yield from children(int(supervisor))
 
 
 def children(parent: int) -> Iterator[str]:

@@ -3,14 +3,13 @@
 use std::ffi::OsString;
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use futures_util::FutureExt;
-use ledgerline_cluster::host::{Exec, Machine, kill_group};
+use ledgerline_cluster::host::{Exec, Machine, Supervised};
 use ledgerline_cluster::local::{self, Notice, Request, State};
 use ledgerline_cluster::plan::Size;
 use ledgerline_coordinator::{Outcome, SaveEvery};
@@ -135,7 +134,7 @@ impl Launch {
     async fn sequentially(&mut self, job: &Job) -> Result<()> {
         let (out, options) = (&self.args.out, &self.args.options);
         let mut command = job.command();
-        command.env(ledgerline::OUT_ENV, std::path::absolute(out)?).stdin(Stdio::null());
+        command.env(ledgerline::OUT_ENV, std::path::absolute(out)?);
         command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
@@ -143,13 +142,13 @@ impl Launch {
         self.folder = None;
         let machine = Machine::on_loopback()?;
         let name = job.program.display();
-        let mut child = machine.spawn(command.into()).await.with_context(|| format!("can't start {name}"))?;
-        let pid = child.id().expect("a child that nobody has waited for has a pid");
+        let child = Supervised::start(&machine, Exec::of(&command)).await;
+        let mut child = child.with_context(|| format!("can't start {name}"))?;
         let signal = tokio::select! {
             _ = child.wait() => None,
             signal = self.stop.heard() => Some(signal),
         };
-        kill_group(pid);
+        child.kill();
         let status = child.wait().await?;
         if out.join(TILES_FILE).exists() {
             self.report = Report::read(out)?;
@@ -203,7 +202,7 @@ fn show(notices: mpsc::Receiver<Notice>) {
         match notice {
             Notice::View(view) => progress.view(&view),
             Notice::Log(line) => progress.log(&line),
-            Notice::Output(line) => progress.output(&line),
+            Notice::Output(line) => progress.output(line.bytes()),
         }
     }
 }

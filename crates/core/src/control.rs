@@ -22,6 +22,8 @@ pub const LISTENER_FD: i32 = 4;
 pub const CRASH_FILE: &str = "crash";
 /// In a node's folder: its part of the results, whole once it reports [`Report::Delivered`].
 pub const PART_FILE: &str = "part";
+/// In a node's folder: the versions that don't fit in its memory, which mean nothing to another process.
+pub const SPILL_FILE: &str = "spill";
 
 /// How a run's nodes work. None of it changes the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

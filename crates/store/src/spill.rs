@@ -4,12 +4,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use ledgerline_core::control::SPILL_FILE;
 use ledgerline_core::{Buffer, Digest};
 
 use crate::heap::{Blob, Heap};
 use crate::{Fs, Key, RealFs};
-
-const FILE: &str = "spill";
 
 /// A scratch file in a node's folder. It is checksummed and never synced: it means nothing to a later process.
 pub struct Spill(Arc<Heap>);
@@ -25,8 +24,8 @@ impl Spill {
     pub fn create(dir: &Path) -> Self {
         let fs = RealFs::new(dir.to_owned());
         // A file that can't be deleted is overwritten instead.
-        let _ = fs.remove(FILE);
-        Self(Heap::new(Arc::new(fs), FILE.to_owned()))
+        let _ = fs.remove(SPILL_FILE);
+        Self(Heap::new(Arc::new(fs), SPILL_FILE.to_owned()))
     }
 
     /// Writes a version out.

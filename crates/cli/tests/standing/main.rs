@@ -2,6 +2,7 @@
 
 mod commands;
 mod faults;
+mod hosting;
 mod machines;
 mod network;
 mod stand_in;

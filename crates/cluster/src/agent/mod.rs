@@ -3,6 +3,7 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod output;
 mod runs;
 mod thin;
 mod uplink;

@@ -1,6 +1,6 @@
 //! The runs that have nodes or folders on this machine.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,26 +12,23 @@ use futures_util::future::join_all;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Cores, PART_FILE};
+use ledgerline_core::control::{Cores, PART_FILE, Report};
 use ledgerline_files::{about, create_durably};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::output::{self, Output};
 use super::thin::Thinner;
 use super::{Agent, log};
 use crate::disk::{self, blocking};
 use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready};
 use crate::plan::Size;
 use crate::protocol::{Reply, Request, RunId};
-use crate::registry::{Log, Spec};
+use crate::registry::Spec;
 use crate::session::{Answer, Ask, Opening, Presence, Up};
 
-/// How much of a run's output goes to the leader. The rest is only in the node's log.
-const OUTPUT_BYTES: usize = 16 << 20;
-/// How much of a node's log a client is shown.
-const LOG_BYTES: u64 = 1 << 20;
 /// The pause before asking where a file is again.
 const REFETCH: Duration = Duration::from_millis(500);
 
@@ -64,10 +61,9 @@ struct Hosted {
     crew: Crew,
     spec: Arc<Spec>,
     processes: HashMap<NodeId, (Process, Sticky)>,
-    /// The latest output, for a leader that may have missed it.
-    output: VecDeque<(Instance, Vec<u8>)>,
-    kept_bytes: usize,
-    printed_bytes: usize,
+    output: Output,
+    /// Whether the timer that releases held output is set.
+    releasing_output: bool,
     thinner: Thinner,
 }
 
@@ -100,7 +96,7 @@ impl Runs {
         for (&run, hosted) in &state.hosted {
             let presence = roll.entry(run).or_default();
             presence.processes = hosted.processes.values().cloned().collect();
-            presence.output = hosted.output.iter().cloned().collect();
+            presence.output = hosted.output.latest();
         }
         let _ = uplink.send(Up::Roll(roll.into_iter().collect(), files));
         state.uplink = Some(uplink);
@@ -122,9 +118,9 @@ impl Runs {
             }
         });
         let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
-        let (processes, output) = Default::default();
+        let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
-        state.hosted.insert(run, Hosted { crew, spec, processes, output, kept_bytes: 0, printed_bytes: 0, thinner });
+        state.hosted.insert(run, Hosted { crew, spec, processes, output, releasing_output: false, thinner });
     }
 
     pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
@@ -151,13 +147,28 @@ impl Runs {
     fn note(self: Arc<Self>, run: RunId, event: Event) {
         let state = &mut *self.state.lock();
         let Some(hosted) = state.hosted.get_mut(&run) else { return };
-        let Some(event) = hosted.note(event) else { return };
-        let events = hosted.thinner.pass(event, hosted.processes.len());
+        let events = hosted.note(event);
+        if hosted.output.is_holding() && !std::mem::replace(&mut hosted.releasing_output, true) {
+            self.hosting.spawn(self.clone().release_output(run));
+        }
         if let Some(hold) = hosted.thinner.hold.filter(|_| !state.releasing && !hosted.thinner.is_empty()) {
             state.releasing = true;
             self.hosting.spawn(self.clone().release_after(hold));
         }
         state.tell(run, events);
+    }
+
+    async fn release_output(self: Arc<Self>, run: RunId) {
+        loop {
+            sleep(output::RETRY).await;
+            let state = &mut *self.state.lock();
+            let Some(hosted) = state.hosted.get_mut(&run) else { return };
+            let lines = hosted.output.release(Instant::now().into_std());
+            hosted.releasing_output = hosted.output.is_holding();
+            if !hosted.releasing_output {
+                return state.tell(run, lines);
+            }
+        }
     }
 
     async fn release_after(self: Arc<Self>, hold: Duration) {
@@ -206,8 +217,8 @@ impl Runs {
                 Ok(Answer::Held(blob))
             }
             Ask::Log(run, node) => {
-                let path = host::log_path(&self.logs(run), node);
-                blocking(move || host::read_tail(&path, 0, LOG_BYTES)).await.map(Answer::Log)
+                let logs = self.logs(run);
+                blocking(move || host::log::read(&logs, node)).await.map(Answer::Log)
             }
         }
     }
@@ -233,7 +244,8 @@ impl Runs {
                 let cores = if has_machine { Cores::Spare } else { Cores::Shared };
                 let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
                 let silence = agent.config.policy.silence;
-                Ok(Arc::new(Setup { exec, pins, logs, staging: None, secret, nodes, cores, settings, silence }))
+                let (staging, unshown) = Default::default();
+                Ok(Arc::new(Setup { exec, pins, logs, staging, secret, nodes, cores, settings, silence, unshown }))
             })
             .await
         };
@@ -267,7 +279,7 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
 
 impl Hosted {
     /// Keeps what a new leader will need to know, and returns what to tell the present one.
-    fn note(&mut self, event: Event) -> Option<Event> {
+    fn note(&mut self, event: Event) -> Vec<Event> {
         let current = |processes: &HashMap<NodeId, (Process, Sticky)>, instance: &Instance| {
             processes.get(&instance.node).is_some_and(|(process, _)| process.instance == *instance)
         };
@@ -276,30 +288,26 @@ impl Hosted {
                 drop(self.processes.insert(process.instance.node, (process.clone(), Sticky::default())))
             }
             Event::Report(instance, report) if current(&self.processes, instance) => {
-                self.processes.get_mut(&instance.node)?.1.note(report);
+                self.processes.entry(instance.node).and_modify(|(_, sticky)| sticky.note(report));
             }
             Event::Exited { instance, .. } if current(&self.processes, instance) => {
                 drop(self.processes.remove(&instance.node))
             }
-            Event::Report(..) | Event::Exited { .. } => {}
-            Event::Output(speaker, line) => return self.note_output(*speaker, line.clone()),
+            Event::Report(..) | Event::Exited { .. } | Event::Output(..) => {}
         }
-        Some(event)
-    }
-
-    fn note_output(&mut self, speaker: Instance, mut line: Vec<u8>) -> Option<Event> {
-        if self.printed_bytes > OUTPUT_BYTES {
-            return None;
+        let is_ending = |report: &_| matches!(report, Report::Computed | Report::Delivered | Report::Failed { .. });
+        let other = match event {
+            Event::Output(speaker, line) => {
+                self.output.push(speaker, line);
+                None
+            }
+            other => Some(other),
+        };
+        if matches!(other, Some(Event::Exited { .. })) || matches!(&other, Some(Event::Report(_, it)) if is_ending(it))
+        {
+            self.output.make_room();
         }
-        self.printed_bytes += line.len();
-        if self.printed_bytes > OUTPUT_BYTES {
-            line = b"[the rest of the output is only in node 0's log]".into();
-        }
-        self.kept_bytes += line.len();
-        self.output.push_back((speaker, line.clone()));
-        while self.kept_bytes > Log::BYTES / 2 {
-            self.kept_bytes -= self.output.pop_front().map_or(0, |(_, line)| line.len());
-        }
-        Some(Event::Output(speaker, line))
+        let events = self.output.release(Instant::now().into_std()).into_iter().chain(other);
+        events.flat_map(|event| self.thinner.pass(event, self.processes.len())).collect()
     }
 }

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
+
 /// What the environment must settle, or nodes would walk different lists or round differently. Python's output is
 /// also unbuffered, since a node never gets to flush it, and a script ends with its flow however it is run.
 const SETTLED: [(&str, &str); 9] = [
@@ -54,16 +56,16 @@ fn python() -> PathBuf {
 }
 
 /// How to start a run's program on this machine.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exec {
     /// The executable.
-    pub program: PathBuf,
+    pub program: OsString,
     /// Its arguments.
     pub args: Vec<OsString>,
     /// Additions to its environment.
     pub env: Vec<(OsString, OsString)>,
     /// Its working folder, if not this process's.
-    pub folder: Option<PathBuf>,
+    pub folder: Option<OsString>,
 }
 
 impl Exec {

@@ -1,15 +1,18 @@
 //! One machine's side of a run: starting its nodes, relaying their messages, and noticing their deaths.
 
 mod exec;
+pub(crate) mod log;
 mod node;
 mod pin;
 mod process;
 mod silence;
+mod supervisor;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared};
@@ -22,9 +25,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 pub use exec::{Exec, command, is_python, settled_environment};
-pub use node::{log_path, read_tail};
 pub use pin::Pin;
-pub use process::{Machine, kill_group, raise_descriptor_limit};
+pub use process::{Machine, raise_descriptor_limit};
+pub use supervisor::{SUPERVISOR, Supervised, supervise};
 
 use crate::disk;
 
@@ -41,6 +44,8 @@ pub(crate) struct Setup {
     pub settings: Settings,
     /// How long a node may stay stopped before it is killed.
     pub silence: Duration,
+    /// The bytes of output that have yet to be shown, if they are counted. With too many, the program waits.
+    pub unshown: Arc<AtomicUsize>,
 }
 
 /// A run's setup, once its files are here.

@@ -1,28 +1,29 @@
 //! One start of one node, from its folder's lock to its death.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::fs;
+use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
+use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use ledgerline_coordinator::{Instance, Process};
-use ledgerline_core::NodeId;
-use ledgerline_core::control::{CRASH_FILE, Launch, PART_FILE, Report};
+use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, PART_FILE, Report, SPILL_FILE};
 use ledgerline_files::about;
 use ledgerline_wire::frame;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
-use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::process::{Child, ChildStdout};
+use tokio::net::unix::{ReadHalf, WriteHalf, pipe};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::process::{Inherited, Machine, kill_group};
+use super::log::NodeLog;
+use super::process::Machine;
 use super::silence::Pulse;
+use super::supervisor::{Descriptors, Supervised};
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk;
 
@@ -30,8 +31,9 @@ use crate::disk;
 const REPORT_BYTES: usize = 1 << 30;
 /// A longer line of output is passed on in pieces.
 const LINE_BYTES: u64 = 64 << 10;
-/// How much of a dead node's log is quoted.
-const TAIL_BYTES: u64 = 2000;
+/// How far the program may get ahead of a slow reader of its output, and how often it then looks again.
+const UNSHOWN_BYTES: usize = 16 << 20;
+const UNSHOWN_POLL: Duration = Duration::from_millis(10);
 /// How long a killed process may take to let go of its folder or its descriptors.
 const DEATH: Duration = Duration::from_secs(10);
 
@@ -46,13 +48,12 @@ pub(super) struct Node {
 
 /// A started process.
 struct Started {
-    child: Child,
-    pid: u32,
+    process: Supervised,
     control: UnixStream,
-    /// The standard output of the node that speaks for all, and the log that it also goes to.
-    output: Option<(ChildStdout, File)>,
-    /// Where its log stood when it began.
-    log_start: u64,
+    /// Its standard error, and its standard output unless that is `speech`.
+    output: pipe::Receiver,
+    /// The standard output of the node that speaks for all.
+    speech: Option<pipe::Receiver>,
 }
 
 impl Node {
@@ -61,13 +62,17 @@ impl Node {
         if !self.pins_hold(true) {
             return;
         }
-        let (signalled, how) = match self.start().await {
-            Ok(started) => self.watch(started, orders, killed).await,
-            Err(error) if is_disk_trouble(&error) => {
-                return (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
+        let log = NodeLog::new(&self.setup.logs, self.instance.node, self.setup.nodes);
+        match self.start().await {
+            Ok(started) => log.write_until(self.watch(started, orders, killed, &log)).await,
+            Err(error) if is_disk_trouble(&error) || error.kind() == io::ErrorKind::ResourceBusy => {
+                (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
             }
-            Err(error) => (false, format!("could not be started: {error}")),
-        };
+            Err(error) => self.exited(false, format!("could not be started: {error}")),
+        }
+    }
+
+    fn exited(&self, signalled: bool, how: String) {
         // What it has sent to its peers outlives it.
         self.pins_hold(false);
         let crash = fs::read_to_string(self.dir.join(CRASH_FILE)).ok().map(|line| line.trim_end().to_owned());
@@ -76,65 +81,71 @@ impl Node {
     }
 
     async fn start(&self) -> io::Result<Started> {
-        // The node inherits the lock, so that its successor waits for its death even under another agent.
-        let lock = disk::lock(&self.dir, DEATH).await?;
-        let lock = lock.ok_or_else(|| about(&self.dir)(io::Error::other("an older process still uses this folder")))?;
+        let _turn = self.machine.starting.acquire().await;
+        // The supervisor holds the lock, so that a successor waits for the node's death even under another agent.
+        let busy = || about(&self.dir)(io::Error::new(io::ErrorKind::ResourceBusy, "an older process still uses it"));
+        let lock = disk::lock(&self.dir, DEATH).await?.ok_or_else(busy)?;
         // An earlier part may be linked into the machine's store of files, and must not be written over.
         let _ = [CRASH_FILE, PART_FILE].map(|name| fs::remove_file(self.dir.join(name)));
-        let log = open_log(&self.log_path()).map_err(about(&self.log_path()))?;
-        let log_start = log.metadata()?.len();
         let (listener, address) = self.machine.bind()?;
         let (control, theirs) = std::os::unix::net::UnixStream::pair()?;
         control.set_nonblocking(true)?;
         let control = UnixStream::from_std(control)?;
+        let (output, stderr) = output_pipe()?;
         // Every node runs the same program and prints the same things, so one speaks for all.
-        let stdout = if self.instance.node == 0 { Stdio::piped() } else { log.try_clone()?.into() };
-        let inherited = Inherited { control: theirs.into(), listener, lock, stdout, stderr: log.try_clone()? };
-        let exec = &self.setup.exec;
-        let mut child = self.machine.spawn_node(exec, inherited).await.map_err(about(&exec.program))?;
-        let pid = child.id().expect("a child that nobody has waited for has a pid");
-        (self.sink)(Event::Spawned(Process { instance: self.instance, address, pid, dir: self.dir.clone() }));
-        let output = child.stdout.take().map(|stdout| (stdout, log));
-        Ok(Started { child, pid, control, output, log_start })
+        let (speech, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
+        let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
+        let descriptors = Descriptors { control: theirs.into(), listener: listener.into(), lock: lock.into() };
+        let mut exec = self.setup.exec.clone();
+        exec.env.push((NODE_ENV.into(), "1".into()));
+        let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
+        let process = process.map_err(about(self.setup.exec.program.as_ref()))?;
+        let (instance, pid, dir) = (self.instance, process.pid, self.dir.clone());
+        (self.sink)(Event::Spawned(Process { instance, address, pid, dir }));
+        Ok(Started { process, control, output, speech })
     }
 
-    fn log_path(&self) -> PathBuf {
-        log_path(&self.setup.logs, self.instance.node)
-    }
-
-    /// Relays messages until the process is dead. Says whether a signal ended it, and how it ended.
+    /// Relays messages and output until the process is dead, and says how it ended.
     async fn watch(
         &self,
         started: Started,
         orders: mpsc::UnboundedReceiver<Frame>,
         killed: impl Future,
-    ) -> (bool, String) {
-        let Started { mut child, pid, mut control, output, log_start } = started;
+        log: &NodeLog,
+    ) {
+        let Started { mut process, mut control, output, speech } = started;
         let (reader, writer) = control.split();
-        let pulse = Pulse::default();
-        let listen = async { tokio::join!(self.relay_reports(reader, &pulse), self.relay_output(output)) }.shared();
+        let (pulse, dead, pid) = (Pulse::default(), AtomicBool::new(false), process.pid);
+        let reports = self.relay_reports(reader, &pulse).shared();
+        let printed = async { tokio::join!(record(output, log), self.relay_speech(speech, log, &dead)) }.shared();
         let verdict = tokio::select! {
-            _ = child.wait() => None,
+            _ = process.wait() => None,
             _ = killed => None,
             _ = self.relay_orders(writer, orders, &pulse).then(|_| std::future::pending::<()>()) => None,
-            () = listen.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
+            () = printed.clone().then(|_| std::future::pending()) => None,
+            () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
             verdict = pulse.lost(pid, self.setup.silence) => Some(verdict),
         };
-        kill_group(pid);
-        let status = child.wait().await;
+        process.kill();
+        let status = process.wait().await;
+        dead.store(true, Ordering::Relaxed);
         // A node's last words say why it died, so they go first.
-        let _ = timeout(DEATH, listen).await;
+        let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed) }).await;
         let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
         let mut how = match (verdict, status) {
             (Some(verdict), _) => verdict.into(),
             (None, Ok(status)) => describe(status),
             (None, Err(error)) => format!("was lost: {error}"),
         };
-        let said = read_tail(&self.log_path(), log_start, TAIL_BYTES).unwrap_or_default();
-        if !said.trim().is_empty() {
-            how += &format!(". Its last output:\n{}", said.trim_end());
+        let said = log.last_words();
+        if !said.is_empty() {
+            how += &format!(". Its last output:\n{said}");
         }
-        (signalled, how)
+        self.exited(signalled, how);
+        // These may be what has filled the disk, and the node may restart elsewhere or never.
+        let is_part_useless = reports.peek() == Some(&false);
+        let useless = [Some(SPILL_FILE), is_part_useless.then_some(PART_FILE)].map(|name| Some(self.dir.join(name?)));
+        disk::blocking(move || useless.into_iter().flatten().for_each(|path| drop(fs::remove_file(path)))).await;
     }
 
     async fn relay_orders(
@@ -172,16 +183,19 @@ impl Node {
         }
     }
 
-    async fn relay_reports(&self, from: ReadHalf<'_>, pulse: &Pulse) {
-        let mut from = BufReader::with_capacity(1024, from);
+    /// Returns whether the node has delivered its part of the results.
+    async fn relay_reports(&self, from: ReadHalf<'_>, pulse: &Pulse) -> bool {
+        let (mut from, mut delivered) = (BufReader::with_capacity(1024, from), false);
         loop {
             let report = match frame::read_async(&mut from, REPORT_BYTES).await {
                 Ok(report) => report,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    return self.fail(format!("the program's report makes no sense: {error}"));
+                    self.fail(format!("the program's report makes no sense: {error}"));
+                    return delivered;
                 }
-                Err(_) => return,
+                Err(_) => return delivered,
             };
+            delivered |= report == Report::Delivered;
             // Work that is about to be kept must have come from the pinned bytes alone.
             let trusted = match report {
                 Report::Up(_) => self.pins_hold(true),
@@ -211,35 +225,31 @@ impl Node {
         (self.sink)(Event::Report(self.instance, Report::Failed { error, bad_input: false }));
     }
 
-    async fn relay_output(&self, output: Option<(ChildStdout, File)>) {
-        let Some((stdout, mut log)) = output else { return };
-        let mut stdout = BufReader::new(stdout);
+    async fn relay_speech(&self, speech: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
+        let Some(mut speech) = speech.map(BufReader::new) else { return };
         let mut line = Vec::new();
-        while (&mut stdout).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
-            // A full disk must not stop the program's output from being shown.
-            let _ = log.write_all(&line);
+        while (&mut speech).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
+            log.push(&line);
             (self.sink)(Event::Output(self.instance, std::mem::take(&mut line)));
+            while self.setup.unshown.load(Ordering::Relaxed) > UNSHOWN_BYTES && !dead.load(Ordering::Relaxed) {
+                sleep(UNSHOWN_POLL).await;
+            }
         }
     }
 }
 
-/// The file in `logs` that holds all that a node has printed.
-pub fn log_path(logs: &Path, node: NodeId) -> PathBuf {
-    logs.join(format!("node-{node}.log"))
+fn output_pipe() -> io::Result<(pipe::Receiver, io::PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    Ok((pipe::Receiver::from_owned_fd(reader.into())?, writer))
 }
 
-fn open_log(path: &Path) -> io::Result<File> {
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    File::options().create(true).append(true).open(path)
-}
-
-/// The last `bytes` bytes of a file, from `start` on.
-pub fn read_tail(path: &Path, start: u64, bytes: u64) -> io::Result<String> {
-    let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(start.max(file.metadata()?.len().saturating_sub(bytes))))?;
-    let mut tail = Vec::new();
-    file.take(bytes).read_to_end(&mut tail)?;
-    Ok(String::from_utf8_lossy(&tail).into())
+async fn record(output: pipe::Receiver, log: &NodeLog) {
+    let mut output = BufReader::new(output);
+    while let Ok(bytes @ [_, ..]) = output.fill_buf().await {
+        log.push(bytes);
+        let count = bytes.len();
+        output.consume(count);
+    }
 }
 
 fn describe(status: ExitStatus) -> String {

@@ -1,25 +1,19 @@
-//! Starting a node's process so that it can't outlive this one.
+//! A machine's ports for nodes, and starting processes that can't outlive this one.
 
-use std::fs::File;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
-use std::os::fd::OwnedFd;
-use std::process::Stdio;
+use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc;
 
-use command_fds::{CommandFdExt, FdMapping};
-use ledgerline_core::control::{CONTROL_FD, LISTENER_FD, NODE_ENV};
-use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use rustix::process::{Resource, Rlimit, Signal};
 use socket2::{Domain, Socket, Type};
 use tokio::process::{Child, Command};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
-use super::Exec;
-
-/// The descriptor on which a node holds its folder's lock, unawares, until it is dead.
-const LOCK_FD: i32 = LISTENER_FD + 1;
+/// A node takes three times as many descriptors while it starts as afterwards.
+const STARTS_AT_ONCE: usize = 32;
 /// Every other node of a run may dial one node at the same moment.
 const BACKLOG: i32 = 4096;
 
@@ -32,20 +26,12 @@ pub struct Machine {
     ports: Option<RangeInclusive<u16>>,
     next_port: AtomicU32,
     parent: mpsc::Sender<Request>,
-}
-
-/// What a node's process inherits.
-pub(super) struct Inherited {
-    pub control: OwnedFd,
-    pub listener: TcpListener,
-    pub lock: File,
-    pub stdout: Stdio,
-    pub stderr: File,
+    pub(super) starting: Semaphore,
 }
 
 impl Machine {
     /// Nodes will listen on `listen`, on one of `ports` or else any free port, and be dialled at `advertise`.
-    /// Must be called within a Tokio runtime. The kernel kills the nodes when this is dropped.
+    /// Must be called within a Tokio runtime.
     pub fn new(listen: IpAddr, advertise: IpAddr, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
         let (parent, requests) = mpsc::channel::<Request>();
         let runtime = tokio::runtime::Handle::current();
@@ -58,7 +44,14 @@ impl Machine {
                 let _ = reply.send(child);
             }
         })?;
-        Ok(Self { listen, advertise, ports, next_port: AtomicU32::new(0), parent })
+        Ok(Self {
+            listen,
+            advertise,
+            ports,
+            next_port: AtomicU32::new(0),
+            parent,
+            starting: Semaphore::new(STARTS_AT_ONCE),
+        })
     }
 
     /// A stand-in machine, whose nodes only this one can reach.
@@ -97,33 +90,15 @@ impl Machine {
         Ok(socket.into())
     }
 
-    /// Starts `exec` as a node.
-    pub(super) async fn spawn_node(&self, exec: &Exec, inherited: Inherited) -> io::Result<Child> {
-        let mut command = Command::from(exec.command());
-        command.env(NODE_ENV, "1").stdin(Stdio::null()).stdout(inherited.stdout).stderr(inherited.stderr);
-        let descriptors = [
-            (inherited.control, CONTROL_FD),
-            (inherited.listener.into(), LISTENER_FD),
-            (inherited.lock.into(), LOCK_FD),
-        ];
-        command
-            .fd_mappings(descriptors.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd }).into())
-            .map_err(io::Error::other)?;
-        self.spawn(command).await
+    /// Starts `command`, to be killed when this is dropped or this process ends, however it ends.
+    pub async fn spawn(&self, mut command: Command) -> io::Result<Child> {
+        die_with_parent(command.kill_on_drop(true).as_std_mut());
+        self.start(command).await
     }
 
-    /// Starts `command` in a process group of its own, to be killed when this process ends, however it ends.
-    pub async fn spawn(&self, mut command: Command) -> io::Result<Child> {
-        let parent = rustix::process::getpid();
-        command.process_group(0).kill_on_drop(true);
-        // SAFETY: the closure makes two system calls, and neither allocates nor locks.
-        unsafe {
-            command.pre_exec(move || {
-                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-                // The parent may have died before the signal was armed.
-                if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
-            });
-        }
+    /// Starts `command` in a process group of its own.
+    pub(super) async fn start(&self, mut command: Command) -> io::Result<Child> {
+        command.process_group(0);
         let (reply, child) = oneshot::channel();
         let gone = || io::Error::other("the thread that starts processes has ended");
         self.parent.send((command, reply)).map_err(|_| gone())?;
@@ -131,19 +106,24 @@ impl Machine {
     }
 }
 
-/// Kills a child of [`Machine::spawn`] and whatever it has started.
-pub fn kill_group(pid: u32) {
-    if let Some(group) = Pid::from_raw(pid as i32) {
-        // The only failure is that the whole group is dead already.
-        let _ = rustix::process::kill_process_group(group, Signal::KILL);
+/// Has the kernel kill the command's process when the thread that starts it ends.
+pub(super) fn die_with_parent(command: &mut std::process::Command) {
+    let parent = rustix::process::getpid();
+    // SAFETY: the closure makes two system calls, and neither allocates nor locks.
+    unsafe {
+        command.pre_exec(move || {
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            // The parent may have died before the signal was armed.
+            if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
+        });
     }
 }
 
-/// Whether a signal has stopped this child.
+/// Whether a signal has stopped this process.
 pub(super) fn is_stopped(pid: u32) -> bool {
-    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    Pid::from_raw(pid as i32)
-        .is_some_and(|pid| matches!(rustix::process::waitid(WaitId::Pid(pid), options), Ok(Some(_))))
+    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    // The state follows the name, which is in brackets and may hold any byte.
+    stat.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T"))
 }
 
 /// Raises this process's limit on open files, which its nodes inherit, as far as allowed. Returns the limit.

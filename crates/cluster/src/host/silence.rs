@@ -46,8 +46,9 @@ impl Pulse {
         let (mut stopped, mut quiet, unit) = (Duration::ZERO, Duration::ZERO, silence.max(GLANCE * 2));
         loop {
             sleep(GLANCE).await;
-            stopped = if is_stopped(pid) { stopped + GLANCE } else { Duration::ZERO };
-            let is_quiet = !self.heard.swap(false, Ordering::Relaxed) && self.listening.load(Ordering::Relaxed);
+            let is_unheard = !self.heard.swap(false, Ordering::Relaxed);
+            stopped = if is_unheard && is_stopped(pid) { stopped + GLANCE } else { Duration::ZERO };
+            let is_quiet = is_unheard && self.listening.load(Ordering::Relaxed);
             quiet = if is_quiet { quiet + GLANCE } else { Duration::ZERO };
             if stopped > silence {
                 return "was stopped for too long, and was killed";

@@ -1,9 +1,11 @@
 //! One run on this machine: its coordinator and the hosts of its stand-in machines, all in this process.
 
+mod printed;
 mod state;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -19,6 +21,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
+pub use self::printed::Printed;
 use self::state::Identity;
 pub use self::state::{State, status};
 use crate::disk::{self, blocking};
@@ -28,7 +31,7 @@ use crate::plan::{Plan, Size, random};
 
 /// How often the caller is shown the run's state.
 const GLIMPSE: Duration = Duration::from_millis(200);
-/// The launcher holds a socket and a process handle for each node, and a few more while it starts one.
+/// The launcher holds a socket, a pipe and a process handle for each node, and more for those that it is starting.
 const DESCRIPTORS_PER_NODE: u64 = 3;
 
 /// What to run.
@@ -56,7 +59,7 @@ pub enum Notice {
     /// Something that happened to it.
     Log(String),
     /// A line of the program's own output.
-    Output(Vec<u8>),
+    Output(Printed),
 }
 
 /// Takes notices. It must not block.
@@ -111,6 +114,7 @@ struct Launcher {
     published: Option<Report>,
     nodes: u32,
     once: Once,
+    unshown: Arc<AtomicUsize>,
     notify: Notify,
     began: Instant,
 }
@@ -126,6 +130,7 @@ impl Launcher {
         let began = Instant::from_std(request.began);
         let mut coordinator = Coordinator::new(plan.config(&settings), record, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
+        let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
             exec: request.exec,
             pins,
@@ -136,6 +141,7 @@ impl Launcher {
             cores: Cores::of(size.cores, nodes, settings.workers),
             settings,
             silence: request.silence,
+            unshown: unshown.clone(),
         };
         let setup = std::future::ready(Ok(Arc::new(setup))).boxed().shared();
         let (sender, events) = mpsc::unbounded_channel();
@@ -167,6 +173,7 @@ impl Launcher {
             published: None,
             nodes,
             once,
+            unshown,
             notify,
             began,
         })
@@ -290,7 +297,7 @@ impl Launcher {
 
     fn show(&mut self, speaker: Instance, line: Vec<u8>) {
         if self.once.is_new(Some(speaker), &line) {
-            (self.notify)(Notice::Output(line));
+            (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
         }
     }
 
@@ -300,7 +307,7 @@ impl Launcher {
 }
 
 fn reserve_descriptors(nodes: u32) -> Result<(), Ended> {
-    let (limit, needed) = (host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 64);
+    let (limit, needed) = (host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 320);
     if limit < needed {
         let error = format!(
             "{nodes} nodes need {needed} open files, and the hard limit is {limit}: raise it (ulimit -Hn), or use fewer nodes"

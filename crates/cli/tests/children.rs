@@ -1,0 +1,69 @@
+//! The processes that a program starts end with its node, and its output never piles up.
+
+mod support;
+
+use std::fs;
+use std::process::Stdio;
+
+use support::{Family, List, MIB, Scene, signal, size_of_tree, wait_for};
+
+const OPTIONS: &str = "--nodes 3 --save-every 0.1";
+const FREE: u64 = 300;
+
+#[test]
+fn children_end_with_their_node_and_with_a_killed_launcher_whose_run_then_resumes() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
+    let mut run = scene.start(OPTIONS, "./model");
+    let node = run.until_saved(FREE).nodes[1].pid();
+    let children = family.of(node);
+    signal(node, libc::SIGKILL);
+    run.until_recovered(1);
+    family.wait_until_dead(&children);
+
+    signal(run.pid(), libc::SIGKILL);
+    run.wait();
+    family.wait_until_dead(&family.all());
+    scene.release();
+    scene.start(OPTIONS, "./model").wait().right(&list);
+    assert!(family.alive().is_empty());
+}
+
+#[test]
+fn children_end_with_a_sequential_run_however_it_ends() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let family = Family::new(&scene, "model", &scene.braked(&list, 0));
+    let run = scene.start("--sequential", "./model");
+    wait_for("the children", || (family.all().len() == Family::SIZE).then_some(()));
+    signal(run.pid(), libc::SIGKILL);
+    family.wait_until_dead(&family.all());
+    scene.release();
+    scene.run("--sequential", "./model").complete();
+    assert!(family.alive().is_empty());
+}
+
+#[test]
+fn a_flood_of_output_leaves_short_logs_with_both_ends() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 5));
+    let flood = "{ echo first words; yes flood | head -c 50000000; echo; echo last words; } >&2";
+    scene.script("model", &format!("{flood}\nexec {}", scene.braked(&list, 1000)));
+    scene.start(OPTIONS, "./model").wait().exact(&list);
+    assert!(size_of_tree(&scene.path("state")) < 8 * MIB);
+    let log = fs::read_to_string(scene.path("state/ledgerline-state/logs/node-2.log")).unwrap();
+    assert!(log.starts_with("first words\n") && log.ends_with("last words\n") && log.contains("left out"));
+}
+
+#[test]
+fn output_waits_for_a_slow_reader_and_none_is_lost() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 5));
+    let flood = "yes $(printf %09999d 0) | head -c 400000000";
+    scene.script("model", &format!("{flood}\ntouch printed-$$\nexec {}", scene.braked(&list, 1000)));
+    let mut command = scene.command("run --out out --nodes 2 ./model");
+    let mut launcher = command.stdout(Stdio::piped()).spawn().unwrap();
+    // The second node prints to its log alone, so it is not held up.
+    let is_mark = |entry: fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b"printed-");
+    wait_for("one node to print it all", || fs::read_dir(scene.path("")).unwrap().flatten().any(is_mark).then_some(()));
+    assert!(support::peak_resident_bytes(launcher.id()) < 100 * MIB);
+    assert_eq!(std::io::copy(&mut launcher.stdout.take().unwrap(), &mut std::io::sink()).unwrap(), 400_000_000);
+    assert!(launcher.wait().unwrap().success());
+}

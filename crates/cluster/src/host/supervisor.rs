@@ -1,0 +1,206 @@
+//! The process between a host and a program, which ends all that the program has started.
+//!
+//! It is a subreaper, so every descendant stays below it, even one that forks twice or starts its own session. When
+//! the program ends, the host asks, or the host dies, it kills them all. It then ends as the program did. It also holds
+//! the lock of a node's folder, which no descendant ever has.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use command_fds::{CommandFdExt, FdMapping};
+use ledgerline_core::control::{CONTROL_FD, LISTENER_FD};
+use ledgerline_wire::frame;
+use nix::sys::signal::{SigSet, Signal as Awaited};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+};
+use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+use serde::{Deserialize, Serialize};
+
+use super::process::die_with_parent;
+use super::{Exec, Machine};
+
+/// The name under which the command's own executable is a supervisor.
+pub const SUPERVISOR: &str = "node-supervisor";
+/// More than the kernel lets a command line and an environment have.
+const REQUEST_BYTES: usize = 64 << 20;
+/// How long a killed descendant is waited for. One that hangs in the kernel, or is another user's, is left.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// It goes over a socket, so that killing processes by their command line spares the supervisor.
+#[derive(Serialize, Deserialize)]
+struct Request {
+    host: i32,
+    exec: Exec,
+}
+
+/// The program's process id, or the system's error number and message.
+type Reply = Result<u32, (Option<i32>, String)>;
+
+/// What a node's supervisor is given.
+pub(super) struct Descriptors {
+    pub control: OwnedFd,
+    pub listener: OwnedFd,
+    pub lock: OwnedFd,
+}
+
+/// A program under a supervisor. Dropping this kills it and its descendants.
+pub struct Supervised {
+    supervisor: tokio::process::Child,
+    /// The program's own process id.
+    pub pid: u32,
+}
+
+impl Supervised {
+    /// Starts `exec` with this process's standard output and error.
+    pub async fn start(machine: &Machine, exec: Exec) -> io::Result<Self> {
+        Self::start_with(machine, exec, [Stdio::inherit(), Stdio::inherit()], None).await
+    }
+
+    pub(super) async fn start_with(
+        machine: &Machine,
+        exec: Exec,
+        [stdout, stderr]: [Stdio; 2],
+        node: Option<Descriptors>,
+    ) -> io::Result<Self> {
+        let (ours, theirs) = UnixStream::pair()?;
+        send_descriptors(&ours, node)?;
+        ours.set_nonblocking(true)?;
+        let mut ours = tokio::net::UnixStream::from_std(ours)?;
+        // This path works even after an upgrade has replaced the file.
+        let mut command = tokio::process::Command::new("/proc/self/exe");
+        command.arg0(SUPERVISOR).stdin(OwnedFd::from(theirs)).stdout(stdout).stderr(stderr);
+        let mut started = Self { supervisor: machine.start(command).await?, pid: 0 };
+        frame::write_async(&mut ours, &Request { host: rustix::process::getpid().as_raw_pid(), exec }).await?;
+        let reply: Reply = frame::read_async(&mut ours, REQUEST_BYTES).await?;
+        started.pid = reply.map_err(|(code, why)| code.map_or(io::Error::other(why), io::Error::from_raw_os_error))?;
+        Ok(started)
+    }
+
+    /// Waits until the program and its descendants are dead, and says how the program ended.
+    pub async fn wait(&mut self) -> io::Result<ExitStatus> {
+        let was_alive = self.supervisor.id().is_some();
+        let status = self.supervisor.wait().await;
+        // If the supervisor itself was killed, this still reaches the descendants that stayed in the program's group.
+        if let Some(group) = Pid::from_raw(self.pid as i32).filter(|_| was_alive) {
+            let _ = rustix::process::kill_process_group(group, Signal::KILL);
+        }
+        status
+    }
+
+    /// Has the program and its descendants killed.
+    pub fn kill(&self) {
+        if let Some(supervisor) = self.supervisor.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = [Signal::TERM, Signal::CONT].map(|signal| rustix::process::kill_process(supervisor, signal));
+        }
+    }
+}
+
+impl Drop for Supervised {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+fn send_descriptors(to: &UnixStream, node: Option<Descriptors>) -> io::Result<()> {
+    let descriptors = Vec::from_iter(node.iter().flat_map(|it| [&it.control, &it.listener, &it.lock]).map(AsFd::as_fd));
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut message = SendAncillaryBuffer::new(&mut space);
+    message.push(SendAncillaryMessage::ScmRights(&descriptors));
+    rustix::net::sendmsg(to, &[IoSlice::new(&[0])], &mut message, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+fn receive_descriptors(from: &UnixStream) -> io::Result<Option<Descriptors>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut message = RecvAncillaryBuffer::new(&mut space);
+    rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut [0])], &mut message, RecvFlags::CMSG_CLOEXEC)?;
+    let Some(RecvAncillaryMessage::ScmRights(descriptors)) = message.drain().next() else { return Ok(None) };
+    let three = <[OwnedFd; 3]>::try_from(Vec::from_iter(descriptors));
+    Ok(three.ok().map(|[control, listener, lock]| Descriptors { control, listener, lock }))
+}
+
+/// Is the supervisor, in a process that was started under the name [`SUPERVISOR`]. Returns the program's exit code.
+pub fn supervise() -> io::Result<u8> {
+    let awaited = [Awaited::SIGCHLD, Awaited::SIGCONT, Awaited::SIGTERM, Awaited::SIGINT, Awaited::SIGHUP];
+    let awaited = SigSet::from_iter(awaited);
+    awaited.thread_block()?;
+    rustix::thread::set_name(&std::ffi::CString::new(SUPERVISOR)?)?;
+    rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+    // Only this signal also wakes a supervisor that is stopped when its host dies.
+    rustix::process::set_parent_process_death_signal(Some(Signal::CONT))?;
+
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let node = receive_descriptors(&socket)?;
+    let Request { host, exec } = frame::read(&mut &socket, REQUEST_BYTES)?;
+    let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
+    let started = start(exec.command(), sockets.into_iter().flatten());
+    let reply: Reply = started.as_ref().copied().map_err(|error| (error.raw_os_error(), error.to_string()));
+    // A host that can't be told is dead, which the loop finds.
+    let _ = frame::write(&mut &socket, &reply);
+    let Some(program) = started.ok().and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(1) };
+
+    let status = loop {
+        match rustix::process::wait(WaitOptions::NOHANG)? {
+            Some((pid, status)) if pid == program => break status,
+            Some(_) => continue,
+            None => {}
+        }
+        let has_host = || rustix::process::getppid() == Pid::from_raw(host);
+        if !has_host() || !matches!(awaited.wait()?, Awaited::SIGCHLD | Awaited::SIGCONT) {
+            let _ = rustix::process::kill_process(program, Signal::KILL);
+            rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        }
+    };
+    kill_descendants(program);
+    Ok(end_like(status))
+}
+
+fn start(mut command: Command, sockets: impl Iterator<Item = (OwnedFd, i32)>) -> io::Result<u32> {
+    let mappings = sockets.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd });
+    command.stdin(Stdio::null()).process_group(0).fd_mappings(mappings.collect()).map_err(io::Error::other)?;
+    die_with_parent(&mut command);
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(SigSet::empty().thread_set_mask()?)) };
+    Ok(command.spawn()?.id())
+}
+
+/// Kills this process's children until it has none. Each one's death makes its own children this process's.
+fn kill_descendants(program: Pid) {
+    let _ = rustix::process::kill_process_group(program, Signal::KILL);
+    let mut last_death = Instant::now();
+    loop {
+        match rustix::process::wait(WaitOptions::NOHANG) {
+            Ok(Some(_)) => last_death = Instant::now(),
+            Ok(None) if last_death.elapsed() < GRACE => {
+                let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+                for child in children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
+                    let _ = rustix::process::kill_process_group(child, Signal::KILL);
+                    let _ = rustix::process::kill_process(child, Signal::KILL);
+                }
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            _ => return,
+        }
+    }
+}
+
+/// Dies of the signal that killed the program, or else returns its exit code.
+fn end_like(status: WaitStatus) -> u8 {
+    if let Some(signal) = status.terminating_signal() {
+        // The program's core dump is the only one worth having.
+        let _ = rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable);
+        let _ = SigSet::empty().thread_set_mask();
+        // SAFETY: restoring a signal's default action and raising it touch no memory.
+        unsafe {
+            nix::libc::signal(signal, nix::libc::SIG_DFL);
+            nix::libc::raise(signal);
+        }
+    }
+    status.exit_status().map_or(1, |code| code as u8)
+}
