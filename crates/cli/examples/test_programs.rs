@@ -43,6 +43,7 @@ fn main() -> ExitCode {
             ["declared-late"] => declared_late(flow)?,
             ["lone-owner"] => lone_owner(flow)?,
             ["hash-map"] => hash_map(flow),
+            ["hoard", what, rounds] => hoard(flow, what, rounds.parse()?)?,
             ["sum"] => sum(flow)?,
             ["noisy"] => noisy(flow),
             ["output-twice"] => {
@@ -179,7 +180,8 @@ fn sum(flow: &mut Flow) -> Result<()> {
 
 /// Declares tile `tn` on node n only after a read, as a flood does when a river spreads, and then crawls on.
 fn declared_late(flow: &mut Flow) -> Result<()> {
-    let count = flow.tile_with("count", 1, 0, |count: &mut [u64]| count[0] = 4);
+    // It is large enough to be a segment of the log of reads.
+    let count = flow.tile_with("count", 100_000, 0, |count: &mut [u64]| count[0] = 4);
     let count = flow.read(count)?[0];
     for tile in counters(flow, count).into_iter().cycle().take(1_000_000) {
         flow.task("crawl", tile.update(), |_| sleep(Duration::from_millis(20)));
@@ -198,6 +200,28 @@ fn lone_owner(flow: &mut Flow) -> Result<()> {
             sleep(Duration::from_millis(if Path::new("brake").exists() { 20 } else { 0 }));
         });
         assert_eq!(flow.read(count)?[0], 3 * round);
+    }
+    Ok(())
+}
+
+/// Goes through a MiB in each round: in a `read`, an `argument` or a `capture`. It dawdles in its last tenth while
+/// `brake` exists.
+fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
+    const WORDS: usize = 1 << 17;
+    let tile = flow.tile::<u64>("big", WORDS, 0);
+    for round in 1..=rounds {
+        let step = move |big: &mut [u64], values: &[u64]| {
+            big.iter_mut().zip(values).for_each(|(word, value)| *word += value);
+            sleep(Duration::from_millis(if round > rounds / 10 * 9 && Path::new("brake").exists() { 500 } else { 5 }));
+        };
+        let ones = vec![1; WORDS];
+        match what {
+            "argument" => flow.task_with("step", ones, tile.update(), move |ones, big| step(big, &ones)),
+            _ => flow.task("step", tile.update(), move |big| step(big, &ones)),
+        }
+        if what == "read" {
+            assert_eq!(flow.read(tile)?[WORDS - 1], round);
+        }
     }
     Ok(())
 }

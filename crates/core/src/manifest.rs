@@ -11,14 +11,17 @@ pub struct Cut {
     pub walked: Position,
     /// The walk's hash at `walked`, which a restarted walk must meet again.
     pub walk_hash: u64,
+    /// The same without the placement, so equal on any number of nodes. It is absent if `walked` is 0, or comes from a
+    /// save of version 1.
+    pub list_hash: Option<u64>,
     /// The node's own positions up to `walked` that had not started, ascending. The window bounds their number.
     pub pending: Vec<Position>,
     /// How many tasks are in the set.
     pub tasks: u64,
     /// The highest prefix heard from each reader, of any incarnation, ascending by node.
     pub heard: Vec<(NodeId, Position)>,
-    /// The log of the values that `flow.read` has returned.
-    pub reads: Vec<u8>,
+    /// The end of the log of the values that `flow.read` has returned. [`Manifest::log_segments`] come before it.
+    pub log_tail: Vec<u8>,
 }
 
 impl Cut {
@@ -52,7 +55,7 @@ pub struct Manifest {
     pub disks: Vec<NodeId>,
     /// The tasks.
     pub cut: Cut,
-    /// The versions.
+    /// The versions, and then the segments of the log of reads.
     pub entries: Vec<Entry>,
 }
 
@@ -76,6 +79,16 @@ pub struct Ack {
 }
 
 impl Manifest {
+    /// The entries that are tile versions.
+    pub fn versions(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.name.log_segment().is_none())
+    }
+
+    /// The entries that are segments of the log of reads, in order.
+    pub fn log_segments(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.name.log_segment().is_some())
+    }
+
     /// The acknowledgement of this manifest.
     pub fn ack(&self) -> Ack {
         Ack {

@@ -27,6 +27,21 @@ pub struct Name {
     pub tile: TileId,
 }
 
+impl Name {
+    /// No tile has this number, so manifests use it for the log of reads.
+    const LOG: TileId = TileId::MAX;
+
+    /// The name under which a save holds a segment of the log of reads. Segments are numbered from 0.
+    pub fn of_log_segment(index: usize) -> Self {
+        Self { version: index as u64, tile: Self::LOG }
+    }
+
+    /// The number of the segment that this names, if it names no tile version.
+    pub fn log_segment(self) -> Option<u64> {
+        (self.tile == Self::LOG).then_some(self.version)
+    }
+}
+
 /// A save's name. Numbers start at 1, and are never reused within an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SaveId {

@@ -128,6 +128,7 @@ pub(crate) enum Op<K> {
 pub(crate) struct Reached {
     pub position: Position,
     pub hash: u64,
+    pub list_hash: Option<u64>,
     pub tasks: u64,
     pub tiles: u32,
     pub ended: bool,
@@ -482,6 +483,6 @@ impl Walk {
 
     fn publish<K>(&self, batch: &mut Batch<K>) {
         let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
-        batch.reached = Reached { position, hash, tasks, tiles, ended: false };
+        batch.reached = Reached { position, hash, list_hash: Some(self.list_hash), tasks, tiles, ended: false };
     }
 }

@@ -36,6 +36,7 @@ impl Cluster {
                 relay_bytes: RELAY_BYTES as u32,
                 relay_fanout: 4,
                 read_fanout: 32,
+                read_log_memory: 1 << 20,
                 rules: Rules::ALL,
             };
             let (mut walk, mut batch) = (Walk::new(me, nodes, None), Batch::default());

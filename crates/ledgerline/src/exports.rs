@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use foldhash::HashMap;
 use ledgerline_core::walk::Walk;
 use ledgerline_core::{Buffer, Digest, Name, NodeId, TileId};
-use ledgerline_results::{PartWriter, READS_FILE, check_field_name, check_file_name, dump_file};
+use ledgerline_results::{PartWriter, check_field_name, check_file_name, dump_file};
 use serde_json::Value;
 
 use crate::arg::fold_bytes;
@@ -125,8 +125,8 @@ impl Exports {
         Ok(())
     }
 
-    /// Writes what belongs to no tile. `reads` is the log of `flow.read`, with which `verify` retraces the walk.
-    pub fn deliver_rest(&self, part: &PartWriter, reads: &[u8]) -> Result<()> {
+    /// Writes what belongs to no tile.
+    pub fn deliver_rest(&self, part: &PartWriter) -> Result<()> {
         if self.node != 0 {
             return Ok(());
         }
@@ -135,9 +135,6 @@ impl Exports {
         }
         for (key, value) in &self.fields {
             part.field(key, value.clone())?;
-        }
-        if !reads.is_empty() {
-            part.piece(READS_FILE, 0, reads)?;
         }
         Ok(())
     }

@@ -35,6 +35,7 @@ pub mod plan;
 pub mod raw;
 mod reduce;
 mod sequential;
+mod spool;
 mod tiling;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

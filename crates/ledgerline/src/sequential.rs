@@ -1,11 +1,14 @@
 //! The reference: one thread runs each task as the program adds it. It shares nothing with the engine.
 
 use std::env;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use ledgerline_core::engine::log_read;
 use ledgerline_core::job::{Job, Operand, Outputs, Writer};
 use ledgerline_core::walk::{Batch, Step, Walk};
@@ -15,6 +18,7 @@ use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
+use crate::spool::Spool;
 use crate::{Error, Result};
 
 /// Names the folder for a sequential run's results.
@@ -40,7 +44,8 @@ pub(crate) struct Sequential {
     dump: bool,
     names: Vec<String>,
     values: Values,
-    reads: Vec<u8>,
+    /// The log of reads, with which `verify` retraces the walk.
+    reads: Option<Spool>,
     /// The walk needs somewhere to put what an engine would be told.
     unused: Batch<()>,
     opened: Instant,
@@ -63,7 +68,7 @@ impl Sequential {
             dump: false,
             names: Vec::new(),
             values: Values::Computed { tiles: Vec::new(), runner: Runner::new(DEFAULT_AUDIT) },
-            reads: Vec::new(),
+            reads: None,
             unused: Batch::default(),
             opened: Instant::now(),
             first_task: None,
@@ -173,16 +178,23 @@ impl Backend for Sequential {
         let place = walk.read(tile, &mut self.unused)?;
         self.unused.clear();
         match &mut self.values {
-            Values::Computed { tiles, .. } => log_read(&mut self.reads, value(tiles, walk, tile)),
-            Values::Dry { earlier, .. } if self.reads.is_empty() => {
-                let log = earlier.join(READS_FILE);
-                self.reads = std::fs::read(&log).with_context(|| format!("can't read {}", log.display()))?;
+            Values::Computed { tiles, .. } => {
+                let (value, mut record) = (value(tiles, walk, tile), Vec::new());
+                log_read(&mut record, value);
+                let log = self.reads.get_or_insert_with(|| Spool::new(self.folder.as_ref().map(Folder::staging)));
+                log.append(&record).context("can't keep the log of reads")?;
+                Ok(value.bytes().to_vec())
             }
-            Values::Dry { .. } => {}
+            Values::Dry { earlier, .. } => {
+                let (log, mut value) = (earlier.join(READS_FILE), vec![0; place.len()]);
+                match File::open(&log).and_then(|file| file.read_exact_at(&mut value, place.start as u64)) {
+                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                        bail!("the program reads more values than the run that is being checked")
+                    }
+                    read => read.map(|()| value).with_context(|| format!("can't read {}", log.display())),
+                }
+            }
         }
-        let value =
-            self.reads.get(place).context("the program reads more values than the run that is being checked")?;
-        Ok(value.to_vec())
     }
 
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
@@ -206,7 +218,8 @@ impl Backend for Sequential {
                 }
             }
         }
-        exports.deliver_rest(&part, &self.reads)?;
+        exports.deliver_rest(&part)?;
+        self.reads.take().map_or(Ok(()), |log| log.deliver(&part, READS_FILE))?;
         part.finish()?;
         folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
         Ok(())

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_coordinator::{Cause, Outcome, Record};
 use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
-use ledgerline_core::{Buffer, Name, NodeId, Position, Rules, SaveId};
+use ledgerline_core::{Buffer, Digest, Name, NodeId, Position, Rules, SaveId};
 use ledgerline_store::{Caller, MemFs, Store};
 
 use crate::agent::Folder;
@@ -95,13 +95,19 @@ fn check_reads(program: &Program, manifest: &Manifest) -> Result<(), String> {
         let value = &program.versions[&step.inputs[0]];
         log_read(&mut log, &Buffer::copy_of(&value.bytes, value.stamp));
     }
-    if log == manifest.cut.reads { Ok(()) } else { Err(format!("has a wrong log of node {}'s reads", manifest.node)) }
+    let mut rest = &log[..];
+    let is_next = |segment: &Entry| rest.split_off(..segment.bytes as usize).map(Digest::of) == segment.digest;
+    if manifest.log_segments().all(is_next) && rest == manifest.cut.log_tail {
+        Ok(())
+    } else {
+        Err(format!("has a wrong log of node {}'s reads", manifest.node))
+    }
 }
 
 /// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
 fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize) -> Result<(), String> {
     let held: BTreeMap<Name, &Entry> =
-        manifests.iter().flat_map(|manifest| &manifest.entries).map(|entry| (entry.name, entry)).collect();
+        manifests.iter().flat_map(|manifest| manifest.versions()).map(|entry| (entry.name, entry)).collect();
     for (name, entry) in &held {
         let right = &program.versions[name];
         if entry.stamp != right.stamp || entry.digest.is_some_and(|digest| digest != right.digest) {

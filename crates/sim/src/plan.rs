@@ -48,6 +48,7 @@ impl Plan {
             relay_bytes: dice.pick(&[1, 16, u32::MAX]),
             relay_fanout: dice.pick(&[1, 1, 2]),
             read_fanout: [1, 2, 32][program.steps.len() % 3],
+            read_log_memory: [0, 800, AMPLE as usize][program.tiles.len() % 3],
             rules,
         };
         let interval = Duration::from_millis(dice.pick(&[0, 20, 60, 60, 200, 200]));

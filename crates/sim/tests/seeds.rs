@@ -17,6 +17,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "versions gone",
         "versions relayed",
         "versions spilled",
+        "log segments loaded",
         "wants withdrawn",
         "losses during a replay",
         "zombies refused",

@@ -67,6 +67,8 @@ pub enum Request {
     OwnManifest(SaveId),
     /// In place of `Seal`: make durable whatever it has of the save, whole or not. The answer is [`Response::Done`].
     Keep,
+    /// Like `Read`, from the answering node's own saves.
+    OwnRead(Vec<Piece>),
 }
 
 /// The answer to a [`Request`].

@@ -18,7 +18,7 @@ use ledgerline_core::{Buffer, NodeId, Rules, SaveId};
 use ledgerline_wire::node::{Hello, Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 
-use crate::borrowing::Borrowing;
+use crate::borrowing::{BorrowedLog, Borrowing};
 use crate::{Action, Caller, Copying, Duties, Exchange, Item, Job, RealFs, RestoreError, Restoring, Store, Writing};
 use lane::{Lane, spawn};
 use link::Links;
@@ -191,9 +191,14 @@ impl Keeper {
     }
 
     /// The values that `flow.read` had returned by `save`, as far as some other nodes know them.
-    pub fn borrow_reads(&self, save: SaveId) -> Vec<u8> {
+    pub fn borrow_reads(&self, save: SaveId) -> Option<BorrowedLog> {
         let others = self.0.state.lock().peers.keys().copied().filter(|&node| node != self.0.store.me.node).collect();
         self.ask(Borrowing::new(save, others))
+    }
+
+    /// The bytes at `place` in another node's log, if they can be had.
+    pub fn borrowed_value(&self, log: &mut BorrowedLog, place: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        log.get(place, |fetching| self.ask(fetching)).map(<[u8]>::to_vec)
     }
 
     fn fetch(&self, save: SaveId, holders: &[NodeId]) -> Result<Arc<Manifest>, RestoreError> {

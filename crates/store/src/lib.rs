@@ -30,6 +30,7 @@ mod store;
 mod writer;
 mod writing;
 
+pub use borrowing::BorrowedLog;
 pub use copying::Copying;
 pub use draft::{Draft, Item};
 pub use duties::{Action, Duties, Job};

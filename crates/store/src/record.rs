@@ -1,5 +1,7 @@
 //! The names of a disk's files, and the format of a manifest file.
 
+mod version_1;
+
 use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
@@ -13,7 +15,7 @@ use crate::space::Extents;
 
 const MAGIC: &[u8; 8] = b"LLSAVE\r\n";
 /// The version of the manifest file, and of the tiles file that it describes.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// No file is this long, and sums of offsets below it can't overflow.
 const MAX_OFFSET: u64 = 1 << 60;
 
@@ -80,10 +82,12 @@ impl Record {
             .filter(|(checked, checksum)| Digest::of(checked).0 == **checksum)
             .and_then(|(checked, _)| checked.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(Unreadable::Damaged)?;
-        match u32::from_le_bytes(*version) {
-            VERSION => postcard::from_bytes(body).ok().filter(Self::is_sound).ok_or(Unreadable::Damaged),
-            other => Err(Unreadable::Version(other)),
-        }
+        let record = match u32::from_le_bytes(*version) {
+            VERSION => postcard::from_bytes(body).ok(),
+            1 => version_1::decode(body),
+            other => return Err(Unreadable::Version(other)),
+        };
+        record.filter(Self::is_sound).ok_or(Unreadable::Damaged)
     }
 
     fn is_sound(&self) -> bool {
@@ -146,7 +150,7 @@ mod tests {
 
         #[test]
         fn another_version_is_not_taken_for_damage(record in record()) {
-            prop_assert_eq!(Record::decode(&forge(&record, |file| file[8] = 2)), Err(Unreadable::Version(2)));
+            prop_assert_eq!(Record::decode(&forge(&record, |file| file[8] = 3)), Err(Unreadable::Version(3)));
         }
 
         #[test]

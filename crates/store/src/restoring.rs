@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ledgerline_core::manifest::Manifest;
+use ledgerline_core::manifest::{Entry, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 
 use crate::exchange::{Chunks, WINDOW};
@@ -91,9 +91,11 @@ impl Restoring {
         let manifest = self.manifest.take().ok_or(RestoreError::Missing { tiles: None, all_answered })?;
         if !self.lacking.is_empty() {
             let lacking: BTreeSet<_> = self.lacking.iter().collect();
-            let lost = manifest.entries.iter().filter(|entry| Key::of(entry).is_some_and(|key| lacking.contains(&key)));
-            let tiles: BTreeSet<_> = lost.map(|entry| entry.name.tile).collect();
-            return Err(RestoreError::Missing { tiles: Some(tiles.into_iter().collect()), all_answered });
+            let is_lost = |entry: &&Entry| Key::of(entry).is_some_and(|key| lacking.contains(&key));
+            let tiles: BTreeSet<_> = manifest.versions().filter(is_lost).map(|entry| entry.name.tile).collect();
+            // Without its log of reads the node can't walk, so all its tiles are out of reach.
+            let tiles = (!manifest.log_segments().any(|entry| is_lost(&entry))).then(|| tiles.into_iter().collect());
+            return Err(RestoreError::Missing { tiles, all_answered });
         }
         if self.draft.is_on_file(&manifest) {
             // The process that filed it may have died just before this last step.

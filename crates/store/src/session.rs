@@ -40,6 +40,10 @@ impl Store {
                 let data = read_chunk(&shelf, &mut pieces)?;
                 Response::Data(pieces, data)
             }
+            Request::OwnRead(mut pieces) => {
+                let data = read_chunk(&self.shelf(self.me.node), &mut pieces)?;
+                Response::Data(pieces, data)
+            }
             Request::Offer(manifest) => {
                 session.offered = None;
                 if manifest.node != caller.node || !is_plausible(&manifest) {

@@ -8,7 +8,7 @@ use crate::control::Start;
 use crate::manifest::{Cut, Entry, Manifest};
 use crate::{Buffer, Name, NodeId, Position, Rule};
 
-/// One version of a save.
+/// One version of a save, or one segment of its log of reads.
 #[derive(Debug)]
 pub struct Item<S> {
     /// Which version.
@@ -39,10 +39,12 @@ struct Open {
     /// Its versions, all pinned, and whether their bytes are needed.
     versions: Vec<(Key, bool)>,
     unwritten: usize,
+    /// How many segments its log of reads has.
+    log_segments: usize,
 }
 
 pub(super) struct Cuts {
-    /// The cut that this incarnation started from, less its log of reads.
+    /// The cut that this incarnation started from, less the tail of its log of reads.
     pub restored: Cut,
     /// The number of the newest cut.
     pub newest: u64,
@@ -52,8 +54,10 @@ pub(super) struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(restored: Cut, announced: u64) -> Self {
-        Self { restored: Cut { reads: Vec::new(), ..restored }, newest: announced, open: None, uncommitted: Vec::new() }
+    pub fn new(restored: &Cut, announced: u64) -> Self {
+        let (pending, heard) = (restored.pending.clone(), restored.heard.clone());
+        let restored = Cut { pending, heard, log_tail: Vec::new(), ..*restored };
+        Self { restored, newest: announced, open: None, uncommitted: Vec::new() }
     }
 }
 
@@ -79,10 +83,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             engine.reads.forgotten = start.walked;
             return Ok(engine);
         };
-        let mut engine = Self::after(config, manifest.cut.clone(), start.announced);
+        let mut engine = Self::after(config, &manifest.cut, start.announced);
+        for segment in manifest.log_segments() {
+            engine.reads.log.restore(segment.bytes as usize, spill(&*load(segment)?)?);
+        }
+        engine.restore_log_tail(&manifest.cut.log_tail);
         // One tile's room stays free, for those that pass through memory on their way to the spill file.
-        let passing = manifest.entries.iter().map(|entry| u64::from(entry.bytes)).max().unwrap_or(0);
-        for entry in &manifest.entries {
+        let passing = manifest.versions().map(|entry| u64::from(entry.bytes)).max().unwrap_or(0);
+        for entry in manifest.versions() {
             let content = match entry.digest.map(|_| load(entry)).transpose()? {
                 None => Content::Stamp,
                 Some(buffer) if engine.has_room(u64::from(entry.bytes) + passing) => Content::Memory(buffer),
@@ -127,7 +135,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
         let mut keys = self.versions.select(|version| self.is_in_cut(version));
         keys.sort_by_cached_key(|&key| self.versions[key].successor.map_or(u64::MAX, |task| self.tasks[task].position));
-        let mut open = Open { number, cut, versions: Vec::with_capacity(keys.len()), unwritten: 0 };
+        let log_segments = self.reads.log.segments();
+        let mut open = Open { number, cut, versions: Vec::with_capacity(keys.len()), unwritten: 0, log_segments };
         for key in keys {
             let version = &mut self.versions[key];
             version.pins += 1;
@@ -162,10 +171,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let mut cut = Cut {
             walked: self.reached.position,
             walk_hash: self.reached.hash,
+            list_hash: self.reached.list_hash,
             pending: self.tasks.unstarted().map(|task| task.position).collect(),
             tasks: restored.tasks + self.schedule.started,
             heard: self.keeping.heard(),
-            reads: self.reads.log.clone(),
+            log_tail: self.reads.log.tail.clone(),
         };
         // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.
         if !rules.on(Rule::CutStartedTasks) {
@@ -176,7 +186,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         // Rule 9: what the walk has yet to reach again stays as the restored save had it.
         if restored.walked > cut.walked && rules.on(Rule::CutIncludesRestored) {
             cut.pending.extend(restored.pending.iter().filter(|&&position| position > cut.walked));
-            (cut.walked, cut.walk_hash) = (restored.walked, restored.walk_hash);
+            (cut.walked, cut.walk_hash, cut.list_hash) = (restored.walked, restored.walk_hash, restored.list_hash);
         }
         cut
     }
@@ -193,10 +203,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn close_cut(&mut self) {
-        let Some(Open { number, cut, versions, .. }) = self.cuts.open.take_if(|open| open.unwritten == 0) else {
+        let Some(Open { number, cut, versions, log_segments, .. }) = self.cuts.open.take_if(|open| open.unwritten == 0)
+        else {
             return;
         };
-        let items = versions.into_iter().map(|(key, with_bytes)| self.item(key, with_bytes)).collect();
+        let mut items: Vec<_> = versions.into_iter().map(|(key, with_bytes)| self.item(key, with_bytes)).collect();
+        items.extend((0..log_segments).map(|index| (self.reads.log.item(index), None)));
         self.actions.push_back(Action::Save { number, cut, items });
     }
 

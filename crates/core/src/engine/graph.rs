@@ -45,6 +45,16 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.open_work() < self.config.window - self.config.window / 4
     }
 
+    /// Changes [`Config::window`](super::Config::window), to at least 1. Any size is safe at any time.
+    pub fn set_window(&mut self, window: usize) {
+        self.config.window = window.max(1);
+    }
+
+    /// How many of this node's tasks have been taken in and have not finished.
+    pub fn unfinished_tasks(&self) -> usize {
+        self.tasks.len()
+    }
+
     /// Asks for one of this node's final versions, which comes back as [`Work::Collect`](super::Work::Collect).
     pub fn collect(&mut self, name: Name) {
         match self.versions.find(name).filter(|&key| self.versions[key].has_bytes()) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::records::{Backing, Key, Version};
-use super::{Action, Engine, Pin};
+use super::{Action, Engine, Pin, Pinned};
 use crate::Buffer;
 use crate::walk::Lane;
 
@@ -63,7 +63,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// An [`Action::Spill`] is done.
     pub fn spilled(&mut self, pin: Pin, place: S) {
-        let key = self.take_back(pin);
+        let key = match self.take_back(pin) {
+            Pinned::Version(key) => key,
+            Pinned::LogSegment(index) => return self.log_segment_spilled(index, place),
+        };
         let version = &mut self.versions[key];
         self.memory.spilling -= version.size();
         version.backing = Backing::Spilled(place);
@@ -76,8 +79,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// An [`Action::Load`] is done.
     pub fn loaded(&mut self, pin: Pin, buffer: Arc<Buffer>) {
-        let key = self.take_back(pin);
-        self.finish_load(key, buffer);
+        match self.take_back(pin) {
+            Pinned::Version(key) => self.finish_load(key, buffer),
+            Pinned::LogSegment(index) => self.log_segment_loaded(index, buffer),
+        }
         self.reserve();
     }
 

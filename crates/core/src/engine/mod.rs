@@ -12,6 +12,7 @@ mod cuts;
 mod graph;
 mod keeping;
 mod memory;
+mod read_log;
 mod reads;
 mod records;
 mod schedule;
@@ -21,8 +22,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use cuts::{Content, Item};
-pub use reads::log_read;
-pub(crate) use reads::place_in_log;
+pub use read_log::log_read;
+pub(crate) use read_log::place_in_log;
 use records::{Key, Tasks, Versions};
 pub use schedule::{Ticket, Work};
 pub use transfers::{Message, Route};
@@ -55,6 +56,8 @@ pub struct Config {
     pub relay_fanout: usize,
     /// How many nodes one node sends the value of a `flow.read` to.
     pub read_fanout: usize,
+    /// How much of the log of reads stays in memory. The rest is in the spill file.
+    pub read_log_memory: usize,
     /// The rules in force.
     pub rules: Rules,
 }
@@ -62,7 +65,20 @@ pub struct Config {
 /// Keeps a version in memory while the driver uses its buffer. Drop the buffer, then hand the pin back.
 #[derive(Debug)]
 #[must_use]
-pub struct Pin(Key);
+pub struct Pin(Pinned);
+
+#[derive(Debug)]
+enum Pinned {
+    Version(Key),
+    LogSegment(usize),
+}
+
+impl Pin {
+    /// Whether its buffer is a version, and so counts against the memory bound, or else part of the log of reads.
+    pub fn is_version(&self) -> bool {
+        matches!(self.0, Pinned::Version(_))
+    }
+}
 
 /// Something for the driver to do, other than run a kernel or send a message.
 #[derive(Debug)]
@@ -122,7 +138,7 @@ pub struct Engine<K, S> {
     transfers: transfers::Transfers,
     keeping: keeping::Keeping,
     cuts: cuts::Cuts,
-    reads: reads::Reads,
+    reads: reads::Reads<S>,
     /// How many [`Pin`]s the driver holds.
     lent: usize,
     actions: VecDeque<Action<K, S>>,
@@ -133,10 +149,10 @@ pub struct Engine<K, S> {
 impl<K: Clone, S: Clone> Engine<K, S> {
     /// An engine that starts from nothing. It takes no cut for saves up to `announced`.
     pub fn new(config: Config, announced: u64) -> Self {
-        Self::after(config, Cut::default(), announced)
+        Self::after(config, &Cut::default(), announced)
     }
 
-    fn after(config: Config, restored: Cut, announced: u64) -> Self {
+    fn after(config: Config, restored: &Cut, announced: u64) -> Self {
         Self {
             reached: Reached::default(),
             versions: Versions::default(),
@@ -145,7 +161,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             memory: memory::Memory::default(),
             transfers: transfers::Transfers::new(config.nodes),
             keeping: keeping::Keeping::new(&config, &restored.heard),
-            reads: reads::Reads::new(restored.reads.clone()),
+            reads: reads::Reads::default(),
             cuts: cuts::Cuts::new(restored, announced),
             lent: 0,
             actions: VecDeque::new(),
@@ -161,8 +177,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Takes back the pin of a version that has been sent, or saved, or given up on.
     pub fn release(&mut self, pin: Pin) {
-        let key = self.take_back(pin);
-        self.unpin(key);
+        if let Pinned::Version(key) = self.take_back(pin) {
+            self.unpin(key);
+        }
         self.reserve();
     }
 
@@ -219,10 +236,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     fn lend(&mut self, key: Key) -> Pin {
         self.versions[key].pins += 1;
         self.lent += 1;
-        Pin(key)
+        Pin(Pinned::Version(key))
     }
 
-    fn take_back(&mut self, pin: Pin) -> Key {
+    fn take_back(&mut self, pin: Pin) -> Pinned {
         self.lent -= 1;
         pin.0
     }

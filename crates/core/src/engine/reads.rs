@@ -1,66 +1,37 @@
-//! The log of `flow.read`'s values, and the tree along which each value reaches every node.
+//! The tree along which the value of each `flow.read` reaches every node.
 //!
 //! The owner owes a value only to its children in the tree. Every other node gets it from its parent's log, which is
 //! never dropped, so the owner needs neither its want nor its progress.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use super::read_log::{ReadLog, place_in_log};
 use super::records::Kind;
 use super::{Engine, Message};
 use crate::walk::Use;
 use crate::{Buffer, Name, NodeId, Position, Rule};
 
-/// In the log, each value follows its stamp and its size.
-const HEADER: usize = 12;
-
-/// Adds a value to a log of reads.
-pub fn log_read(log: &mut Vec<u8>, value: &Buffer) {
-    log.extend(value.stamp().to_le_bytes());
-    log.extend((value.bytes().len() as u32).to_le_bytes());
-    log.extend(value.bytes());
-}
-
-/// Where a value of `bytes` lies, if it is added to a log that is `length` long.
-pub(crate) fn place_in_log(length: usize, bytes: usize) -> Range<usize> {
-    length + HEADER..length + HEADER + bytes
-}
-
-fn logged(log: &[u8], offset: u64) -> Option<Buffer> {
-    let (stamp, rest) = log.get(offset as usize..)?.split_first_chunk()?;
-    let (bytes, rest) = rest.split_first_chunk()?;
-    Some(Buffer::copy_of(rest.get(..u32::from_le_bytes(*bytes) as usize)?, u64::from_le_bytes(*stamp)))
-}
-
-#[derive(Default)]
-pub(super) struct Reads {
-    pub log: Vec<u8>,
-    /// How long the log is once all walked reads are in it.
-    walked: usize,
+pub(super) struct Reads<S> {
+    pub log: ReadLog<S>,
     /// How far the node had walked in a save that held none of its tasks, if it starts without that save. Owners may
     /// have let go of the values that it had read, so it gets those from their logs.
     pub forgotten: Position,
-    /// Children's wants of values that are not in the log yet, each with its offset.
+    /// Children's wants of values that are not logged yet, or not in memory, each with its offset.
     pub wanted: Vec<(Name, NodeId, u64)>,
 }
 
-impl Reads {
-    pub fn new(log: Vec<u8>) -> Self {
-        Self { log, ..Self::default() }
+impl<S> Default for Reads<S> {
+    fn default() -> Self {
+        Self { log: ReadLog::default(), forgotten: 0, wanted: Vec::new() }
     }
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
-    /// The log of the values that `flow.read` has returned so far. [`Walk::read`](crate::walk::Walk::read) says
-    /// where each is.
-    pub fn reads(&self) -> &[u8] {
-        &self.reads.log
-    }
-
     /// Takes in a read, which is `logged` if the restored save includes it.
     pub(super) fn read(&mut self, position: Position, input: Use, logged: bool) {
-        let offset = self.reads.walked as u64;
-        self.reads.walked = place_in_log(self.reads.walked, input.bytes as usize).end;
+        let offset = self.reads.log.walked.end;
+        self.reads.log.walked = offset..place_in_log(offset, input.bytes as usize).end;
+        self.load_from_log(offset);
         // The tree is a heap over the nodes, numbered on from the owner.
         let (nodes, fanout, owner) =
             (usize::from(self.config.nodes), self.config.read_fanout, usize::from(input.owner));
@@ -74,7 +45,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             let key = self.copy_of(&input);
             let copy = &mut self.versions[key];
             if copy.needs == 0 && !logged {
-                copy.in_log_of = Some((at((rank - 1) / fanout), offset));
+                copy.in_log_of = Some((at((rank - 1) / fanout), offset as u64));
             }
             (key, copy.owed_until)
         });
@@ -86,16 +57,25 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Adds a read's value to the log, and passes it on.
     pub(super) fn finish_read(&mut self, value: &Buffer) {
-        log_read(&mut self.reads.log, value);
+        self.append_to_log(value);
+        self.answer_wants_from_log();
+    }
+
+    pub(super) fn answer_wants_from_log(&mut self) {
         for (name, child, offset) in std::mem::take(&mut self.reads.wanted) {
             self.wanted_from_log(name, child, offset);
         }
     }
 
     pub(super) fn wanted_from_log(&mut self, name: Name, child: NodeId, offset: u64) {
-        match logged(&self.reads.log, offset) {
-            Some(value) => self.transfers.say(child, Message::Have(name, Arc::new(value))),
-            None => self.reads.wanted.push((name, child, offset)),
+        match self.reads.log.value(offset as usize) {
+            Some((stamp, bytes)) => {
+                self.transfers.say(child, Message::Have(name, Arc::new(Buffer::copy_of(bytes, stamp))));
+            }
+            None => {
+                self.reads.wanted.push((name, child, offset));
+                self.load_from_log(offset as usize);
+            }
         }
     }
 }

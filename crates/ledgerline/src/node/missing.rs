@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_core::TileId;
 use ledgerline_core::control::{Report, Start};
 use ledgerline_core::walk::{Batch, Step, Walk};
-use ledgerline_store::RestoreError;
+use ledgerline_store::{BorrowedLog, RestoreError};
 
 use super::{Node, Wait};
 use crate::backend::{Backend, Shape};
@@ -20,7 +20,7 @@ pub(super) struct RollCall {
     start: Start,
     unused: Batch<()>,
     /// Other nodes' log of reads, without which the walk could not get to tiles that are declared after a read.
-    reads: Option<Vec<u8>>,
+    reads: Option<BorrowedLog>,
 }
 
 impl RollCall {
@@ -90,9 +90,10 @@ impl Backend for RollCall {
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
         self.stop_if_past_save(walk);
         let place = walk.read(tile, &mut self.unused)?;
-        let borrow = || self.start.save.map(|save| self.node.keeper.borrow_reads(save)).unwrap_or_default();
-        match self.reads.get_or_insert_with(borrow).get(place) {
-            Some(value) => Ok(value.to_vec()),
+        let keeper = &self.node.keeper;
+        self.reads = self.reads.take().or_else(|| keeper.borrow_reads(self.start.save?));
+        match self.reads.as_mut().and_then(|log| keeper.borrowed_value(log, place)) {
+            Some(value) => Ok(value),
             None => self.keep_trying(),
         }
     }

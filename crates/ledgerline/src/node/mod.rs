@@ -17,6 +17,7 @@ mod pump;
 mod start;
 mod trace;
 mod walker;
+mod window;
 mod worker;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -110,8 +111,8 @@ enum Wait {
     Window,
     /// A worker has taken in the batch, or the walker had better do it.
     Taken,
-    /// The log of reads is this long.
-    Reads(usize),
+    /// The value of the last `flow.read`.
+    Read,
     /// The tasks and recipes of the program's call have run, and the window has room for more.
     Call,
     Computed,
@@ -141,7 +142,7 @@ impl State {
             Wait::Go => self.go,
             Wait::Drained => self.engine.is_drained(),
             Wait::Window => self.engine.window_has_room(),
-            Wait::Reads(bytes) => self.engine.reads().len() >= bytes,
+            Wait::Read => self.engine.value_read().is_some(),
             Wait::Call => self.engine.call_is_done() && !self.engine.window_is_full(),
             Wait::Computed => self.engine.is_computed(),
             Wait::Taken => !(self.batch_offered && self.has_short_tasks(PLENTY_READY)),

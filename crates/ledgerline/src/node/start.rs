@@ -22,9 +22,6 @@ use super::{Engine, Node, SMALL_STACK, State, Wait, crash, disk, pump, trace, wo
 use crate::Flow;
 use crate::backend::Backend;
 
-/// Large enough for the walk to pass a copy's overwrite before the copy is used, in lists with thousands of tiles
-/// on each node. Until it has, the copy must be kept.
-const WINDOW: usize = 16_384;
 /// Enough to keep a producer of 2 MiB tiles well ahead of its readers.
 const COPY_BUDGET: u64 = 32 << 20;
 /// A smaller version takes less time to send than the extra hop adds.
@@ -32,6 +29,8 @@ const RELAY_BYTES: u32 = 256 << 10;
 const RELAY_FANOUT: usize = 4;
 /// Values read are small and the walk waits for them, so the tree is flat: two hops reach 1,000 nodes.
 const READ_FANOUT: usize = 32;
+/// Enough for a few of the largest values, so that a child that lags a little is served from memory.
+const READ_LOG_MEMORY: usize = 4 << 20;
 
 /// Joins the run whose agent started this process, if one did.
 pub(crate) fn join() -> Option<Flow> {
@@ -71,7 +70,7 @@ fn config(launch: &Launch) -> Config {
     Config {
         me: launch.node,
         nodes: launch.nodes,
-        window: WINDOW,
+        window: super::window::WIDEST,
         receive_buffer: settings.receive_buffer,
         memory: settings.memory,
         copy_budget: COPY_BUDGET,
@@ -79,6 +78,7 @@ fn config(launch: &Launch) -> Config {
         relay_bytes: RELAY_BYTES,
         relay_fanout: RELAY_FANOUT,
         read_fanout: READ_FANOUT,
+        read_log_memory: READ_LOG_MEMORY,
         rules: Rules::ALL,
     }
 }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use ledgerline_core::TileId;
 use ledgerline_core::control::{Mark, PART_FILE, Report};
+use ledgerline_core::engine::Content;
 use ledgerline_core::walk::{Batch, Lane, Step, Walk};
-use ledgerline_results::{PartWriter, trace_share};
+use ledgerline_results::{PartWriter, READS_FILE, trace_share};
 use parking_lot::MutexGuard;
 
+use super::window::{Verdict, Window};
 use super::worker::Hand;
 use super::{Node, SAME_CALLS, Wait, trace};
 use crate::backend::{Backend, Shape, WaitWrapper};
@@ -31,11 +33,12 @@ pub(super) struct Walker {
     has_share: bool,
     /// Made when the first call does.
     hand: Option<Hand>,
+    window: Window,
 }
 
 impl Walker {
     pub fn new(node: &'static Node, wait_for_go: bool) -> Self {
-        Self { node, wait_for_go, lane: Lane::Workers, has_share: false, hand: None }
+        Self { node, wait_for_go, lane: Lane::Workers, has_share: false, hand: None, window: Window::new() }
     }
 
     /// Waits, and meanwhile runs this node's share of the call.
@@ -59,6 +62,7 @@ impl Walker {
             self.wait_for(Wait::Drained);
             node.agent.report(Report::Ready);
             node.wait_for(Wait::Go);
+            self.window = Window::new();
         }
     }
 
@@ -67,7 +71,7 @@ impl Walker {
     /// While the workers have plenty of short tasks, one of them takes it in just before it is needed. Its records
     /// are then made in that core's cache, and are still there when they are used.
     fn gather(&mut self, batch: MutexGuard<Batch<Kernel>>) {
-        let (node, full) = (self.node, batch.len() >= BATCH);
+        let (node, full) = (self.node, batch.len() >= BATCH.min(self.window.size()));
         drop(batch);
         if !full {
             return node.pump.remind();
@@ -95,6 +99,20 @@ impl Walker {
         }
     }
 
+    /// Waits for all of this node's tasks, and sizes the window by the memory that they held.
+    #[cold]
+    fn drain(&mut self) {
+        let batch = self.node.batch.lock();
+        let tasks = {
+            let engine = &mut self.node.lock().engine;
+            engine.set_window(1);
+            batch.len() + engine.unfinished_tasks()
+        };
+        self.hand_over(batch, None);
+        self.window.drained(tasks);
+        self.node.lock().engine.set_window(self.window.size());
+    }
+
     fn deliver(&self, walk: &Walk, exports: &Exports) -> Result<()> {
         let (node, launch) = (self.node, &self.node.launch);
         let part = PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?;
@@ -102,9 +120,19 @@ impl Walker {
         let own: Vec<TileId> = node.names.read().iter().map(|&(tile, _)| tile).collect();
         let reads = node.update(|state| {
             own.into_iter().for_each(|tile| state.engine.collect(walk.current(tile)));
-            state.engine.reads().to_vec()
+            if launch.node == 0 { state.engine.read_log() } else { Vec::new() }
         });
-        exports.deliver_rest(part, &reads)?;
+        exports.deliver_rest(part)?;
+        let mut offset = 0;
+        for piece in reads {
+            let piece = match piece {
+                Content::Memory(buffer) => buffer,
+                Content::Spilled(place) => node.disk.spill.get(&place)?.into(),
+                Content::Stamp => continue,
+            };
+            part.piece(READS_FILE, offset, piece.bytes())?;
+            offset += piece.bytes().len() as u64;
+        }
         if let Some(trace) = &node.trace {
             part.piece(&trace_share(launch.node), 0, trace.to_json(launch.node).as_bytes())?;
         }
@@ -144,6 +172,11 @@ impl Backend for Walker {
             kernel()
         })?;
         self.gather(batch);
+        match self.window.check() {
+            Verdict::Keep => {}
+            Verdict::Widened => self.node.lock().engine.set_window(self.window.size()),
+            Verdict::Drain => self.drain(),
+        }
         Ok(())
     }
 
@@ -162,9 +195,14 @@ impl Backend for Walker {
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
         self.begin();
         let mut batch = self.node.batch.lock();
-        let place = walk.read(tile, &mut batch)?;
-        self.hand_over(batch, Some(Wait::Reads(place.end)));
-        Ok(self.node.lock().engine.reads()[place].to_vec())
+        walk.read(tile, &mut batch)?;
+        self.hand_over(batch, Some(Wait::Read));
+        loop {
+            if let Some(value) = self.node.lock().engine.value_read() {
+                return Ok(value.to_vec());
+            }
+            self.wait_for(Wait::Read);
+        }
     }
 
     fn stop(&mut self, walk: &mut Walk, what: &dyn Fn() -> String) -> Result<()> {

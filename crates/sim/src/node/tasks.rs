@@ -1,7 +1,6 @@
 //! The walker, the workers and the spill file around the engine.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
@@ -40,8 +39,8 @@ enum Walker {
     Filling,
     Ready,
     WindowFull,
-    /// It waits for this part of the log of reads.
-    Reading(Range<usize>),
+    /// It waits for the value of a `flow.read`.
+    Reading,
     Ended,
     Collecting,
     Delivered,
@@ -69,7 +68,7 @@ impl Tasks {
         let walker_waits = match &self.walker {
             Walker::Ready => !go,
             Walker::WindowFull => !engine.window_has_room(),
-            Walker::Reading(range) => engine.reads().len() < range.end,
+            Walker::Reading => engine.value_read().is_none(),
             walker => *walker != Walker::Walking,
         };
         let status = engine.status(self.busy_workers == 0);
@@ -123,8 +122,8 @@ impl Tasks {
         let step = &program.steps[index];
         self.declare(program, step.declared);
         if step.task.is_none() {
-            self.walker =
-                Walker::Reading(self.walk.read(step.accesses[0].tile, &mut self.batch).expect("the read is valid"));
+            self.walk.read(step.accesses[0].tile, &mut self.batch).expect("the read is valid");
+            self.walker = Walker::Reading;
             return;
         }
         let step = walk::Step { fingerprint: index as u64, accesses: &step.accesses };
@@ -284,10 +283,10 @@ impl Node {
             }
             Walker::Ready if self.go => self.resume_walk(world),
             Walker::WindowFull if tasks.engine.window_has_room() => self.resume_walk(world),
-            Walker::Reading(range) if tasks.engine.reads().len() >= range.end => {
+            Walker::Reading if tasks.engine.value_read().is_some() => {
                 // The list was made from the sequential run's values, so with any other this walk would part from it.
                 let name = world.program.steps[tasks.walk.position() as usize - 1].inputs[0];
-                if tasks.engine.reads()[range] != world.program.versions[&name].bytes {
+                if tasks.engine.value_read() != Some(&world.program.versions[&name].bytes) {
                     world.violation(format!("flow.read returned a wrong value for {name:?}"));
                 }
                 self.resume_walk(world);
@@ -354,13 +353,14 @@ impl Node {
                 return self.give_up(world, "the disk is too full to spill".into());
             }
             Done::Spilled(pin, buffer) => {
-                world.tally.note("versions spilled");
+                world.tally.note(if pin.is_version() { "versions spilled" } else { "log segments spilled" });
                 let place = Rc::new(copy(&buffer));
                 drop(buffer);
                 tasks.engine.spilled(pin, place);
             }
             Done::Loaded(pin, place) => {
-                let buffer = tasks.watch(copy(&place));
+                world.tally.note(if pin.is_version() { "versions loaded" } else { "log segments loaded" });
+                let buffer = if pin.is_version() { tasks.watch(copy(&place)) } else { Arc::new(copy(&place)) };
                 tasks.engine.loaded(pin, buffer);
             }
         }

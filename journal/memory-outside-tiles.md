@@ -1,0 +1,37 @@
+# Memory outside tiles
+
+## The problem
+
+`--memory` bounded tiles only. With 32 MiB, 600 reads of a 1 MiB tile took 680 MiB on every node, and 600 tasks with a
+1 MiB argument took 630 MiB. The log of reads was one vector, cloned into every cut and written inside every manifest,
+so saving it took quadratic time too. The window counted tasks, whatever they held.
+
+## The log of reads
+
+| option | why not |
+| --- | --- |
+| Drop values once a save has passed them | A restarted program runs from its first line, and needs every value again |
+| An append-only file of its own, beside the saves | It needs its own copying to backups, repair and deletion |
+| Segments as versions of a hidden tile | They would count against `--memory`, and a task that just fits would no longer run |
+| **Segments beside the versions** | Chosen |
+
+A segment holds whole values and never changes. The store addresses bytes by digest, so it writes and sends each once
+with no new code, and the spill file takes the old ones. The unfinished tail stays in the cut. That made the migration
+small: a version 1 cut is one whose tail is the whole log.
+
+Not writing the log again was not enough. Each save reads back what it reuses, which is quadratic too. Segments are now
+checked in turns, so the reading grows with the logarithm of the log's length. The cost is that rot in a late segment
+goes unmended for longer.
+
+## Arguments
+
+The first plan was a declared size for each kernel. It would have needed code in three languages, and it misses the
+usual way to pass data in Rust, a `move` closure, whose heap memory nobody can ask for. So the node measures the heap.
+
+- Resident size won't do. `malloc` keeps freed memory, so each round would start from a higher level.
+- `mallinfo` walks the free lists, so it is called for at most 0.5% of the time, or when peak memory has grown by 4 MiB.
+- The first controller halved the window at each high reading and doubled it at each low one. A program that merely
+  builds a large table would have crawled through 28 readings. Now the walk waits once for its tasks, and what they
+  give back says how many fit. If they give nothing back, the window stays as it was.
+
+A program with its own global allocator is not measured, and keeps the window of 16,384 tasks.
