@@ -4,11 +4,15 @@
 //! [`Launch`] and then [`Order`]s. The node answers with [`Report`]s, and exits at once when the socket closes.
 //! Every order and report is safe to repeat.
 
+mod layout;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::layout::Layout;
+pub(crate) use self::layout::Spillover;
 use crate::manifest::Ack;
 use crate::{Incarnation, NodeId, Position, SaveId, TileId};
 

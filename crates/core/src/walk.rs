@@ -24,7 +24,7 @@
 
 use std::ops::Range;
 
-use crate::control::WalkEnd;
+use crate::control::{Layout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
 use crate::names::MAX_TILE_BYTES;
@@ -42,20 +42,27 @@ const STOP_EVERY: Position = 1 << 16;
 pub struct Group {
     id: u64,
     node: u64,
+    /// Whether `node` was chosen with the nodes' shares in mind.
+    exact: bool,
 }
 
 impl Group {
     /// Group `id`, placed by hand on `node` (modulo the number of nodes). The id must not depend on the number of
-    /// nodes, and must always be given the same node.
+    /// nodes, and must always be given the same node. While that node's machine is slow, the group may go to another.
     pub fn on(id: u64, node: usize) -> Self {
-        Self { id, node: node as u64 }
+        Self { id, node: node as u64, exact: false }
+    }
+
+    /// Like [`Group::on`], for a placement that already follows the nodes' shares. The group goes to `node` in any case.
+    pub fn exactly_on(id: u64, node: usize) -> Self {
+        Self { id, node: node as u64, exact: true }
     }
 }
 
 /// Group g lives on node g mod N.
 impl From<u64> for Group {
     fn from(id: u64) -> Self {
-        Self { id, node: id }
+        Self { id, node: id, exact: false }
     }
 }
 
@@ -191,6 +198,8 @@ pub struct Stop {
 pub struct Walk {
     me: NodeId,
     nodes: NodeId,
+    layout: Layout,
+    spillover: Spillover,
     skips_nothing: bool,
     tiles: Vec<TileState>,
     groups: Vec<u64>,
@@ -204,6 +213,8 @@ pub struct Walk {
     read_bytes: usize,
     saved_walked: Position,
     saved_hash: u64,
+    /// Whether that hash leaves out the placement.
+    saved_in_any_layout: bool,
     /// The restored cut's pending positions that the walk has yet to reach, last first.
     saved_pending: Vec<Position>,
 }
@@ -227,6 +238,8 @@ impl Walk {
         Self {
             me,
             nodes,
+            layout: Layout::equal(nodes),
+            spillover: Spillover::new(&Layout::equal(nodes)),
             skips_nothing: false,
             tiles: Vec::new(),
             groups: Vec::new(),
@@ -239,8 +252,26 @@ impl Walk {
             read_bytes: 0,
             saved_walked: restored.map_or(0, |cut| cut.walked),
             saved_hash: restored.map_or(0, |cut| cut.walk_hash),
+            saved_in_any_layout: false,
             saved_pending: restored.map_or_else(Vec::new, |cut| cut.pending.iter().rev().copied().collect()),
         }
+    }
+
+    /// The same walk with the nodes and shares of `layout`. Call it before any tile is declared.
+    #[must_use]
+    pub fn in_layout(self, layout: &Layout) -> Self {
+        Self { nodes: layout.nodes(), layout: layout.clone(), spillover: Spillover::new(layout), ..self }
+    }
+
+    /// The same walk for a reshard. It takes no kernels up to `position`, where it must meet [`Cut::list_hash`].
+    #[must_use]
+    pub fn expecting(self, position: Position, list_hash: u64) -> Self {
+        Self { saved_walked: position, saved_hash: list_hash, saved_in_any_layout: true, ..self }
+    }
+
+    /// The run's nodes and their shares.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
     }
 
     /// A walk that owns nothing and so skips everything. It checks the calls, and tracks versions and hashes.
@@ -365,7 +396,11 @@ impl Walk {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
         // Release 0.1.0 saved no hash of the data.
-        let is_as_saved = self.saved_hash == hash || self.saved_hash == hash ^ self.data_hash;
+        let is_as_saved = if self.saved_in_any_layout {
+            self.saved_hash == self.list_hash ^ self.data_hash
+        } else {
+            self.saved_hash == hash || self.saved_hash == hash ^ self.data_hash
+        };
         Stop {
             mark: (next_mark(position - 1) == position).then_some(hash),
             differs_from_save: position == self.saved_walked && !is_as_saved,
@@ -402,7 +437,8 @@ impl Walk {
 
     /// The node that owns a group.
     pub fn owner_of(&self, group: Group) -> NodeId {
-        (group.node % u64::from(self.nodes)) as NodeId
+        let node = (group.node % u64::from(self.nodes)) as NodeId;
+        if group.exact { node } else { self.spillover.node_of(group.id, node) }
     }
 
     /// A declared tile's owner.
@@ -412,7 +448,7 @@ impl Walk {
 
     /// A tile's group.
     pub fn group(&self, tile: TileId) -> Result<Group, WalkError> {
-        self.state(tile).map(|state| Group::on(self.groups[tile as usize], state.owner.into()))
+        self.state(tile).map(|state| Group::exactly_on(self.groups[tile as usize], state.owner.into()))
     }
 
     /// A declared tile's size.
@@ -483,6 +519,7 @@ impl Walk {
 
     fn publish<K>(&self, batch: &mut Batch<K>) {
         let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
-        batch.reached = Reached { position, hash, list_hash: Some(self.list_hash), tasks, tiles, ended: false };
+        batch.reached =
+            Reached { position, hash, list_hash: Some(self.list_hash ^ self.data_hash), tasks, tiles, ended: false };
     }
 }
