@@ -1,5 +1,5 @@
 ! Ledgerline's interface for Fortran. Each name is documented in ledgerline.h.
-! Text ends with c_null_char. Kernels are bind(c) and recursive, and are passed with c_funloc.
+! Text ends with c_null_char. Kernels are bind(c), and are passed with c_funloc. Pure ones must be recursive too.
 module ledgerline
   use, intrinsic :: iso_c_binding
   implicit none
@@ -99,6 +99,12 @@ module ledgerline
       type(c_funptr), value :: kernel
       type(ll_access), intent(in) :: accesses(*)
       integer(c_size_t), value :: count, arg_bytes
+    end subroutine
+
+    subroutine ll_declare_pure(flow, kernel) bind(c)
+      import
+      type(c_ptr), value :: flow
+      type(c_funptr), value :: kernel
     end subroutine
 
     integer(c_int) function ll_read_value(flow, tile, value, bytes) bind(c)

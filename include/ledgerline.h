@@ -59,8 +59,8 @@ typedef struct ll_view {
     size_t bytes;
 } ll_view;
 
-// A deterministic function that gets one view for each access, in order, and a copy of its argument. Several threads
-// may run it at once. Any result but 0 fails the run.
+// A deterministic function that gets one view for each access, in order, and a copy of its argument. It runs
+// within ll_task, on the caller's thread, so it may read any variable. Any result but 0 fails the run.
 typedef int (*ll_kernel)(const struct ll_view *views, size_t count, const void *arg);
 
 // One of a task's uses of a tile.
@@ -136,11 +136,11 @@ typedef int (*ll_fold)(void *total, const void *next, size_t bytes);
 extern "C" {
 #endif // __cplusplus
 
-// Joins the run that started this process, or else begins a sequential one.
+// Joins the run that started this process, or else begins a sequential one. A run on nodes has one flow.
 struct ll_flow *ll_open(void);
 
 // Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
-// On a node it doesn't return.
+// On a node the results are delivered only when the program exits, so it can't read them.
 int ll_close(struct ll_flow *flow);
 
 // Fails the run with a message, unless it has failed already. Call ll_close next.
@@ -150,7 +150,7 @@ void ll_fail(struct ll_flow *flow, const char *message);
 size_t ll_nodes(const struct ll_flow *flow);
 
 // Declares a tile on node `group` mod N. It starts as zeros, and then as what `recipe` writes, unless that is null.
-// The recipe gets one view. It runs on the owner, and again whenever the value is needed after a restart.
+// The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 ll_tile ll_declare(struct ll_flow *flow,
                    const char *name,
                    size_t bytes,
@@ -168,6 +168,10 @@ void ll_task(struct ll_flow *flow,
              size_t count,
              const void *arg,
              size_t arg_bytes);
+
+// Declares that `kernel` depends on its views and its argument alone, and that several threads may run it at once. Its
+// later tasks then run after ll_task has returned, in any order that their tiles allow, on all of a node's workers.
+void ll_declare_pure(struct ll_flow *flow, ll_kernel kernel);
 
 // Copies a small tile's current value into `value`, on every node, for loops and branches that depend on data. It
 // waits until the value is computed. Returns 0, or 1 if the run has failed.
@@ -192,13 +196,15 @@ struct ll_reduction ll_declare_reduction(struct ll_flow *flow,
                                          const ll_tile *beside,
                                          size_t count);
 
-// Adds tasks that combine the parts' current values by `fold`. Returns the total's tile, the same one each time.
+// Adds tasks that combine the parts' current values by `fold`. Each fold has a tile for its total, which
+// is the same one each time. Returns that.
 ll_tile ll_combine(struct ll_flow *flow, const struct ll_reduction *reduction, const char *name, ll_fold fold);
 
 // Like ll_combine, for parts that hold doubles. `op` is LL_SUM, LL_MIN or LL_MAX, item by item.
 ll_tile ll_combine_doubles(struct ll_flow *flow, const struct ll_reduction *reduction, uint32_t op);
 
-// Puts the value that the tile has when the list ends at byte `offset` of the result file `file`.
+// Puts the value that the tile has when the list ends at byte `offset` of the result file `file`. Export a
+// tile before its first task or after its last; for a value in between, copy it to another tile.
 void ll_export(struct ll_flow *flow, ll_tile tile, const char *file, uint64_t offset);
 
 // Makes the value that the whole array has when the list ends the result file `file`, in NumPy's format. `dtype` is

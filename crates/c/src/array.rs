@@ -3,8 +3,8 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, Result, bail};
-use ledgerline::raw::{Kernel, RawArray, status};
-use ledgerline::{Block, Flow, Group, Placement, Tiling};
+use ledgerline::raw::{Foreign, Kernel, RawArray, status};
+use ledgerline::{Arg, Block, Flow, Group, Placement, Tiling};
 
 use crate::convert::{Argument, attempt, items, text};
 use crate::{LL_NO_TILE, ll_flow, ll_tile};
@@ -113,7 +113,10 @@ pub unsafe extern "C" fn ll_declare_array(
                 })
             }
         });
-        array.first = flow.array_raw(name, tiling, item_bytes, &placement, kernel.as_ref().map(|it| it as _))?.first;
+        let code = Foreign { id: name.fold(0) as usize, pure: false };
+        let kernel = kernel.as_ref().map(|it| it as _);
+        array.first =
+            flow.call_foreign(code, |flow| flow.array_raw(name, tiling, item_bytes, &placement, kernel))?.first;
         Ok(())
     };
     unsafe { attempt(flow, declare) };

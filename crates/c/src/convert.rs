@@ -12,7 +12,7 @@ use crate::{ll_flow, ll_view};
 /// Makes a call unless an earlier one has failed, and keeps its error.
 #[inline]
 pub unsafe fn attempt<V>(flow: *mut ll_flow, call: impl FnOnce(&mut Flow) -> Result<V>) -> Option<V> {
-    unsafe { flow.as_mut() }?.0.attempt(call)
+    unsafe { flow.as_mut() }?.flow.attempt(call)
 }
 
 #[inline]

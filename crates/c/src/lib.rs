@@ -10,15 +10,24 @@ mod results;
 
 use std::ffi::{c_char, c_int, c_void};
 
+use std::sync::Mutex;
+
 use anyhow::{Context, anyhow, bail, ensure};
-use ledgerline::raw::{Access, Kernel, Mode, Shape, fold_bytes};
+use ledgerline::raw::{Access, Foreign, Kernel, Mode, NODE_ENV, Shape, exit_code, fold_bytes};
 use ledgerline::{Arg, Flow, Group};
 use smallvec::SmallVec;
 
 use crate::convert::{attempt, items, kernel_of, text};
 
 /// A program's one sequential list of tiles and tasks.
-pub struct ll_flow(Flow);
+pub struct ll_flow {
+    flow: Flow,
+    /// The addresses of the kernels that are declared pure.
+    pure: Vec<usize>,
+}
+
+/// On a node, the flow that the program has closed. It ends when the program does, so that a second one is noticed.
+static CLOSED: Mutex<Option<Flow>> = Mutex::new(None);
 
 /// A tile's number. Tiles are numbered from 0 as they are declared.
 pub type ll_tile = u32;
@@ -53,23 +62,46 @@ pub struct ll_view {
     pub bytes: usize,
 }
 
-/// A deterministic function that gets one view for each access, in order, and a copy of its argument. Several threads
-/// may run it at once. Any result but 0 fails the run.
+/// A deterministic function that gets one view for each access, in order, and a copy of its argument. It runs
+/// within ll_task, on the caller's thread, so it may read any variable. Any result but 0 fails the run.
 pub type ll_kernel = Option<unsafe extern "C" fn(views: *const ll_view, count: usize, arg: *const c_void) -> c_int>;
 
-/// Joins the run that started this process, or else begins a sequential one.
+/// Joins the run that started this process, or else begins a sequential one. A run on nodes has one flow.
 #[unsafe(no_mangle)]
 pub extern "C" fn ll_open() -> *mut ll_flow {
-    Box::into_raw(Box::new(ll_flow(Flow::open())))
+    end_closed(Err(anyhow!(
+        "the program opens a second flow, and a run has one. Put all the work in one flow, or start a run for each"
+    )));
+    Box::into_raw(Box::new(ll_flow { flow: Flow::open(), pure: Vec::new() }))
+}
+
+/// Ends the flow that a node's program has closed, if there is one, and then never returns.
+fn end_closed(outcome: anyhow::Result<()>) {
+    if let Some(flow) = CLOSED.lock().ok().and_then(|mut closed| closed.take()) {
+        // SAFETY: a null stream stands for all of them.
+        unsafe { libc::fflush(std::ptr::null_mut()) };
+        _ = flow.close(outcome);
+    }
+}
+
+extern "C" fn at_exit() {
+    end_closed(Ok(()));
 }
 
 /// Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
-/// On a node it doesn't return.
+/// On a node the results are delivered only when the program exits, so it can't read them.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_close(flow: *mut ll_flow) -> c_int {
-    let closed =
-        if flow.is_null() { Err(anyhow!("the flow is null")) } else { unsafe { Box::from_raw(flow) }.0.close(Ok(())) };
-    ledgerline::raw::exit_code(closed).into()
+    if flow.is_null() {
+        return exit_code(Err(anyhow!("the flow is null"))).into();
+    }
+    let flow = unsafe { Box::from_raw(flow) }.flow;
+    let on_node = std::env::var_os(NODE_ENV).is_some() && flow.check().is_ok();
+    match CLOSED.lock() {
+        Ok(mut closed) if on_node && unsafe { libc::atexit(at_exit) } == 0 => *closed = Some(flow),
+        _ => return exit_code(flow.close(Ok(()))).into(),
+    }
+    0
 }
 
 /// Fails the run with a message, unless it has failed already. Call ll_close next.
@@ -81,11 +113,11 @@ pub unsafe extern "C" fn ll_fail(flow: *mut ll_flow, message: *const c_char) {
 /// How many nodes the run has. Use it for placement only: the list must not depend on it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_nodes(flow: *const ll_flow) -> usize {
-    unsafe { flow.as_ref() }.map_or(1, |flow| flow.0.nodes())
+    unsafe { flow.as_ref() }.map_or(1, |flow| flow.flow.nodes())
 }
 
 /// Declares a tile on node `group` mod N. It starts as zeros, and then as what `recipe` writes, unless that is null.
-/// The recipe gets one view. It runs on the owner, and again whenever the value is needed after a restart.
+/// The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_declare(
     flow: *mut ll_flow,
@@ -100,7 +132,9 @@ pub unsafe extern "C" fn ll_declare(
         let (name, arg) = unsafe { (text(name)?, items(arg.cast(), arg_bytes)?) };
         let fingerprint = fold_bytes(name.fold(recipe.is_some().into()), arg);
         let local = || (name.to_owned(), recipe.map(|recipe| kernel_of(Kernel::RECIPE, recipe, arg)));
-        flow.declare_raw(Shape { bytes, group: Group::from(group), fingerprint }, local)
+        let shape = Shape { bytes, group: Group::from(group), fingerprint };
+        let code = Foreign { id: recipe.map_or(0, |recipe| recipe as usize), pure: false };
+        flow.call_foreign(code, |flow| flow.declare_raw(shape, local))
     };
     unsafe { attempt(flow, declare) }.unwrap_or(LL_NO_TILE)
 }
@@ -117,6 +151,8 @@ pub unsafe extern "C" fn ll_task(
     arg: *const c_void,
     arg_bytes: usize,
 ) {
+    let id = kernel.map_or(0, |kernel| kernel as usize);
+    let code = Foreign { id, pure: unsafe { flow.as_ref() }.is_some_and(|flow| flow.pure.contains(&id)) };
     let add = |flow: &mut Flow| {
         let (name, given, arg) = unsafe { (text(name)?, items(accesses, count)?, items(arg.cast(), arg_bytes)?) };
         let kernel = kernel.with_context(|| format!("the kernel of {name} is null"))?;
@@ -127,7 +163,18 @@ pub unsafe extern "C" fn ll_task(
         }
         flow.task_raw(name, fold_bytes(name.fold(0), arg), &accesses, || kernel_of(name, kernel, arg))
     };
-    unsafe { attempt(flow, add) };
+    unsafe { attempt(flow, |flow| flow.call_foreign(code, add)) };
+}
+
+/// Declares that `kernel` depends on its views and its argument alone, and that several threads may run it at once. Its
+/// later tasks then run after ll_task has returned, in any order that their tiles allow, on all of a node's workers.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_declare_pure(flow: *mut ll_flow, kernel: ll_kernel) {
+    if let Some((flow, kernel)) = unsafe { flow.as_mut() }.zip(kernel)
+        && !flow.pure.contains(&(kernel as usize))
+    {
+        flow.pure.push(kernel as usize);
+    }
 }
 
 /// Copies a small tile's current value into `value`, on every node, for loops and branches that depend on data. It

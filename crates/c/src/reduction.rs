@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, bail, ensure};
 use ledgerline::Flow;
-use ledgerline::raw::{Kernel, Op, RawReduction, folding, intern, status};
+use ledgerline::raw::{Foreign, Kernel, Op, RawReduction, folding, intern, status};
 
 use crate::convert::{attempt, items, text};
 use crate::{LL_NO_TILE, ll_flow, ll_tile};
@@ -43,7 +43,8 @@ pub unsafe extern "C" fn ll_declare_reduction(
     ll_reduction { first: declared.map_or(0, |reduction| reduction.first), parts: count, bytes }
 }
 
-/// Adds tasks that combine the parts' current values by `fold`. Returns the total's tile, the same one each time.
+/// Adds tasks that combine the parts' current values by `fold`. Each fold has a tile for its total, which
+/// is the same one each time. Returns that.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_combine(
     flow: *mut ll_flow,
@@ -57,7 +58,7 @@ pub unsafe extern "C" fn ll_combine(
             status(unsafe { fold(total.as_mut_ptr().cast(), next.as_ptr().cast(), next.len()) })
         }))
     };
-    unsafe { combine(flow, reduction, kernel) }
+    unsafe { combine(flow, reduction, fold.map(|fold| Foreign { id: fold as usize, pure: false }), kernel) }
 }
 
 /// Like ll_combine, for parts that hold doubles. `op` is LL_SUM, LL_MIN or LL_MAX, item by item.
@@ -73,17 +74,20 @@ pub unsafe extern "C" fn ll_combine_doubles(flow: *mut ll_flow, reduction: *cons
         };
         Ok(op.kernel::<f64>())
     };
-    unsafe { combine(flow, reduction, kernel) }
+    unsafe { combine(flow, reduction, None, kernel) }
 }
 
 unsafe fn combine(
     flow: *mut ll_flow,
     reduction: *const ll_reduction,
+    code: Option<Foreign>,
     kernel: impl FnOnce(usize) -> anyhow::Result<Kernel>,
 ) -> ll_tile {
     let add = |flow: &mut Flow| {
         let &ll_reduction { first, parts, bytes } = unsafe { reduction.as_ref() }.context("the reduction is null")?;
-        RawReduction { first, parts }.combine(flow, &kernel(bytes)?)
+        let kernel = kernel(bytes)?;
+        let add = |flow: &mut Flow| RawReduction { first, parts }.combine(flow, &kernel);
+        if let Some(code) = code { flow.call_foreign(code, add) } else { add(flow) }
     };
     unsafe { attempt(flow, add) }.unwrap_or(LL_NO_TILE)
 }

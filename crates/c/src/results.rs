@@ -9,7 +9,8 @@ use crate::array::ll_array;
 use crate::convert::{attempt, items, text};
 use crate::{ll_flow, ll_tile};
 
-/// Puts the value that the tile has when the list ends at byte `offset` of the result file `file`.
+/// Puts the value that the tile has when the list ends at byte `offset` of the result file `file`. Export a
+/// tile before its first task or after its last; for a value in between, copy it to another tile.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_export(flow: *mut ll_flow, tile: ll_tile, file: *const c_char, offset: u64) {
     unsafe { attempt(flow, |flow| flow.export_raw(tile, text(file)?, offset)) };
@@ -54,6 +55,6 @@ pub unsafe extern "C" fn ll_report(flow: *mut ll_flow, key: *const c_char, value
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_progress(flow: *mut ll_flow, share: f64) {
     if let Some(flow) = unsafe { flow.as_mut() } {
-        flow.0.progress(share);
+        flow.flow.progress(share);
     }
 }

@@ -1,5 +1,8 @@
 //! The list that a program writes.
 
+mod foreign;
+mod snapshots;
+
 use anyhow::anyhow;
 use bytemuck::Pod;
 use ledgerline_core::NodeId;
@@ -7,8 +10,9 @@ use ledgerline_core::walk::Walk;
 
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
-use crate::kernel::{Foreign, Kernel, Outcome};
+use crate::kernel::{Kernel, Outcome};
 use crate::raw::{Access, View};
+use crate::reduce::Totals;
 use crate::sequential::Sequential;
 use crate::{Accesses, Arg, Error, Group, Result, Tile};
 
@@ -21,8 +25,9 @@ pub struct Flow {
     pub(crate) backend: Box<dyn Backend>,
     pub(crate) exports: Exports,
     pub(crate) planning: bool,
-    /// The code of the call that is being made, if it is in another language.
-    pub(crate) foreign: Option<Foreign>,
+    pub(crate) calls: foreign::Calls,
+    pub(crate) snapshots: snapshots::Snapshots,
+    pub(crate) totals: Totals,
     nodes: usize,
     accesses: Vec<Access>,
     error: Option<Error>,
@@ -50,7 +55,9 @@ impl Flow {
             backend,
             exports: Exports::of(node),
             planning: false,
-            foreign: None,
+            calls: Default::default(),
+            snapshots: Default::default(),
+            totals: Totals::default(),
             nodes: nodes.into(),
             accesses: Vec::new(),
             error: None,
@@ -60,7 +67,7 @@ impl Flow {
     /// Ends the list with the program's outcome, and delivers the results. On a node it doesn't return: the node
     /// serves the others until the run ends.
     pub fn close(mut self, outcome: Result<()>) -> Result<()> {
-        let finished = self.error.take().map_or(outcome, Err);
+        let finished = self.error.take().map_or(outcome, Err).and_then(|()| self.snapshots.check(&self.walk));
         let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.exports));
         finished.inspect_err(|error| self.backend.fail(&self.walk, error))
     }
@@ -139,7 +146,8 @@ impl Flow {
     }
 
     /// Puts the tile's final value at byte `offset` of the result file `file`. Its owner writes it when the list
-    /// has ended. Exports to one file must not overlap.
+    /// has ended. Exports to one file must not overlap. Export a tile before its first task or after its last; for a
+    /// value in between, take a [`Flow::snapshot`].
     pub fn export<T: Pod>(&mut self, tile: Tile<T>, file: &str, offset: u64) {
         let exported = self.export_raw(tile.id(), file, offset);
         self.keep(exported);

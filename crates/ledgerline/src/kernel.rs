@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytemuck::Pod;
 use foldhash::HashMap;
+use ledgerline_core::Digest;
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 
 /// What a kernel may return: nothing, or a `Result` whose error fails the run, naming the task.
@@ -97,6 +98,10 @@ pub const DEFAULT_AUDIT: f64 = 0.005;
 /// The audit's head start, so that short runs of quick kernels are checked too.
 const FIRST_CREDIT: Duration = Duration::from_micros(100);
 
+/// The same for a kernel in another language. It is the likelier to change outer state, and one that draws a rare event
+/// from a shared generator shows that only after many calls.
+const FIRST_FOREIGN_CREDIT: Duration = Duration::from_millis(2);
+
 /// A rerun also allocates, copies and compares the outputs: about this many nanoseconds a byte.
 const AUDIT_NANOS_PER_BYTE: f64 = 0.3;
 
@@ -169,8 +174,13 @@ impl Runner {
     pub fn run(&mut self, kernel: &Kernel, job: Job, due: bool) -> Result<(Outputs, Duration), Failure> {
         let (writer, began, mut audited) = (job.writer, Instant::now(), false);
         let function = |views: &mut [View]| {
-            reset_floating_point();
-            (kernel.function)(views)
+            let _environment = FloatingPoint::enter(kernel.foreign.is_some_and(|code| !code.pure));
+            let before = (due && kernel.foreign.is_some()).then(|| digests_of_inputs(views));
+            (kernel.function)(views)?;
+            match before.is_none_or(|before| before == digests_of_inputs(views)) {
+                true => Ok(()),
+                false => Err("it changed a tile that it may only read. Declare that access as an update".to_owned()),
+            }
         };
         let affordable = || {
             // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
@@ -185,7 +195,8 @@ impl Runner {
             Ok(Ok(None)) => {
                 return Err(Failure::Final(format!(
                     "{} is not deterministic: two runs on the same inputs gave different bytes. A kernel must not \
-                     depend on clocks, random seeds, threads or addresses, and must set all of a `fill` output",
+                     depend on clocks, threads, addresses or state that it changes, such as a shared random generator \
+                     or an open file's position, and must set all of a `fill` output",
                     what()
                 )));
             }
@@ -193,6 +204,11 @@ impl Runner {
             Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
         };
         let took = began.elapsed();
+        if audited && self.is_first_call(kernel) {
+            let (recent, credit) = (took / 2, FIRST_FOREIGN_CREDIT.as_secs_f64());
+            self.records.insert(kernel.key(), Record { recent, credit, ..Record::default() });
+            return Ok((outputs, took));
+        }
         let first = || Record { credit: FIRST_CREDIT.as_secs_f64(), ..Record::default() };
         let record = self.records.entry(kernel.key()).or_insert_with(first);
         if due && !audited {
@@ -209,27 +225,85 @@ impl Runner {
     }
 }
 
+fn digests_of_inputs(views: &[View]) -> Vec<Digest> {
+    views.iter().filter(|view| matches!(view, View::Input(_))).map(|view| Digest::of(view.bytes())).collect()
+}
+
 pub(crate) fn panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message")
 }
 
-/// Rounds to nearest and keeps subnormals, whatever a library or an earlier kernel has set.
-#[inline]
-fn reset_floating_point() {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: this is the environment that Rust assumes. The low six bits are flags, which don't affect results.
-    unsafe {
-        const DEFAULT: u32 = 0x1F80;
-        let mut control = 0u32;
-        std::arch::asm!("stmxcsr [{}]", in(reg) &raw mut control, options(nostack));
-        if control & !0x3F != DEFAULT {
-            std::arch::asm!("ldmxcsr [{}]", in(reg) &DEFAULT, options(nostack, readonly));
+/// The floating-point environment that a thread had before a kernel. It gets that back afterwards, or the program would
+/// round differently on the node that ran the kernel.
+struct FloatingPoint(u64);
+
+impl FloatingPoint {
+    /// Unless the kernel is to have the program's own environment, rounds to nearest and keeps subnormals, whatever a
+    /// library has set.
+    #[inline]
+    fn enter(programs_own: bool) -> Self {
+        let before = control::get();
+        if !programs_own && before != control::DEFAULT {
+            control::set(control::DEFAULT);
+        }
+        Self(before)
+    }
+}
+
+impl Drop for FloatingPoint {
+    #[inline]
+    fn drop(&mut self) {
+        if control::get() != self.0 {
+            control::set(self.0);
         }
     }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: this is the environment that Rust assumes.
-    unsafe {
-        std::arch::asm!("msr fpcr, xzr", options(nostack, nomem));
+}
+
+#[cfg(target_arch = "x86_64")]
+mod control {
+    pub const DEFAULT: u64 = 0x1F80;
+
+    /// The low six bits are flags, which don't affect results.
+    #[inline]
+    pub fn get() -> u64 {
+        let mut control = 0u32;
+        // SAFETY: it only stores the register in `control`.
+        unsafe { std::arch::asm!("stmxcsr [{}]", in(reg) &raw mut control, options(nostack)) };
+        (control & !0x3F).into()
     }
+
+    pub fn set(control: u64) {
+        // SAFETY: this is the environment that Rust assumes, or the one that the thread came with.
+        unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &(control as u32), options(nostack, readonly)) };
+    }
+}
+
+#[cfg(target_arch = "aarch64")]
+mod control {
+    pub const DEFAULT: u64 = 0;
+
+    #[inline]
+    pub fn get() -> u64 {
+        let control;
+        // SAFETY: it only reads the register.
+        unsafe { std::arch::asm!("mrs {}, fpcr", out(reg) control, options(nostack, nomem)) };
+        control
+    }
+
+    pub fn set(control: u64) {
+        // SAFETY: this is the environment that Rust assumes, or the one that the thread came with.
+        unsafe { std::arch::asm!("msr fpcr, {}", in(reg) control, options(nostack, nomem)) };
+    }
+}
+
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+mod control {
+    pub const DEFAULT: u64 = 0;
+
+    pub fn get() -> u64 {
+        DEFAULT
+    }
+
+    pub fn set(_control: u64) {}
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
+pub use ledgerline_core::control::NODE_ENV;
 pub use ledgerline_core::job::View;
 pub use ledgerline_core::names::MAX_TILE_BYTES;
 pub use ledgerline_core::stamp::{GOLDEN, scramble};
@@ -29,33 +30,19 @@ impl Flow {
         self.check().and_then(|()| call(self)).map_err(|error| self.refuse(error)).ok()
     }
 
-    /// Makes one call of a kernel or a recipe in another language: `add` adds its tasks, or declares its tiles.
-    ///
-    /// Such code can read the program's variables. So unless it is pure, this node's share of the call runs on this
-    /// thread before the call returns, in the order in which the inputs arrive.
-    #[inline]
-    pub fn call_foreign<V>(&mut self, code: Foreign, add: impl FnOnce(&mut Self) -> Result<V>) -> Result<V> {
-        self.foreign = Some(code);
-        if !code.pure {
-            self.backend.begin_call();
-        }
-        let added = add(self);
-        self.foreign = None;
-        // After an error the other nodes may never send the inputs.
-        let added = added.and_then(|added| self.check().map(|()| added))?;
-        self.backend.end_call();
-        Ok(added)
-    }
-
     /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
     /// one zeroed output.
     pub fn declare_raw(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
-        let (number, foreign) = (self.walk.tiles(), self.foreign);
-        let local = || {
+        let (number, foreign, mut local) = (self.walk.tiles(), self.calls.current, once(local));
+        let mut local = || {
             let (name, recipe) = local();
             (name, recipe.map(|recipe| recipe.of(foreign)))
         };
-        let declared = self.backend.declare(&mut self.walk, shape, &mut once(local));
+        let mut asked = self.is_to_compare(shape).then(&mut local);
+        if let Some((_, Some(recipe))) = &asked {
+            self.compare(recipe, shape)?;
+        }
+        let declared = self.backend.declare(&mut self.walk, shape, &mut || asked.take().unwrap_or_else(&mut local));
         declared.map_err(|error| misuse(error, || format!("tile {number}")))
     }
 
@@ -94,17 +81,12 @@ impl Flow {
 
     /// Puts a tile's final bytes at `offset` of the result file `file`.
     pub fn export_raw(&mut self, tile: TileId, file: &str, offset: u64) -> Result<()> {
-        self.exports.export(&mut self.walk, tile, None, file, offset)
+        self.export_tile(tile, None, file, offset)
     }
 
     /// Like [`Flow::export_raw`], for a tile that holds a rectangle of the file. The first row goes at `offset`.
     pub fn export_rows_raw(&mut self, tile: TileId, rows: Rows, file: &str, offset: u64) -> Result<()> {
-        self.exports.export(&mut self.walk, tile, Some(rows), file, offset)
-    }
-
-    /// Has the nodes compare the digest of data that each has loaded for itself.
-    pub fn note_data(&mut self, digest: u64) {
-        self.walk.note_data(digest);
+        self.export_tile(tile, Some(rows), file, offset)
     }
 
     /// A tile's group.
@@ -121,7 +103,7 @@ impl Flow {
         kernel: &mut dyn FnMut() -> Kernel,
     ) -> Result<()> {
         let number = self.walk.tasks() + u64::from(skipped != Ok(true));
-        let foreign = self.foreign;
+        let foreign = self.calls.current;
         let passed = match skipped {
             Ok(true) => Ok(()),
             Ok(false) => self.backend.task(&mut self.walk, step, &mut || kernel().of(foreign)),
@@ -129,6 +111,9 @@ impl Flow {
         };
         passed.map_err(|error| misuse(error, || format!("task {number} ({name})")))?;
         if self.walk.at_stop() {
+            if self.walk.position().is_power_of_two() {
+                self.snapshots.check(&self.walk)?;
+            }
             let output = step.accesses.iter().find(|access| access.mode.is_output()).map_or(0, |access| access.tile);
             self.backend.stop(&mut self.walk, &|| format!("task {number} ({name}, writing tile {output})"))?;
         }

@@ -1,10 +1,12 @@
 //! Reductions: ordinary tasks, in a tree whose shape depends only on the number of parts.
 
+use std::any::{Any, TypeId};
 use std::marker::PhantomData;
 use std::ops::{Add, Range};
 
 use anyhow::Context;
 use bytemuck::Pod;
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::raw::{Access, Kernel, Mode, Shape, TileId, View};
@@ -60,15 +62,28 @@ impl RawReduction {
 
     /// Adds the tree's tasks, and returns the tile that gets the total. `kernel` reads some tiles, and fills one more.
     pub fn combine(self, flow: &mut Flow, kernel: &Kernel) -> Result<TileId> {
+        self.combine_as(flow, kernel, None)
+    }
+
+    fn combine_as(self, flow: &mut Flow, kernel: &Kernel, closure: Option<TypeId>) -> Result<TileId> {
         let (name, fingerprint) = (kernel.name, kernel.name.fold(0));
-        self.joins().try_fold(self.first, |_, (parent, children)| {
+        let root = self.joins().last().map_or(self.first, |(root, _)| root);
+        let total = flow.total_of(root, (name, flow.calls.current.map(|code| code.id), closure))?;
+        for (parent, children) in self.joins() {
             let reads = children.map(|tile| Access { tile, mode: Mode::Read });
-            let accesses: SmallVec<[Access; FAN_IN + 1]> =
-                reads.chain([Access { tile: parent, mode: Mode::Fill }]).collect();
-            flow.task_raw(name, fingerprint, &accesses, || kernel.clone()).map(|()| parent)
-        })
+            let output = Access { tile: if parent == root { total } else { parent }, mode: Mode::Fill };
+            let accesses: SmallVec<[Access; FAN_IN + 1]> = reads.chain([output]).collect();
+            flow.task_raw(name, fingerprint, &accesses, || kernel.clone())?;
+        }
+        Ok(total)
     }
 }
+
+/// What tells one way to combine parts from another: a name, and the function in another language or in Rust.
+type Way = (&'static str, Option<usize>, Option<TypeId>);
+
+/// For the root of each reduction's tree, the tile in which each way of combining puts its total.
+pub(crate) type Totals = HashMap<TileId, HashMap<Way, TileId>>;
 
 /// The kernel for [`RawReduction::combine`] that starts from the first tile and calls `fold(total, next)` for the rest.
 pub fn folding<T: Pod, R: Outcome>(
@@ -125,36 +140,40 @@ impl<T: Pod> Reduction<T> {
         (0..self.raw.parts).map(move |index| reduction.part(index))
     }
 
-    /// Adds tasks that combine the parts' current values, in order, by `fold(total, next)`. The total lands in the
-    /// same tile each time, and the parts are left as they are.
+    /// Adds tasks that combine the parts' current values, in order, by `fold(total, next)`. Each `fold` has a tile
+    /// for its total, the same one each time. The parts are left as they are.
     pub fn combine(
         &self,
         flow: &mut Flow,
         name: &'static str,
         fold: impl Fn(&mut [T], &[T]) + Send + Sync + 'static,
     ) -> Tile<T> {
-        self.run(flow, &folding(name, fold))
+        let closure = fold.type_id();
+        self.run(flow, &folding(name, fold), Some(closure))
     }
 
-    fn run(&self, flow: &mut Flow, kernel: &Kernel) -> Tile<T> {
-        Tile::from_raw(flow.attempt(|flow| self.raw.combine(flow, kernel)).unwrap_or(self.raw.first), self.len)
+    fn run(&self, flow: &mut Flow, kernel: &Kernel, closure: Option<TypeId>) -> Tile<T> {
+        Tile::from_raw(
+            flow.attempt(|flow| self.raw.combine_as(flow, kernel, closure)).unwrap_or(self.raw.first),
+            self.len,
+        )
     }
 }
 
 impl<T: Pod + PartialOrd + Add<Output = T>> Reduction<T> {
     /// [`Reduction::combine`] with [`Op::Sum`].
     pub fn sum(&self, flow: &mut Flow) -> Tile<T> {
-        self.run(flow, &Op::Sum.kernel::<T>())
+        self.run(flow, &Op::Sum.kernel::<T>(), None)
     }
 
     /// [`Reduction::combine`] with [`Op::Min`].
     pub fn min(&self, flow: &mut Flow) -> Tile<T> {
-        self.run(flow, &Op::Min.kernel::<T>())
+        self.run(flow, &Op::Min.kernel::<T>(), None)
     }
 
     /// [`Reduction::combine`] with [`Op::Max`].
     pub fn max(&self, flow: &mut Flow) -> Tile<T> {
-        self.run(flow, &Op::Max.kernel::<T>())
+        self.run(flow, &Op::Max.kernel::<T>(), None)
     }
 }
 
@@ -187,5 +206,18 @@ impl Flow {
             self.declare_raw(Shape { bytes, group, fingerprint }, || (label(), None)).with_context(label)?;
         }
         Ok(reduction)
+    }
+
+    /// The first way to be used has the tree's root for its total. Each other one gets a tile beside that.
+    fn total_of(&mut self, root: TileId, way: Way) -> Result<TileId> {
+        let ways = self.totals.entry(root).or_insert_with(|| HashMap::from_iter([(way, root)]));
+        if let Some(&total) = ways.get(&way) {
+            return Ok(total);
+        }
+        let (name, group) = (way.0, self.group_raw(root)?);
+        let shape = Shape { bytes: self.walk.bytes(root), group, fingerprint: name.fold(2) };
+        let total = self.declare_raw(shape, || (format!("{name} beside tile {root}"), None))?;
+        self.totals.entry(root).or_default().insert(way, total);
+        Ok(total)
     }
 }
