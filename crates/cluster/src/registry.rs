@@ -1,4 +1,8 @@
 //! The cluster's replicated state: its machines and its runs. It never sees a task or a tile.
+//!
+//! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and nothing more.
+
+mod format_2;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -9,7 +13,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{MachineId, Outcome, Record, View};
 use ledgerline_core::control::Settings;
 use ledgerline_wire::credentials::Role;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::package::Package;
 use crate::plan::{Plan, Size};
@@ -30,7 +34,6 @@ pub struct Registry {
     /// For each owner, how many runs the cluster had started when it last started one of theirs.
     pub last_served: BTreeMap<String, u64>,
     starts: u64,
-    #[serde(deserialize_with = "none_in_format_1")]
     pub revoked: Revoked,
 }
 
@@ -42,11 +45,6 @@ impl Revoked {
     pub fn includes(&self, role: &Role) -> bool {
         matches!(role, Role::Modeler(name) if self.0.contains(name))
     }
-}
-
-/// A snapshot of the log's first format ends just before this field. Checksums rule out any other cause of an error.
-fn none_in_format_1<'de, D: Deserializer<'de>>(rest: D) -> Result<Revoked, D::Error> {
-    Ok(Revoked::deserialize(rest).unwrap_or_default())
 }
 
 /// The hash of what a submission computes.
@@ -258,6 +256,8 @@ impl ledgerline_raft::Machine for Registry {
     type Command = Change;
     /// The reign after the change, which tells a leader whether its edit counted.
     type Reply = u64;
+    type OldState = format_2::Registry;
+    type OldCommand = format_2::Change;
 
     fn apply(&mut self, change: Change) -> u64 {
         match change {
@@ -271,21 +271,5 @@ impl ledgerline_raft::Machine for Registry {
             Change::In(..) => {}
         }
         self.reign
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn snapshots_with_and_without_revocations_are_read() {
-        let format_1 = [9, 2, 0, 0, 5, 0, 1, 3, b'a', b'n', b'a', 4, 4];
-        let mut registry: Registry = postcard::from_bytes(&format_1).unwrap();
-        assert_eq!((registry.last_run, registry.last_served["ana"], registry.starts), (5, 4, 4));
-        assert_eq!(registry.revoked, Revoked::default());
-        registry.edit(Edit::Revoke("ana".into(), true));
-        let again: Registry = postcard::from_bytes(&postcard::to_stdvec(&registry).unwrap()).unwrap();
-        assert!(again.revoked.includes(&Role::Modeler("ana".into())));
     }
 }

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::bookmark::Bookmark;
+use crate::encoding::upgrade;
 use crate::records::{self, Job, Placement, Writer};
 use crate::survey::{Standing, Trust};
-use crate::{Entry, LogId, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
+use crate::{Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -71,6 +72,18 @@ impl State {
         Ok(state)
     }
 
+    fn upgrade<M: Machine>(&mut self) -> io::Result<()> {
+        for entry in self.entries.values_mut() {
+            if let EntryPayload::Normal(command) = &mut entry.payload {
+                command.0 = upgrade::<M::OldCommand, M::Command>(&command.0)?;
+            }
+        }
+        if let Some((_, bytes)) = &mut self.snapshot {
+            *bytes = upgrade::<M::OldState, M>(bytes)?.into();
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, change: Change) {
         match change {
             Change::Vote(vote) => self.vote = Some(vote),
@@ -115,10 +128,13 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// Reads the file in `dir`. With `vouched`, one that shows no sign of being old is taken not to be.
-    pub fn open(dir: &Path, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
+    pub fn open<M: Machine>(dir: &Path, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
         let load = || {
             let loaded = records::load(dir, &bookmark)?;
             let mut state = State::parse(&loaded.bytes).map_err(io::Error::other)?;
+            if loaded.format < records::FORMAT {
+                state.upgrade::<M>()?;
+            }
             state.trust = if vouched && loaded.trust == Trust::Plausible { Trust::Proven } else { loaded.trust };
             // With no entry the founding or joining was cut short. Any vote is recovered by the survey.
             io::Result::Ok((if state.membership().is_some() { state } else { State::default() }, loaded.mark))

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::bookmark::Bookmark;
 use crate::disk::Disk;
+use crate::encoding::{decode, encode};
 use crate::member::{Local, Raft};
 use crate::{Address, Config, Encoded, Error, Machine, Member, Status, Types, survey};
 
@@ -41,7 +42,7 @@ impl<M: Machine> Group<M> {
     pub async fn open(config: Config) -> io::Result<Self> {
         let (dir, vouched) = (config.dir.clone(), config.trust_disk);
         let bookmark = Bookmark::new(&config.bookmarks, config.id, &dir)?;
-        let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, bookmark, vouched)).await??;
+        let disk = tokio::task::spawn_blocking(move || Disk::open::<M>(&dir, bookmark, vouched)).await??;
         let local = Arc::new(Local::new(config, disk));
         let (mut task, running) = (JoinSet::new(), local.clone());
         task.spawn(async move {
@@ -86,9 +87,9 @@ impl<M: Machine> Group<M> {
 
     /// Applies `command` on all members, and returns its reply once a majority has it on disk. Only the leader can.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
-        let command = Encoded(postcard::to_stdvec(&command).map_err(stopped)?);
+        let command = Encoded(encode(&command).map_err(stopped)?);
         let written = self.write(self.raft()?.client_write(command)).await?;
-        postcard::from_bytes(&written.data.0).map_err(stopped)
+        decode(&written.data.0).map_err(stopped)
     }
 
     /// Looks at a state that includes every change confirmed before the call. Only the leader can.

@@ -5,6 +5,7 @@
 
 mod bookmark;
 mod disk;
+mod encoding;
 mod group;
 mod machine;
 mod member;
@@ -28,6 +29,10 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     type Command: Serialize + DeserializeOwned + Send;
     /// What a change returns to its proposer.
     type Reply: Serialize + DeserializeOwned + Send;
+    /// The state as format 2 stored it, in postcard, but with the current names for its fields.
+    type OldState: Serialize + DeserializeOwned;
+    /// A command as format 2 stored it, likewise.
+    type OldCommand: Serialize + DeserializeOwned;
 
     /// Makes a change. Every member must get the same result, so it may use no clock, randomness or hash order.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
@@ -92,7 +97,7 @@ pub enum Error {
     Stopped(String),
 }
 
-/// A command or reply in postcard, which keeps the log and the network free of type parameters.
+/// A command or reply in the form of `encoding.rs`, which keeps the log and the network free of type parameters.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Encoded(Vec<u8>);
 

@@ -9,6 +9,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 
 use crate::disk::{Change, Disk};
+use crate::encoding::{decode, encode};
 use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
 
 /// A machine, and how much of the log it has seen.
@@ -38,13 +39,13 @@ impl<M: Machine> Replica<M> {
         look(&self.applied.read().machine)
     }
 
-    fn apply_entry(&self, entry: Entry) -> postcard::Result<Encoded> {
+    fn apply_entry(&self, entry: Entry) -> io::Result<Encoded> {
         let mut applied = self.applied.write();
         let mut reply = Encoded::default();
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(command) => {
-                reply.0 = postcard::to_stdvec(&applied.machine.apply(postcard::from_bytes(&command.0)?))?;
+                reply.0 = encode(&applied.machine.apply(decode(&command.0)?))?;
             }
             EntryPayload::Membership(new) => applied.meta.last_membership = Membership::new(Some(entry.log_id), new),
         }
@@ -53,17 +54,13 @@ impl<M: Machine> Replica<M> {
     }
 }
 
-fn unreadable(error: postcard::Error) -> io::Error {
-    io::Error::other(format!("the replicated state can't be read ({error}): was it written by another release?"))
-}
-
 impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
     type SnapshotData = SnapshotBytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, snapshot) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), Arc::new(postcard::to_stdvec(&applied.machine).map_err(io::Error::other)?))
+            (applied.meta.clone(), Arc::new(encode(&applied.machine)?))
         };
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta, snapshot })
@@ -84,7 +81,7 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let reply = self.apply_entry(entry).map_err(unreadable)?;
+            let reply = self.apply_entry(entry)?;
             if let Some(responder) = responder {
                 responder.send(reply);
             }
@@ -97,7 +94,7 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotBytes) -> io::Result<()> {
-        let machine = postcard::from_bytes(&snapshot).map_err(unreadable)?;
+        let machine = decode(&snapshot)?;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
         *self.applied.write() = Applied { machine, meta: meta.clone() };
         Ok(())
@@ -120,6 +117,8 @@ mod tests {
     impl Machine for () {
         type Command = ();
         type Reply = ();
+        type OldState = ();
+        type OldCommand = ();
 
         fn apply(&mut self, (): ()) {}
     }
@@ -136,7 +135,7 @@ mod tests {
         async fn build(&self) -> Result<(TempDir, Disk, Replica<()>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
             let disk =
-                Disk::open(dir.path(), crate::bookmark::Bookmark::new(dir.path(), 0, dir.path()).unwrap(), false)
+                Disk::open::<()>(dir.path(), crate::bookmark::Bookmark::new(dir.path(), 0, dir.path()).unwrap(), false)
                     .unwrap();
             Ok((dir, disk.clone(), Replica::new(disk)))
         }

@@ -19,7 +19,7 @@ use crate::survey::Trust;
 const FILE: &str = "raft.log";
 const MAGIC: &[u8; 4] = b"LLrf";
 /// The version of the file and of all that is in it. It opens the first record, under that record's checksum.
-const FORMAT: u8 = 2;
+pub(crate) const FORMAT: u8 = 3;
 /// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.
 const OLDEST_FORMAT: u8 = 1;
 
@@ -28,6 +28,7 @@ const OLDEST_FORMAT: u8 = 1;
 pub(crate) struct Loaded {
     /// The bodies of the good records before the first bad one, joined.
     pub bytes: Vec<u8>,
+    pub format: u8,
     /// The mark after those records.
     pub mark: Mark,
     pub trust: Trust,
@@ -65,7 +66,7 @@ pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
         (true, None) => Trust::Plausible,
         _ => Trust::Unsound,
     };
-    Ok(Loaded { bytes: bytes.to_vec(), mark, trust })
+    Ok(Loaded { bytes: bytes.to_vec(), format, mark, trust })
 }
 
 /// When a file was made, or 0 where the file system doesn't say. A copy has another birth time than its original.
@@ -263,7 +264,7 @@ mod tests {
     fn another_format_is_an_error_and_not_damage() {
         let dir = tempfile::tempdir().unwrap();
         write_record(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
-        assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 3"));
+        assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 4"));
         write_record(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7]).unwrap();
         assert_eq!(load(dir.path()).unwrap().bytes, [7]);
     }

@@ -21,6 +21,8 @@ struct List(Vec<u32>);
 impl Machine for List {
     type Command = u32;
     type Reply = usize;
+    type OldState = Self;
+    type OldCommand = u32;
 
     fn apply(&mut self, item: u32) -> usize {
         self.0.push(item);

@@ -8,3 +8,4 @@ mod network;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;

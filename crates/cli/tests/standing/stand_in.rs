@@ -61,6 +61,24 @@ impl<'a> StandIn<'a> {
         cluster
     }
 
+    /// Starts `count` agents on the disks that are already in `cluster/m0` and so on. `env` is added to their environment.
+    pub fn on_disks(scene: &'a Scene, count: usize, env: &str, options: &str) -> Self {
+        make_credentials(scene);
+        let listeners = Vec::from_iter((0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let addresses = Vec::from_iter(listeners.into_iter().map(|listener| listener.local_addr().unwrap()));
+        let machine = |(number, &address)| {
+            let (name, first) = (format!("m{number}"), addresses[0]);
+            let agent = format!("env {env} {COMMAND} agent --name {name} --dir cluster/{name} --listen {address}");
+            let agent = format!("{agent} --join {first} --credentials cluster/machine.pem {options}");
+            let command = agent.split(' ').map(String::from).collect();
+            Machine { dir: scene.path("cluster").join(&name), name, address, pid: 0, command }
+        };
+        let machines = addresses.iter().enumerate().map(machine).collect();
+        let mut cluster = Self { scene, machines, enter: Vec::new(), processes: Vec::new() };
+        (0..count).for_each(|machine| cluster.restart(machine));
+        cluster
+    }
+
     /// `ledgerline` with these arguments, and the credentials of `user`.
     pub fn command(&self, user: &str, line: &str) -> Command {
         let agents: Vec<_> = self.machines.iter().map(|machine| machine.address.to_string()).collect();

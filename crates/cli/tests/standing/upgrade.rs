@@ -1,0 +1,39 @@
+//! Disks that the last release wrote, under today's agents. `fixtures/make-format-2.sh` made them.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::stand_in::StandIn;
+use crate::support::Scene;
+
+#[test]
+fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way() {
+    let scene = Scene::new();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-2");
+    assert!(Command::new("cp").arg("-r").arg(&fixture).arg(scene.path("cluster")).status().unwrap().success());
+    let env = format!("TEST_PROGRAM={} TEST_FOLDER={}", scene.path("program").display(), scene.path("").display());
+    let mut cluster = StandIn::on_disks(&scene, 2, &env, "--voters 1 --cores 1 --memory 1GiB");
+    let before: Vec<Value> = serde_json::from_slice(&fs::read(fixture.join("ps.json")).unwrap()).unwrap();
+    let tiles = fs::read_to_string(fixture.join("tiles.jsonl")).unwrap();
+
+    // The second round reads what the first has written in today's format.
+    for round in 0..2 {
+        for run in [1, 4, 5] {
+            cluster.ask("ana", &format!("wait {run}")).says(0, &[]);
+            cluster.ask("ana", &format!("fetch {run} --out out-{run}-{round}")).says(0, &[]);
+            assert_eq!(fs::read_to_string(scene.path(&format!("out-{run}-{round}/tiles.jsonl"))).unwrap(), tiles);
+        }
+        let runs = cluster.json("ana", "ps --json");
+        assert_eq!(runs.as_array().unwrap().len(), before.len());
+        for (ended, now) in before[..3].iter().zip(runs.as_array().unwrap()) {
+            ended.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&now[key], value, "{key}"));
+        }
+        assert!(runs[3]["tasks_saved"].as_u64() >= before[3]["tasks_saved"].as_u64(), "it went on from its save");
+        assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
+        cluster.kill(&[0, 1]);
+        (0..2).for_each(|machine| cluster.restart(machine));
+    }
+}
