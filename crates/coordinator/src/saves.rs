@@ -25,6 +25,8 @@ const INTERVAL_IN_SAVES: u32 = 20;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A round that takes this long is given up for a new one, which may take twice as long.
 const ROUND_LIMIT: Duration = Duration::from_secs(120);
+/// For how many stall timeouts a run whose saves keep failing may try other machines.
+const MOVING_LIMITS: u32 = 4;
 /// The size of a new leader's leap in save numbers. It leaves room for billions of leaders.
 const LEAP_BITS: u32 = 32;
 
@@ -259,14 +261,17 @@ impl Saves {
         (trouble.disk, trouble.error) = (disk, error);
         self.not_before = now + doubled(RETRY_AFTER, trouble.failures.min(4));
         trouble.failures += 1;
-        if now >= trouble.disk_since + run.config.patience && run.has_elsewhere(disk) {
+        let limit = run.config.stall_timeout.max(run.config.patience * 2);
+        // Saves that fit no machine must not go on filling one after another.
+        let may_move = now < trouble.since + limit * MOVING_LIMITS && run.has_elsewhere(disk);
+        if now >= trouble.disk_since + run.config.patience && may_move {
             run.log(format!("moving {}, whose disk takes no saves", run.describe(disk)));
             run.avoid_machine_of(disk);
             run.restart(disk, Destination::Elsewhere);
             trouble.disk_since = now;
-        } else if now >= trouble.since + run.config.stall_timeout.max(run.config.patience * 2) {
+        } else if now >= trouble.since + limit {
             run.fail(format!(
-                "{}. No save has succeeded for {} s. Free some space or mend the disk, and run it again",
+                "{}. No save has succeeded for {} s. Free some space or mend the disk, then resume the run",
                 trouble.error,
                 (now - trouble.since).as_secs()
             ));

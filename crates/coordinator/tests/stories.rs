@@ -524,3 +524,17 @@ fn run_seconds_end_with_the_last_task() {
     stage.happen(Event::Collected);
     assert_eq!((stage.view().state, stage.view().run_seconds), (State::Complete, 4.0));
 }
+
+#[test]
+fn a_run_whose_saves_fit_no_machine_fails_before_it_has_tried_them_all() {
+    let mut stage = Stage::new(2, 200, |config| config.stall_timeout = Duration::from_secs(10));
+    stage.work(1);
+    for _ in 0..300 {
+        stage.wait(1);
+        stage.work(1);
+        let save = stage.announced().unwrap().number;
+        stage.say(0, Report::SaveFailed { save, disk: 0, error: "no space left".into() });
+    }
+    stage.assert_failed(1, &["no space left", "resume"]);
+    assert!((1..20).contains(&stage.incarnations()[0]));
+}
