@@ -153,7 +153,7 @@ def test_reductions(dtype):
         (lambda flow, a: add(a[0], a[1]), TypeError, "annotate it"),
         (lambda flow, a: add(a[0], 1, 2), TypeError, "add: too many"),
         (lambda flow, a: add_up.map(a[:2], a), ValueError, r"lengths \[2, 4\]"),
-        (lambda flow, a: add([a[0], a[1]]), ll.Error, r"task 1 \(add\) is refused.*different groups"),
+        (lambda flow, a: add([a[0], a[0]]), ll.Error, r"task 1 \(add\) is refused.*output twice"),
         (lambda flow, a: flow.array("b", 4, object, tile=2), TypeError, "plain items"),
         (lambda flow, a: flow.array("b", 4, tile=0), ValueError, "at least 1"),
         (lambda flow, a: flow.array("b", 4, tile=2, init=[1, 2]), ValueError, "has the shape"),

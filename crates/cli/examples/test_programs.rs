@@ -100,7 +100,8 @@ fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
     })
 }
 
-/// A random program on the typed API. What it reads from its tiles seeds the rest of its list.
+/// A random program on the typed API. What it reads from its tiles seeds the rest of its list. With an odd
+/// seed it also moves groups, and has tasks that write two.
 /// With a `pace` it lasts for several saves, and prints a line at each branch.
 fn random(flow: &mut Flow, seed: u64, pace: Option<Duration>) -> Result<()> {
     let (mut rng, mut tiles, mut branches) = (Rng::with_seed(seed), Vec::<Tile<u32>>::new(), 0);
@@ -113,6 +114,14 @@ fn random(flow: &mut Flow, seed: u64, pace: Option<Duration>) -> Result<()> {
             });
         }
         let [a, b, target] = [(); 3].map(|()| tiles[rng.usize(..tiles.len())]);
+        if seed % 2 == 1 && step % 25 == 0 {
+            flow.place(u64::from(step) % 11, step as usize / 25);
+            if a.id() != target.id() {
+                flow.task("swap", (target.update(), a.update()), |(target, a)| {
+                    std::mem::swap(&mut target[0], &mut a[0])
+                });
+            }
+        }
         match rng.u8(..40) {
             0 => {
                 rng.seed(rng.clone().u64(..) ^ u64::from(checksum(&flow.read(a)?)));

@@ -3,7 +3,7 @@
 mod support;
 
 use serde_json::Value;
-use support::{List, Scene};
+use support::{List, Scene, Task};
 
 fn plans(scene: &Scene, line: &str) -> Vec<Value> {
     let output = scene.command(&format!("plan --json {line}")).output().unwrap();
@@ -31,6 +31,17 @@ fn a_lists_planned_traffic_is_the_runs() {
     let plans = plans(&scene, &format!("--nodes 2,5 {what}"));
     assert_eq!(plans.len(), 2);
     plans.iter().for_each(|plan| assert_foresees(&scene, plan, what));
+}
+
+#[test]
+fn tiles_written_away_from_home_are_planned_too() {
+    let (scene, mut list) = (Scene::new(), List::ring(7, 4096, 2));
+    for turn in 0..30 {
+        let [first, second, third] = [0, 1, 3].map(|ahead| (3 * turn + ahead) % 7);
+        list.task(Task { update: vec![first, second], write: vec![third], ..Task::default() });
+    }
+    let what = scene.tasks(&list);
+    plans(&scene, &format!("--nodes 2,5 {what}")).iter().for_each(|plan| assert_foresees(&scene, plan, what));
 }
 
 #[test]

@@ -12,7 +12,8 @@ const TILE_BYTES_MAX: u64 = 128 << 10;
 const ACCESSES_MAX: u64 = 8;
 
 /// Tiles of uneven size are declared as the list goes. Tasks read a tile twice, read their own outputs, and stall.
-fn random_list(rng: &mut Rng) -> List {
+/// With `strays`, their further outputs may be in any group.
+fn random_list(rng: &mut Rng, strays: bool) -> List {
     let mut list = List::default();
     let mut groups: Vec<(u64, Vec<usize>)> = (0..rng.usize(1..14)).map(|_| (rng.u64(..), Vec::new())).collect();
     let (mut tiles, new_tile_odds) = (0, rng.u32(5..200));
@@ -25,7 +26,12 @@ fn random_list(rng: &mut Rng) -> List {
             tiles += 1;
         }
         rng.shuffle(own);
-        let outputs = &own[..rng.usize(1..=own.len().min(3))];
+        let mut outputs = own[..rng.usize(1..=own.len().min(3))].to_vec();
+        if strays {
+            outputs.truncate(1);
+            let lead = outputs[0];
+            outputs.extend(rng.choose_multiple((0..tiles).filter(|&tile| tile != lead), rng.clone().usize(..3)));
+        }
         let (update, write) = outputs.split_at(rng.usize(..=outputs.len()));
         let inputs = rng.u64(..=ACCESSES_MAX - 3);
         let read = (0..inputs).map(|_| if rng.u8(..8) == 0 { outputs[0] } else { rng.usize(..tiles) }).collect();
@@ -48,10 +54,10 @@ fn random_options(rng: &mut Rng) -> String {
     )
 }
 
-fn lists_are_exact(seeds: Range<u64>) {
+fn lists_are_exact(seeds: Range<u64>, strays: bool) {
     for seed in seeds {
         let (scene, rng) = (Scene::new(), &mut Rng::with_seed(seed));
-        let (list, options) = (random_list(rng), random_options(rng));
+        let (list, options) = (random_list(rng, strays), random_options(rng));
         println!("seed {seed}: {options}");
         let what = scene.tasks(&list);
         let reference = scene.run("--sequential", what).exact(&list);
@@ -62,24 +68,38 @@ fn lists_are_exact(seeds: Range<u64>) {
 
 #[test]
 fn random_lists_from_seed_0() {
-    lists_are_exact(0..20);
+    lists_are_exact(0..20, false);
 }
 
 #[test]
 fn random_lists_from_seed_20() {
-    lists_are_exact(20..40);
+    lists_are_exact(20..40, false);
 }
 
 #[test]
 fn random_lists_from_seed_40() {
-    lists_are_exact(40..60);
+    lists_are_exact(40..60, false);
+}
+
+#[test]
+fn random_lists_whose_tasks_write_several_groups() {
+    lists_are_exact(60..90, true);
 }
 
 #[test]
 fn random_lists_survive_the_loss_of_a_random_node() {
-    for seed in 100..110 {
+    lists_survive_a_loss(100..110, false);
+}
+
+#[test]
+fn random_lists_whose_tasks_write_several_groups_survive_it_too() {
+    lists_survive_a_loss(110..120, true);
+}
+
+fn lists_survive_a_loss(seeds: Range<u64>, strays: bool) {
+    for seed in seeds {
         let (scene, rng) = (Scene::new(), &mut Rng::with_seed(seed));
-        let mut list = random_list(rng);
+        let mut list = random_list(rng, strays);
         let free = rng.u64(1..=list.tasks());
         (0..1000).for_each(|_| list.task(Task::update(0, &[])));
         let (nodes, recovery) = (rng.usize(2..8), rng.choice(["replay", "roll-back"]).unwrap());

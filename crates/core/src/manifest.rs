@@ -18,7 +18,8 @@ pub struct Cut {
     pub pending: Vec<Position>,
     /// How many tasks are in the set.
     pub tasks: u64,
-    /// The highest prefix heard from each reader, of any incarnation, ascending by node.
+    /// The prefix that each other node's cut must have for the save to commit, ascending by node: the highest heard
+    /// from it, or else the last task whose output this node took over from what may be an older incarnation.
     pub heard: Vec<(NodeId, Position)>,
     /// The end of the log of the values that `flow.read` has returned. [`Manifest::log_segments`] come before it.
     pub log_tail: Vec<u8>,

@@ -31,6 +31,16 @@ pub enum Rule {
     DisksAreTheTruth = 12,
     /// Messages from a node's older incarnations are refused.
     Fencing = 13,
+    /// A task that overwrites another node's version waits for that node's handover, even if it has the bytes.
+    AskForHandover = 14,
+    /// A node takes its cut before it uses a handover that names the save.
+    CutBeforeHandover = 15,
+    /// After a restart, no save commits until the node has written again what others had taken over from it.
+    RedoWhatWasHandedOver = 16,
+    /// An owner keeps a version for the task that overwrites it elsewhere, as for any reader.
+    OverwritesAreOwed = 17,
+    /// A node that overwrites another's version reports its progress to that node.
+    ProgressAfterHandover = 18,
 }
 
 /// The rules in force.

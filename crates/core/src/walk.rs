@@ -1,8 +1,9 @@
 //! The walk: every node's pass over the whole task list.
 //!
-//! For each task the walk looks only at the owners of its tiles. If the node owns the outputs it runs the task, if
-//! it owns an input it owes that version to the task's node, and otherwise it just notes the outputs' new version
-//! numbers. What concerns the node goes into a [`Batch`] for its [`Engine`](crate::Engine).
+//! A version's *owner* is the node that wrote it, and a group's *home* is the node that writes its tiles next. A task
+//! runs at the home of its first output. The walk looks only at those: the node runs the task, or owes it a version, or
+//! just notes the outputs' new versions and owner. What concerns the node goes into a [`Batch`] for its
+//! [`Engine`](crate::Engine).
 //!
 //! ```
 //! use ledgerline_core::walk::{Batch, Group, Step, Walk};
@@ -22,8 +23,11 @@
 //! assert_eq!(skipped, [false, false, true]);
 //! ```
 
+mod moves;
+
 use std::ops::Range;
 
+use self::moves::Moves;
 use crate::control::{Layout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
@@ -37,7 +41,7 @@ pub const MAX_READ_BYTES: usize = 1 << 20;
 /// The walk stops at least this often, so that the node can say how far it has got.
 const STOP_EVERY: Position = 1 << 16;
 
-/// Tiles of one group always share an owner, and a task's outputs are all in one group.
+/// Tiles of one group share a home. A task runs at the home of its first output's group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Group {
     id: u64,
@@ -56,6 +60,11 @@ impl Group {
     /// Like [`Group::on`], for a placement that already follows the nodes' shares. The group goes to `node` in any case.
     pub fn exactly_on(id: u64, node: usize) -> Self {
         Self { id, node: node as u64, exact: true }
+    }
+
+    /// The number that identifies it.
+    pub fn id(self) -> u64 {
+        self.id
     }
 }
 
@@ -94,8 +103,6 @@ pub enum WalkError {
     NoOutput,
     #[error("tile {0} is an output twice; list it once")]
     OutputTwice(TileId),
-    #[error("its outputs, tiles {0} and {1}, are in different groups; put them in one group, or split the task")]
-    TwoGroups(TileId, TileId),
     #[error("tile {0} has not been declared")]
     Undeclared(TileId),
     #[error("it has {0} bytes, and a tile has from 1 byte to 1 GiB")]
@@ -126,8 +133,12 @@ pub(crate) enum Op<K> {
     Read { position: Position, input: Use, logged: bool },
     /// Another node reads one of this node's versions.
     Owe { name: Name, reader: NodeId, position: Position },
+    /// Another node overwrites one of this node's versions.
+    HandOver { name: Name, writer: NodeId, position: Position },
     /// A version of which this node holds a copy is overwritten.
     Retire(Name),
+    /// The list has ended, and another node owns the final version of a tile that this node delivers.
+    Fetch { position: Position, input: Use },
 }
 
 /// How far a walk has got.
@@ -179,10 +190,33 @@ impl<K> Batch<K> {
 #[derive(Clone, Copy)]
 struct TileState {
     version: u64,
-    bytes: u32,
+    /// The tile's size, plus [`TileState::COPIED`].
+    size: u32,
+    /// The node that wrote the current version, or declared the tile.
     owner: NodeId,
-    /// Whether the engine has a record of the current version, as a copy.
-    copied: bool,
+    /// Its group's home.
+    home: NodeId,
+}
+
+impl TileState {
+    /// Set if the engine has a record of the current version, as a copy.
+    const COPIED: u32 = 1 << 31;
+
+    fn bytes(self) -> u32 {
+        self.size & !Self::COPIED
+    }
+
+    #[inline(always)]
+    fn is_copied(self) -> bool {
+        self.size >= Self::COPIED
+    }
+
+    /// Returns whether it was copied before.
+    fn set_copied(&mut self, copied: bool) -> bool {
+        let was = self.is_copied();
+        self.size = self.bytes() | if copied { Self::COPIED } else { 0 };
+        was
+    }
 }
 
 /// What the walk found at a stop.
@@ -203,6 +237,9 @@ pub struct Walk {
     skips_nothing: bool,
     tiles: Vec<TileState>,
     groups: Vec<u64>,
+    moves: Moves,
+    /// See [`Walk::delivered`].
+    delivered: Vec<TileId>,
     position: Position,
     tasks: u64,
     list_hash: u64,
@@ -243,6 +280,8 @@ impl Walk {
             skips_nothing: false,
             tiles: Vec::new(),
             groups: Vec::new(),
+            moves: Moves::default(),
+            delivered: Vec::new(),
             position: 0,
             tasks: 0,
             list_hash: GOLDEN,
@@ -284,7 +323,7 @@ impl Walk {
         Self { skips_nothing: true, ..Self::observer(nodes) }
     }
 
-    /// Declares the next tile. `recipe` is called only on its owner.
+    /// Declares the next tile. `recipe` is called only at its group's home, which owns version 0.
     #[inline]
     pub fn declare<K>(
         &mut self,
@@ -298,16 +337,27 @@ impl Walk {
             return Err(WalkError::BadSize(bytes));
         }
         let count = TileId::try_from(self.tiles.len() + 1).map_err(|_| WalkError::TooManyTiles)?;
-        let (tile, owner) = (count - 1, self.owner_of(group));
-        self.tiles.push(TileState { version: 0, bytes: bytes as u32, owner, copied: false });
+        let (tile, owner) = (count - 1, self.moves.home_of(group.id).unwrap_or_else(|| self.node_of(group)));
+        self.tiles.push(TileState { version: 0, size: bytes as u32, owner, home: owner });
         self.groups.push(group.id);
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
         if owner == self.me {
+            self.delivered.push(tile);
             batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane });
         }
         batch.reached.tiles = count;
         Ok(tile)
+    }
+
+    /// Makes the node that `group` names its new home, for the tiles that it has and those declared in it later. No
+    /// version changes its owner. A move is part of the placement, and not of the list.
+    pub fn place(&mut self, group: Group) {
+        let home = self.node_of(group);
+        for &tile in self.moves.record(group.id, home, &self.groups) {
+            self.tiles[tile as usize].home = home;
+        }
+        self.placement_hash = [self.position, group.id, home.into()].into_iter().fold(self.placement_hash, absorb);
     }
 
     /// Passes a task if it doesn't concern this node, and says whether it did. If not, call [`Walk::task`].
@@ -316,7 +366,8 @@ impl Walk {
         let mut concerned = self.skips_nothing;
         for access in step.accesses {
             let state = self.state(access.tile)?;
-            concerned |= (state.owner == self.me) | (state.copied & access.mode.is_output());
+            concerned |=
+                (state.owner == self.me) | (((state.home == self.me) | state.is_copied()) & access.mode.is_output());
         }
         if !concerned {
             self.advance(step)?;
@@ -331,18 +382,21 @@ impl Walk {
         let runner = checked.and_then(|()| self.advance(step)).inspect_err(|_| batch.uses.truncate(first))?;
         let position = self.position;
         if runner == self.me {
-            for used in batch.uses[first..].iter().filter(|used| used.owner != self.me) {
-                self.tiles[used.name.tile as usize].copied = true;
+            for used in &batch.uses[first..] {
+                let state = &mut self.tiles[used.name.tile as usize];
+                state.set_copied(state.owner != self.me);
             }
             let kernel = (!self.is_saved(position)).then(kernel);
             let uses = first..batch.uses.len();
             batch.ops.push(Op::Task { position, number: self.tasks, uses, kernel, lane: batch.lane });
         } else {
-            for used in batch.uses.drain(first..) {
-                let copied = &mut self.tiles[used.name.tile as usize].copied;
+            for used in batch.uses[first..].iter().filter(|used| used.owner == self.me && !used.mode.is_output()) {
+                batch.ops.push(Op::Owe { name: used.name, reader: runner, position });
+            }
+            for used in batch.uses.drain(first..).filter(|used| used.mode.is_output()) {
                 if used.owner == self.me {
-                    batch.ops.push(Op::Owe { name: used.name, reader: runner, position });
-                } else if used.mode.is_output() && std::mem::take(copied) {
+                    batch.ops.push(Op::HandOver { name: used.name, writer: runner, position });
+                } else if self.tiles[used.name.tile as usize].set_copied(false) {
                     batch.ops.push(Op::Retire(used.name));
                 }
             }
@@ -363,7 +417,7 @@ impl Walk {
         let place = place_in_log(self.read_bytes, bytes);
         self.read_bytes = place.end;
         if self.me < self.nodes {
-            self.tiles[tile as usize].copied = input.owner != self.me;
+            self.tiles[tile as usize].set_copied(input.owner != self.me);
             let logged = self.is_saved(self.position);
             batch.ops.push(Op::Read { position: self.position, input, logged });
         }
@@ -409,6 +463,9 @@ impl Walk {
 
     /// Ends the list. Returns `None` if the restored save was cut from a longer one.
     pub fn end<K>(&self, batch: &mut Batch<K>) -> Option<WalkEnd> {
+        let finals = self.delivered.iter().filter_map(|&tile| self.used(Access { tile, mode: Mode::Read }).ok());
+        let elsewhere = finals.filter(|input| input.owner != self.me);
+        batch.ops.extend((self.position + 1..).zip(elsewhere).map(|(position, input)| Op::Fetch { position, input }));
         batch.reached.ended = true;
         batch.reached.tasks = self.tasks;
         (self.position >= self.saved_walked).then(|| WalkEnd {
@@ -435,25 +492,41 @@ impl Walk {
         self.tiles.len() as TileId
     }
 
-    /// The node that owns a group.
-    pub fn owner_of(&self, group: Group) -> NodeId {
+    /// The node that `group` names, whether or not it has been moved since.
+    pub fn node_of(&self, group: Group) -> NodeId {
         let node = (group.node % u64::from(self.nodes)) as NodeId;
         if group.exact { node } else { self.spillover.node_of(group.id, node) }
     }
 
-    /// A declared tile's owner.
+    /// The tiles that this node declared, ascending. It knows their names and exports, so it writes them into the
+    /// results, whichever node owns them by then.
+    pub fn delivered(&self) -> &[TileId] {
+        &self.delivered
+    }
+
+    /// Whether a tile is among [`Walk::delivered`].
+    pub fn delivers(&self, tile: TileId) -> bool {
+        self.delivered.binary_search(&tile).is_ok()
+    }
+
+    /// The home of a declared tile's group.
+    pub fn home(&self, tile: TileId) -> NodeId {
+        self.tiles[tile as usize].home
+    }
+
+    /// The owner of a declared tile's current version.
     pub fn owner(&self, tile: TileId) -> NodeId {
         self.tiles[tile as usize].owner
     }
 
     /// A tile's group.
     pub fn group(&self, tile: TileId) -> Result<Group, WalkError> {
-        self.state(tile).map(|state| Group::exactly_on(self.groups[tile as usize], state.owner.into()))
+        self.state(tile).map(|state| Group::exactly_on(self.groups[tile as usize], state.home.into()))
     }
 
     /// A declared tile's size.
     pub fn bytes(&self, tile: TileId) -> usize {
-        self.tiles[tile as usize].bytes as usize
+        self.tiles[tile as usize].bytes() as usize
     }
 
     /// A declared tile's current version.
@@ -469,28 +542,25 @@ impl Walk {
         self.next_stop = self.position + 1;
     }
 
-    /// Checks a task, numbers it, and gives its outputs their new version. Returns the node that runs it.
+    /// Checks a task, numbers it, and gives its outputs their new version and owner. Returns the node that runs it.
     #[inline(always)]
     fn advance(&mut self, step: Step) -> Result<NodeId, WalkError> {
         let number = self.tasks + 1;
         // The task's own hash doesn't depend on the running one, so the processor overlaps successive tasks.
         let mut hash = step.fingerprint;
-        let mut first: Option<(TileId, NodeId)> = None;
+        let mut runner = None;
         for &Access { tile, mode } in step.accesses {
             hash = absorb(hash, u64::from(tile) << 2 | mode as u64);
             if mode.is_output() {
                 let state = &mut self.tiles[tile as usize];
                 let was = std::mem::replace(&mut state.version, number);
-                let (lead, runner) = *first.get_or_insert((tile, state.owner));
+                state.owner = *runner.get_or_insert(state.home);
                 if was == number {
                     return Err(WalkError::OutputTwice(tile));
                 }
-                if lead != tile && (runner != state.owner || self.groups[lead as usize] != self.groups[tile as usize]) {
-                    return Err(WalkError::TwoGroups(lead, tile));
-                }
             }
         }
-        let (_, runner) = first.ok_or(WalkError::NoOutput)?;
+        let runner = runner.ok_or(WalkError::NoOutput)?;
         self.list_hash = absorb(self.list_hash, hash);
         self.position += 1;
         self.tasks = number;
@@ -504,8 +574,8 @@ impl Walk {
 
     #[inline]
     fn used(&self, Access { tile, mode }: Access) -> Result<Use, WalkError> {
-        let &TileState { version, bytes, owner, .. } = self.state(tile)?;
-        Ok(Use { name: Name { tile, version }, bytes, owner, mode })
+        let state = self.state(tile)?;
+        Ok(Use { name: Name { tile, version: state.version }, bytes: state.bytes(), owner: state.owner, mode })
     }
 
     /// Whether the restored save includes this node's own `position`. Positions must be asked for in order.

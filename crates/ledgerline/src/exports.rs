@@ -83,7 +83,7 @@ impl Exports {
         let rows =
             rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))?;
         walk.note((tile, file, offset, rows.start, rows.count, rows.bytes, rows.stride, rows.file_stride).fold(0));
-        if walk.owner(tile) == self.node {
+        if walk.delivers(tile) {
             self.tiles.entry(tile).or_default().push((name, offset, rows));
         }
         Ok(())

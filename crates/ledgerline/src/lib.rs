@@ -27,6 +27,7 @@ mod exports;
 mod flow;
 pub mod grid;
 mod kernel;
+mod moves;
 mod node;
 pub mod npy;
 mod patches;

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use ledgerline_core::walk::{Step, Walk};
-use ledgerline_core::{NodeId, TileId};
+use ledgerline_core::{Access, Mode, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::{Backend, Shape};
@@ -94,7 +94,7 @@ pub struct Load {
     pub tasks: u64,
     /// Their kernels' time.
     pub seconds: f64,
-    /// The size of its own tiles.
+    /// The most that it holds in tiles of its own.
     pub own_bytes: u64,
     /// The most that it holds in copies of others' tiles, if it keeps each until it is overwritten.
     pub copy_bytes: u64,
@@ -106,8 +106,10 @@ pub struct Load {
     pub sent_bytes: u64,
 }
 
-#[derive(Default)]
 struct Version {
+    /// The node that declared its tile, and delivers it.
+    first_owner: NodeId,
+    owner: NodeId,
     /// The longest chain that ends in its writer.
     chain: Chain,
     /// The other nodes that have it, ascending.
@@ -119,7 +121,8 @@ struct Planner {
     sequential: Sequential,
     plan: Plan,
     versions: Vec<Version>,
-    /// The size of the copies that each node holds now.
+    /// The size of each node's own tiles now, and of its copies.
+    own_bytes: Vec<u64>,
     copy_bytes: Vec<u64>,
     declared_bytes: u64,
     /// No task is known before the last `flow.read` has returned.
@@ -140,6 +143,7 @@ impl Flow {
             sequential: if measured { Sequential::new(None) } else { Sequential::without_kernels() },
             plan: Plan { format: FORMAT, measured, nodes: vec![Load::default(); nodes.into()], ..Plan::default() },
             versions: Vec::new(),
+            own_bytes: vec![0; nodes.into()],
             copy_bytes: vec![0; nodes.into()],
             declared_bytes: 0,
             last_read: Chain::default(),
@@ -168,13 +172,16 @@ impl Chain {
 }
 
 impl Planner {
-    /// `node` reads a tile's current version. Returns the chain that leads to its having it.
-    fn fetch(&mut self, walk: &Walk, tile: TileId, node: NodeId) -> Chain {
-        let (owner, bytes, version) = (walk.owner(tile), walk.bytes(tile) as u64, &mut self.versions[tile as usize]);
+    /// `node` uses a tile's current version. Returns the chain that leads to its having that, or just its stamp.
+    fn fetch(&mut self, walk: &Walk, Access { tile, mode }: Access, node: NodeId) -> Chain {
+        let (bytes, version) = (walk.bytes(tile) as u64, &mut self.versions[tile as usize]);
+        let owner = version.owner;
         if owner == node {
             return version.chain;
         }
-        if let Err(index) = version.copies.binary_search(&node) {
+        if mode.reads()
+            && let Err(index) = version.copies.binary_search(&node)
+        {
             version.copies.insert(index, node);
             self.plan.nodes[usize::from(owner)].sent_bytes += bytes;
             let (load, held) = (&mut self.plan.nodes[usize::from(node)], &mut self.copy_bytes[usize::from(node)]);
@@ -184,6 +191,12 @@ impl Planner {
             load.copy_bytes = load.copy_bytes.max(*held);
         }
         Chain { hops: version.chain.hops + 1, ..version.chain }
+    }
+
+    fn gain(&mut self, node: NodeId, bytes: u64) {
+        let (load, held) = (&mut self.plan.nodes[usize::from(node)], &mut self.own_bytes[usize::from(node)]);
+        *held += bytes;
+        load.own_bytes = load.own_bytes.max(*held);
     }
 
     /// Writes the plan and ends the process, because the program must not go on as if it had run.
@@ -208,8 +221,9 @@ impl Backend for Planner {
             self.stop_at(End::Memory)?;
         }
         let tile = self.sequential.declare(walk, shape, local)?;
-        self.plan.nodes[usize::from(walk.owner(tile))].own_bytes += shape.bytes as u64;
-        self.versions.push(Version::default());
+        let owner = walk.owner(tile);
+        self.gain(owner, shape.bytes as u64);
+        self.versions.push(Version { first_owner: owner, owner, chain: Chain::default(), copies: Vec::new() });
         Ok(tile)
     }
 
@@ -222,11 +236,14 @@ impl Backend for Planner {
 
         let outputs = || step.accesses.iter().filter(|access| access.mode.is_output()).map(|access| access.tile);
         let node = outputs().next().map(|tile| walk.owner(tile)).expect("the walk has checked that there is an output");
-        let before = step.accesses.iter().fold(self.last_read, |chain, a| chain.longer(self.fetch(walk, a.tile, node)));
+        let before = step.accesses.iter().fold(self.last_read, |chain, &a| chain.longer(self.fetch(walk, a, node)));
         let chain = Chain { seconds: before.seconds + seconds, tasks: before.tasks + 1, ..before };
         for tile in outputs() {
-            let old = std::mem::replace(&mut self.versions[tile as usize], Version { chain, copies: Vec::new() });
-            old.copies.iter().for_each(|&holder| self.copy_bytes[usize::from(holder)] -= walk.bytes(tile) as u64);
+            let (bytes, version) = (walk.bytes(tile) as u64, &mut self.versions[tile as usize]);
+            let old = std::mem::replace(version, Version { owner: node, chain, copies: Vec::new(), ..*version });
+            old.copies.iter().for_each(|&holder| self.copy_bytes[usize::from(holder)] -= bytes);
+            self.own_bytes[usize::from(old.owner)] -= bytes;
+            self.gain(node, bytes);
         }
         self.plan.critical_path = self.plan.critical_path.longer(chain);
         let load = &mut self.plan.nodes[usize::from(node)];
@@ -245,7 +262,8 @@ impl Backend for Planner {
             self.stop_at(End::Read)?;
         }
         let value = self.sequential.read(walk, tile)?;
-        let chains: Vec<Chain> = (0..self.request.nodes).map(|node| self.fetch(walk, tile, node)).collect();
+        let chains: Vec<Chain> =
+            (0..self.request.nodes).map(|node| self.fetch(walk, Access { tile, mode: Mode::Read }, node)).collect();
         self.last_read = self.last_read.longer(chains.into_iter().max_by_key(|chain| chain.hops).unwrap_or_default());
         Ok(value)
     }
@@ -258,7 +276,10 @@ impl Backend for Planner {
         self.expected_seconds = seconds;
     }
 
-    fn finish(&mut self, _walk: &Walk, _exports: &Exports) -> Result<()> {
+    fn finish(&mut self, walk: &Walk, _exports: &Exports) -> Result<()> {
+        for tile in 0..walk.tiles() {
+            self.fetch(walk, Access { tile, mode: Mode::Read }, self.versions[tile as usize].first_owner);
+        }
         self.stop_at(End::List)
     }
 

@@ -29,17 +29,16 @@ fn a_ragged_matrix_is_exported_row_by_row() {
 }
 
 #[test]
-fn one_task_may_write_matching_tiles_of_like_arrays_only() {
-    let write_both = |second: Placement, index: usize| {
+fn only_matching_tiles_of_like_arrays_share_a_group() {
+    let share = |second: Placement, index: usize| {
         let mut flow = Flow::sequential(None);
         let x = flow.array::<f32>("x", Tiling::vector(8, 2), &Placement::blocks());
         let y = flow.array::<u8>("y", Tiling::vector(4, 1), &second);
-        flow.task("both", (x.tile(1).update(), y.tile(index).update()), |_| ());
-        flow.close(Ok(())).is_ok()
+        flow.group(x.tile(1)) == flow.group(y.tile(index))
     };
-    assert!(write_both(Placement::blocks(), 1));
-    assert!(!write_both(Placement::blocks(), 0));
-    assert!(!write_both(Placement::block_cyclic(1), 1));
+    assert!(share(Placement::blocks(), 1));
+    assert!(!share(Placement::blocks(), 0));
+    assert!(!share(Placement::block_cyclic(1), 1));
 }
 
 #[test]

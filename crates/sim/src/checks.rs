@@ -13,7 +13,7 @@ use crate::agent::Folder;
 use crate::dice::Micros;
 use crate::faults::Moment;
 use crate::plan::AMPLE;
-use crate::program::Program;
+use crate::program::{Program, Step};
 use crate::world::{Pid, World};
 
 /// What the judges remember.
@@ -104,6 +104,24 @@ fn check_reads(program: &Program, manifest: &Manifest) -> Result<(), String> {
     }
 }
 
+/// A save must include every earlier writer of its tasks' outputs, and list each tile's newest saved version. Those
+/// versions then say which tasks are saved, whichever nodes ran them, and so the save can be resharded.
+fn check_writers(program: &Program, manifests: &[Arc<Manifest>], held: &BTreeMap<Name, &Entry>) -> Result<(), String> {
+    let is_saved = |name: Name| {
+        let version = &program.versions[&name];
+        name.version == 0 || includes(&manifests[usize::from(version.owner)].cut, version.written_at)
+    };
+    let mut newest = BTreeMap::new();
+    for (old, new) in program.steps.iter().flat_map(Step::outputs).filter(|&(_, new)| is_saved(new)) {
+        if !is_saved(old) {
+            return Err(format!("includes the writer of {new:?}, and not that of {old:?}"));
+        }
+        newest.insert(new.tile, new);
+    }
+    let absent = newest.into_values().find(|name| !held.contains_key(name));
+    absent.map_or(Ok(()), |name| Err(format!("doesn't list {name:?}, which is its newest version of that tile")))
+}
+
 /// Checks that a restart from these manifests, one for each node, would find all that it needs, and nothing false.
 fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize) -> Result<(), String> {
     let held: BTreeMap<Name, &Entry> =
@@ -115,10 +133,10 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize
         }
     }
     manifests.iter().try_for_each(|manifest| check_reads(program, manifest))?;
+    check_writers(program, manifests, &held)?;
     let cut = |node: NodeId| &manifests[usize::from(node)].cut;
     let can_have = |name: Name, bytes: bool| {
-        let made_again =
-            name.version == 0 || !includes(cut(program.owner(name.tile)), program.versions[&name].written_at);
+        let made_again = name.version == 0 || !includes(cut(program.owner(name)), program.versions[&name].written_at);
         let saved = held.get(&name).is_some_and(|entry| !bytes || entry.digest.is_some());
         if made_again || saved { Ok(()) } else { Err(format!("lacks {name:?}")) }
     };
@@ -126,7 +144,7 @@ fn check_save(program: &Program, manifests: &[Arc<Manifest>], read_fanout: usize
     for (position, step) in (1..).zip(&program.steps) {
         // Only the owner and its children need a read's version. The others get it from their parents' logs.
         let needs_inputs = |&node: &NodeId| {
-            let rank = || (node + program.nodes - program.owner(step.accesses[0].tile)) % program.nodes;
+            let rank = || (node + program.nodes - program.owner(step.inputs[0])) % program.nodes;
             step.task.is_some() || usize::from(rank()) <= read_fanout
         };
         if program.runners(step).filter(needs_inputs).all(|node| includes(cut(node), position)) {

@@ -32,7 +32,7 @@ use rayon::prelude::*;
 pub use tally::Tally;
 
 /// The rules that can be switched off, in the order of their numbers.
-pub const RULES: [Rule; 13] = [
+pub const RULES: [Rule; 18] = [
     Rule::WindowCountsOnlyOpenWork,
     Rule::KeepOverwrittenStamp,
     Rule::ReadsAreOwed,
@@ -46,6 +46,11 @@ pub const RULES: [Rule; 13] = [
     Rule::CommitTest,
     Rule::DisksAreTheTruth,
     Rule::Fencing,
+    Rule::AskForHandover,
+    Rule::CutBeforeHandover,
+    Rule::RedoWhatWasHandedOver,
+    Rule::OverwritesAreOwed,
+    Rule::ProgressAfterHandover,
 ];
 
 /// What is not drawn from the seed.

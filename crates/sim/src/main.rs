@@ -18,8 +18,8 @@ struct Args {
     /// Print every event of this one seed.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
-    /// Switch off one of the protocol's rules: 1 to 12, or 13 for fencing.
-    #[arg(long, value_name = "RULE", value_parser = clap::value_parser!(u8).range(1..=13))]
+    /// Switch off one of the protocol's rules, by its number.
+    #[arg(long, value_name = "RULE", value_parser = clap::value_parser!(u8).range(1..=RULES.len() as i64))]
     without: Option<u8>,
     /// Give every seed many faults of the kinds that are hard on one part of recovery.
     #[arg(long)]

@@ -11,10 +11,13 @@ use crate::dice::Dice;
 
 /// The size of the largest tiles.
 const LARGE: usize = 200;
+/// The odds of something that a program doesn't do.
+const NEVER: u64 = u64::MAX;
 
 pub struct Tile {
     pub bytes: usize,
-    pub owner: NodeId,
+    /// Until it is moved, group g's home is node g mod N.
+    pub group: u64,
     /// Whether it starts as more than zeros.
     pub has_recipe: bool,
 }
@@ -28,6 +31,8 @@ pub struct Step {
     pub inputs: Vec<Name>,
     /// How many tiles are declared before it.
     pub declared: usize,
+    /// The groups that are moved after those, and where to.
+    pub moves: Vec<(u64, NodeId)>,
 }
 
 pub struct Version {
@@ -36,6 +41,8 @@ pub struct Version {
     pub digest: Digest,
     /// Its writer's position, or 0.
     pub written_at: Position,
+    /// The node that writes it.
+    pub owner: NodeId,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +67,10 @@ pub struct Program {
     /// Each tile's last version.
     pub finals: Vec<Name>,
     pub tasks: u64,
+    /// The homes of the groups that have been moved.
+    homes: BTreeMap<u64, NodeId>,
+    /// The moves since the last step.
+    moves: Vec<(u64, NodeId)>,
 }
 
 /// Writes the bytes that follow from `seed`. A few seeds give zeros or a constant, which a save need not send again.
@@ -91,7 +102,11 @@ impl Program {
             Shape::Lean => &[8, LARGE],
             _ => dice.pick(&[&[8][..], &[8, 16, 24], &[8, 8, 64, LARGE]]),
         };
-        let read_every = dice.pick(&[u64::MAX, u64::MAX, 25, 6]);
+        let read_every = dice.pick(&[NEVER, NEVER, 25, 6]);
+        // Half of the programs keep every tile where it began.
+        let (move_every, stray_every) = dice.pick(
+            &[(NEVER, NEVER); 4].into_iter().chain([(10, NEVER), (NEVER, 3), (3, 10), (20, 1)]).collect::<Vec<_>>(),
+        );
         let longest = dice.pick(&[8, 40, 40, 70, 120]);
         let mut remaining = dice.between(0, longest);
         for _ in 0..dice.between(1, 3 * u64::from(nodes)) {
@@ -99,13 +114,17 @@ impl Program {
         }
         while remaining > 0 {
             remaining -= 1;
+            while dice.one_in(move_every) {
+                program.place(&mut dice);
+            }
             if dice.one_in(read_every) {
                 // The rest of the list, and its length, depend on the value.
                 let value = program.read(dice.index(program.tiles.len()) as TileId);
                 dice = Dice::new(dice.any() ^ value);
                 remaining = (remaining + value % 3).saturating_sub(1);
             } else {
-                let accesses = program.draw_task(&mut dice, shape);
+                let strays = dice.one_in(stray_every);
+                let accesses = program.draw_task(&mut dice, shape, strays);
                 program.run(accesses);
             }
             if dice.one_in(20) {
@@ -117,35 +136,54 @@ impl Program {
 
     fn declare(&mut self, dice: &mut Dice, sizes: &[usize]) {
         let tile = self.tiles.len() as TileId;
-        let (bytes, owner, has_recipe) = (dice.pick(sizes), dice.index(self.nodes.into()) as NodeId, !dice.one_in(4));
-        self.tiles.push(Tile { bytes, owner, has_recipe });
+        let (bytes, group, has_recipe) = (dice.pick(sizes), self.any_group(dice), !dice.one_in(4));
+        self.tiles.push(Tile { bytes, group, has_recipe });
         self.finals.push(Name { tile, version: 0 });
-        self.write(Name { tile, version: 0 }, stamp::first(tile), if has_recipe { output_seed(0, tile) } else { 0 });
+        let seed = if has_recipe { output_seed(0, tile) } else { 0 };
+        self.write(Name { tile, version: 0 }, self.home(tile), stamp::first(tile), seed);
     }
 
-    fn write(&mut self, name: Name, stamp: u64, seed: u64) {
+    fn any_group(&self, dice: &mut Dice) -> u64 {
+        dice.index(2 * usize::from(self.nodes)) as u64
+    }
+
+    /// Moves a group, which may have no tiles yet, or be there already.
+    fn place(&mut self, dice: &mut Dice) {
+        let (group, node) = (self.any_group(dice), dice.index(self.nodes.into()) as NodeId);
+        self.homes.insert(group, node);
+        self.moves.push((group, node));
+    }
+
+    /// The node that runs a task which is added now, and has `tile` as its first output.
+    fn home(&self, tile: TileId) -> NodeId {
+        let group = self.tiles[tile as usize].group;
+        self.homes.get(&group).copied().unwrap_or((group % u64::from(self.nodes)) as NodeId)
+    }
+
+    fn write(&mut self, name: Name, owner: NodeId, stamp: u64, seed: u64) {
         let mut bytes = vec![0; self.tiles[name.tile as usize].bytes];
         fill(seed, &mut bytes);
         let written_at = if name.version == 0 { 0 } else { self.steps.len() as Position };
-        self.versions.insert(name, Version { stamp, digest: Digest::of(&bytes), bytes, written_at });
+        self.versions.insert(name, Version { stamp, digest: Digest::of(&bytes), bytes, written_at, owner });
         self.finals[name.tile as usize] = name;
     }
 
-    fn draw_task(&self, dice: &mut Dice, shape: Shape) -> Vec<Access> {
+    /// Only a task that `strays` has outputs with different homes.
+    fn draw_task(&self, dice: &mut Dice, shape: Shape, strays: bool) -> Vec<Access> {
         let any_tile = |dice: &mut Dice| dice.index(self.tiles.len()) as TileId;
         let output = |dice: &mut Dice, tile| Access {
             tile,
             mode: dice.pick(&[Mode::Update, Mode::Update, Mode::Write, Mode::Fill]),
         };
         let first = any_tile(dice);
-        let runner = self.owner(first);
+        let runner = self.home(first);
         let mut accesses: Vec<Access> = Vec::new();
         let is_large = |tile: TileId| self.tiles[tile as usize].bytes == LARGE;
         for _ in 0..dice.pick(&[0, 1, 1, 2, 2, 3, 5]) {
             let tile = if matches!(shape, Shape::FanOut) && !dice.one_in(3) { 0 } else { any_tile(dice) };
             let fits = match shape {
-                Shape::Pipeline => self.owner(tile) <= runner,
-                Shape::Ensemble => self.owner(tile) == runner || dice.one_in(6),
+                Shape::Pipeline => self.home(tile) <= runner,
+                Shape::Ensemble => self.home(tile) == runner || dice.one_in(6),
                 Shape::Lean => {
                     !(is_large(tile) && (is_large(first) || accesses.iter().any(|read| is_large(read.tile))))
                 }
@@ -154,16 +192,21 @@ impl Program {
             accesses.extend(fits.then_some(Access { tile, mode: Mode::Read }));
         }
         accesses.insert(dice.index(accesses.len() + 1), output(dice, first));
-        let second = any_tile(dice);
-        if second != first && self.owner(second) == runner && !matches!(shape, Shape::Lean) {
-            accesses.push(output(dice, second));
+        for _ in 0..if strays { 2 } else { 1 } {
+            let more = any_tile(dice);
+            let is_new = !accesses.iter().any(|access| access.tile == more && access.mode.is_output());
+            let is_lean = !matches!(shape, Shape::Lean) || (strays && !is_large(more));
+            if is_new && is_lean && (strays || self.home(more) == runner) {
+                accesses.push(output(dice, more));
+            }
         }
         accesses
     }
 
     fn push(&mut self, task: Option<u64>, accesses: Vec<Access>) -> Vec<Name> {
         let inputs: Vec<Name> = accesses.iter().map(|access| self.finals[access.tile as usize]).collect();
-        self.steps.push(Step { task, accesses, inputs: inputs.clone(), declared: self.tiles.len() });
+        let (declared, moves) = (self.tiles.len(), std::mem::take(&mut self.moves));
+        self.steps.push(Step { task, accesses, inputs: inputs.clone(), declared, moves });
         inputs
     }
 
@@ -180,19 +223,31 @@ impl Program {
         let mixed = mix(task, read.map(|(_, name)| &self.versions[name].bytes[..]));
         let stamps: Vec<u64> = inputs.iter().map(|name| self.versions[name].stamp).collect();
         let mut next_stamp = stamp::outputs(task, stamps);
+        let mut runner = None;
         for &Access { tile, .. } in accesses.iter().filter(|access| access.mode.is_output()) {
-            self.write(Name { tile, version: task }, next_stamp(), output_seed(mixed, tile));
+            let owner = *runner.get_or_insert(self.home(tile));
+            self.write(Name { tile, version: task }, owner, next_stamp(), output_seed(mixed, tile));
         }
     }
 
-    pub fn owner(&self, tile: TileId) -> NodeId {
-        self.tiles[tile as usize].owner
+    pub fn owner(&self, name: Name) -> NodeId {
+        self.versions[&name].owner
+    }
+
+    /// The node that declares a tile, and delivers its final version.
+    pub fn first_owner(&self, tile: TileId) -> NodeId {
+        self.owner(Name { tile, version: 0 })
+    }
+
+    /// Whether `node` writes any version of a tile, or declares it.
+    pub fn ever_owns(&self, node: NodeId, tile: TileId) -> bool {
+        self.versions.iter().any(|(name, version)| name.tile == tile && version.owner == node)
     }
 
     /// The nodes that carry out a step: a task's one, or all for a read.
     pub fn runners(&self, step: &Step) -> std::ops::Range<NodeId> {
-        let output = step.accesses.iter().find(|access| access.mode.is_output());
-        output.map_or(0..self.nodes, |output| self.owner(output.tile)..self.owner(output.tile) + 1)
+        let runner = step.outputs().next().map(|(_, new)| self.owner(new));
+        runner.map_or(0..self.nodes, |runner| runner..runner + 1)
     }
 
     /// Every version that must cross the network, with the node that it goes to.
@@ -200,8 +255,9 @@ impl Program {
         let uses = self
             .steps
             .iter()
-            .flat_map(|step| self.runners(step).flat_map(|node| step.inputs.iter().map(move |&name| (name, node))));
-        uses.filter(|&(name, node)| self.owner(name.tile) != node).collect()
+            .flat_map(|step| self.runners(step).flat_map(|node| step.reads().map(move |name| (name, node))));
+        let deliveries = self.finals.iter().map(|&name| (name, self.first_owner(name.tile)));
+        uses.chain(deliveries).filter(|&(name, node)| self.owner(name) != node).collect()
     }
 
     fn size(&self, tiles: impl Iterator<Item = TileId>) -> u64 {
@@ -219,13 +275,32 @@ impl Program {
         self.steps.iter().map(footprint).chain(self.tiles.iter().map(|tile| tile.bytes as u64)).max().unwrap_or(0)
     }
 
-    /// The most that any one step of `node` needs from other nodes.
+    /// The most that any one step of `node`, or the delivery of one tile, needs from other nodes.
     pub fn largest_remote_inputs(&self, node: NodeId) -> u64 {
-        let remote = |step: &Step| {
-            let tiles: BTreeSet<TileId> = step.accesses.iter().map(|access| access.tile).collect();
-            self.size(tiles.into_iter().filter(|&tile| self.owner(tile) != node))
+        let remote = |names: BTreeSet<Name>| {
+            self.size(names.into_iter().filter(|&name| self.owner(name) != node).map(|name| name.tile))
         };
-        self.steps.iter().filter(|step| self.runners(step).contains(&node)).map(remote).max().unwrap_or(0)
+        let steps = self.steps.iter().filter(|step| self.runners(step).contains(&node));
+        let deliveries = self.finals.iter().filter(|name| self.first_owner(name.tile) == node);
+        steps
+            .map(|step| step.reads().collect())
+            .chain(deliveries.map(|&name| [name].into()))
+            .map(remote)
+            .max()
+            .unwrap_or(0)
+    }
+}
+
+impl Step {
+    /// The versions whose bytes it sees.
+    pub fn reads(&self) -> impl Iterator<Item = Name> {
+        self.accesses.iter().zip(&self.inputs).filter(|(access, _)| access.mode.reads()).map(|(_, &name)| name)
+    }
+
+    /// The versions before and after it of each of its outputs.
+    pub fn outputs(&self) -> impl Iterator<Item = (Name, Name)> {
+        let old = self.accesses.iter().zip(&self.inputs).filter(|(access, _)| access.mode.is_output());
+        old.filter_map(|(_, &old)| Some((old, Name { version: self.task?, ..old })))
     }
 }
 
@@ -234,7 +309,7 @@ impl std::fmt::Display for Program {
         for (position, step) in (1..).zip(&self.steps) {
             write!(f, "position {position}: task {:?} on {:?}:", step.task, self.runners(step))?;
             for (Access { tile, mode }, name) in step.accesses.iter().zip(&step.inputs) {
-                let Tile { bytes, owner, .. } = self.tiles[*tile as usize];
+                let (bytes, owner) = (self.tiles[*tile as usize].bytes, self.owner(*name));
                 write!(f, " {mode:?} tile {tile} version {} ({bytes} bytes of node {owner});", name.version)?;
             }
             writeln!(f)?;

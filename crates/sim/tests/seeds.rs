@@ -14,6 +14,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "saves chosen by the disks",
         "saves missing",
         "saves without tasks done without",
+        "handovers",
         "versions gone",
         "versions relayed",
         "versions spilled",

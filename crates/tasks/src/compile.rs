@@ -168,27 +168,19 @@ impl<'a> Table<'a> {
     /// Turns a task's names into `accesses`, and checks its outputs.
     fn resolve(&self, lists: [(Mode, &[Text]); 3], offset: usize, accesses: &mut Vec<Access>) -> Result<(), String> {
         accesses.clear();
-        let mut outputs: Vec<(&str, u64)> = Vec::new();
+        let mut outputs: Vec<&str> = Vec::new();
         for (mode, names) in lists {
             for Text(name) in names {
                 let declared = self.declared_before(name, offset)?;
                 accesses.push(Access { tile: declared.number as TileId, mode });
                 if mode.is_output() {
-                    outputs.push((name, declared.group));
+                    outputs.push(name);
                 }
             }
         }
-        let (first, group) = outputs[0];
-        if let Some((other, its)) = outputs.iter().find(|(_, its)| *its != group) {
-            return Err(format!(
-                "its outputs {} and {} are in groups {group} and {its}; put them in one group, or split the task",
-                quoted(first),
-                quoted(other)
-            ));
-        }
         outputs.sort_unstable();
         match outputs.windows(2).find(|pair| pair[0] == pair[1]) {
-            Some(pair) => Err(format!("tile {} is an output twice; list it once", quoted(pair[0].0))),
+            Some(pair) => Err(format!("tile {} is an output twice; list it once", quoted(pair[0]))),
             None => Ok(()),
         }
     }

@@ -105,7 +105,6 @@ fn each_broken_rule_is_refused_with_its_line() {
         (r#"{"task":"mix","write":["a"],"group":0}"#, "field of tiles"),
         (r#"{"task":"mix","write":["a","a"]}"#, "output twice"),
         (r#"{"task":"mix","update":["a"],"write":["a"]}"#, "output twice"),
-        (r#"{"task":"mix","update":["a"],"write":["b"]}"#, "groups 0 and 1"),
         (r#"{"task":"mix","read":["nope"],"write":["a"]}"#, "\"nope\" is not declared"),
         (r#"{"task":"mix","write":["late"]}"#, "before it is declared, on line 5"),
     ];

@@ -35,6 +35,8 @@ impl Task {
 struct Tile {
     words: u64,
     group: u64,
+    /// The group at whose home its version was written.
+    writer: u64,
     first_word: u64,
     version: u64,
     stamp: u64,
@@ -46,8 +48,8 @@ pub struct List {
     text: String,
     tiles: Vec<Tile>,
     tasks: u64,
-    /// Each tile, version and group that reads it.
-    reads: HashSet<(usize, u64, u64)>,
+    /// Each tile and version, with the groups that write and read it.
+    reads: HashSet<(usize, u64, u64, u64)>,
     /// For each length, the sums of `2i + 1` and of `i * G * (2i + 1)`.
     weights: HashMap<u64, (u64, u64)>,
 }
@@ -84,7 +86,7 @@ impl List {
             (words * words, (0..words).fold(0, |sum, i| G.wrapping_mul(i * (2 * i + 1)).wrapping_add(sum)))
         });
         let stamp = scramble(!(number as u64));
-        self.tiles.push(Tile { words, group, first_word: scramble(seed), version: 0, stamp });
+        self.tiles.push(Tile { words, group, writer: group, first_word: scramble(seed), version: 0, stamp });
         number
     }
 
@@ -100,7 +102,9 @@ impl List {
                          "arg": arg, "work": work, "sleep_us": sleep_us}));
         let outputs = [&update[..], &write].concat();
         let runner = self.tiles[outputs[0]].group;
-        self.reads.extend(read.iter().map(|&tile| (tile, self.tiles[tile].version, runner)));
+        self.reads.extend(
+            read.iter().chain(&update).map(|&tile| (tile, self.tiles[tile].version, self.tiles[tile].writer, runner)),
+        );
         let mut hash = scramble(arg);
         for tile in read.iter().chain(&update).map(|&tile| &self.tiles[tile]) {
             let (of_first, of_ramp) = self.weights[&tile.words];
@@ -111,7 +115,8 @@ impl List {
         let mut stamp = accesses.fold(scramble(self.tasks), |stamp, &tile| scramble(stamp ^ self.tiles[tile].stamp));
         for tile in outputs {
             (hash, stamp) = (scramble(hash), scramble(stamp));
-            self.tiles[tile] = Tile { first_word: hash, version: self.tasks, stamp, ..self.tiles[tile] };
+            self.tiles[tile] =
+                Tile { writer: runner, first_word: hash, version: self.tasks, stamp, ..self.tiles[tile] };
         }
     }
 
@@ -138,10 +143,14 @@ impl List {
         self.tiles.iter().enumerate().map(line).collect()
     }
 
-    /// The transfers, and their bytes, if each version goes once to each other node that reads it.
+    /// The transfers, and their bytes, if each version goes once to each other node that reads it. A tile's home reads
+    /// its final version.
     pub fn traffic(&self, nodes: u64) -> (u64, u64) {
-        let wanted = self.reads.iter().map(|&(tile, version, group)| (tile, version, group % nodes));
-        let sent: HashSet<_> = wanted.filter(|&(tile, _, node)| self.tiles[tile].group % nodes != node).collect();
+        let finals =
+            self.tiles.iter().enumerate().map(|(number, tile)| (number, tile.version, tile.writer, tile.group));
+        let remote =
+            self.reads.iter().copied().chain(finals).filter(|&(.., writer, reader)| writer % nodes != reader % nodes);
+        let sent: HashSet<_> = remote.map(|(tile, version, _, reader)| (tile, version, reader % nodes)).collect();
         (sent.len() as u64, sent.iter().map(|&(tile, ..)| self.tiles[tile].words * 8).sum())
     }
 

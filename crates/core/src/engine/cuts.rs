@@ -172,9 +172,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             walked: self.reached.position,
             walk_hash: self.reached.hash,
             list_hash: self.reached.list_hash,
-            pending: self.tasks.unstarted().map(|task| task.position).collect(),
+            pending: self
+                .tasks
+                .unstarted()
+                .map(|task| task.position)
+                .take_while(|&at| at <= self.reached.position)
+                .collect(),
             tasks: restored.tasks + self.schedule.started,
-            heard: self.keeping.heard(),
+            heard: self.keeping.heard(|node| self.taken[node].before_reset),
             log_tail: self.reads.log.tail.clone(),
         };
         // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.
@@ -196,8 +201,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let exists =
             version.state == State::Held || (version.state == State::Writing && rules.on(Rule::CutStartedTasks));
         let reached = version.name.version <= self.reached.tasks || rules.on(Rule::CutIncludesRestored);
-        let stamp_is_needed =
-            !version.overwritten || (version.successor.is_some() && rules.on(Rule::KeepOverwrittenStamp));
+        let overwrite_is_ahead = version.successor.is_some() || version.owed > 0;
+        let stamp_is_needed = !version.overwritten || (overwrite_is_ahead && rules.on(Rule::KeepOverwrittenStamp));
         let own = version.owner == self.config.me && version.name.version > 0;
         own && exists && reached && (stamp_is_needed || bytes_are_needed(version))
     }

@@ -19,7 +19,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 }
                 Op::Read { position, input, logged } => self.read(position, input, logged),
                 Op::Owe { name, reader, position } => self.owe(name, reader, position),
+                Op::HandOver { name, writer, position } => self.overwritten_by(name, writer, position),
                 Op::Retire(name) => self.retire_copy(name),
+                Op::Fetch { position, input } => self.add_task(position, Kind::Fetch, &[input]),
             }
         }
         batch.uses.clear();
@@ -55,7 +57,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.tasks.len()
     }
 
-    /// Asks for one of this node's final versions, which comes back as [`Work::Collect`](super::Work::Collect).
+    /// Asks for the final version of a tile that this node delivers, which comes back as [`Work::Collect`](super::Work::Collect).
     pub fn collect(&mut self, name: Name) {
         match self.versions.find(name).filter(|&key| self.versions[key].has_bytes()) {
             Some(key) => self.add_errand(Kind::Collect, key),
@@ -107,24 +109,38 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
     }
 
+    /// The walk has passed another node's task that overwrites one of this node's versions.
+    fn overwritten_by(&mut self, name: Name, writer: NodeId, position: Position) {
+        if self.config.rules.on(Rule::OverwritesAreOwed) {
+            self.owe(name, writer, position);
+        }
+        self.overwrite_without_successor(name);
+    }
+
+    fn overwrite_without_successor(&mut self, name: Name) {
+        if let Some(key) = self.versions.find(name) {
+            self.overwrite(key);
+            self.settle(key);
+        }
+    }
+
     /// Takes in one of this node's positions. It has no `kind` if the restored save includes it.
     pub(super) fn take_in(&mut self, position: Position, kind: Option<Kind<K>>, uses: &[Use]) {
         match kind {
             Some(kind) => self.add_task(position, kind, uses),
-            None => uses.iter().for_each(|used| self.pass(position, used)),
+            None => self.pass(position, uses),
         }
     }
 
     /// A skipped task still overwrites its outputs, and its reads still count as progress that their owners await.
-    fn pass(&mut self, position: Position, used: &Use) {
-        if used.owner != self.config.me {
+    fn pass(&mut self, position: Position, uses: &[Use]) {
+        let me = self.config.me;
+        for used in uses.iter().filter(|used| used.owner != me) {
             let key = self.copy_of(used);
             self.versions[key].owed_until = position;
-        } else if used.mode.is_output()
-            && let Some(key) = self.versions.find(used.name)
-        {
-            self.overwrite(key);
-            self.settle(key);
+        }
+        for used in uses.iter().filter(|used| used.mode.is_output()) {
+            if used.owner == me { self.overwrite_without_successor(used.name) } else { self.retire_copy(used.name) }
         }
     }
 
@@ -166,6 +182,19 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
     }
 
+    /// This node's task at `position` overwrites another node's version, and so this node becomes the tile's owner.
+    fn overwrite_copy(&mut self, key: Key, used: &Use, position: Position) {
+        let rules = self.config.rules;
+        self.versions[key].overwritten = true;
+        self.memory.largest_tile = self.memory.largest_tile.max(used.bytes.into());
+        if rules.on(Rule::ProgressAfterHandover) {
+            self.transfers.owe_progress(used.owner, position);
+        }
+        if rules.on(Rule::AskForHandover) || !used.mode.reads() {
+            self.ask_for_handover(key);
+        }
+    }
+
     /// Links a task to the version that one access finds. Returns `None` if this node should hold it and doesn't.
     fn add_slot(&mut self, task: TaskKey, number: u64, used: &Use) -> Option<Slot> {
         let (me, position) = (self.config.me, self.tasks[task].position);
@@ -182,15 +211,22 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             old.needs += 1;
             old.owed_until = position;
         }
-        // Rule 2: a write-only task waits too, for the stamp.
-        if old.state != State::Held {
+        // Rule 2: a write-only task waits too, for the stamp. That of another node's version comes with the handover.
+        if old.state != State::Held && (used.mode.reads() || used.owner == me) {
             old.waiters.push(task);
             self.tasks[task].missing += 1;
         }
         let new = used.mode.is_output().then(|| {
             self.versions[key].successor = Some(task);
-            self.overwrite(key);
-            self.versions.insert(Name { tile: used.name.tile, version: number }, used.bytes, me, State::Unwritten)
+            if used.owner == me {
+                self.overwrite(key)
+            } else {
+                self.overwrite_copy(key, used, position)
+            }
+            let new =
+                self.versions.insert(Name { tile: used.name.tile, version: number }, used.bytes, me, State::Unwritten);
+            self.versions[new].written_at = position;
+            new
         });
         Some(Slot { old: key, new, mode: used.mode, first, pinned: false })
     }

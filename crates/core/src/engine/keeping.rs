@@ -62,8 +62,11 @@ impl Keeping {
         }
     }
 
-    pub fn heard(&self) -> Vec<(NodeId, Position)> {
-        (0..).zip(&self.readers).map(|(node, reader)| (node, reader.heard)).filter(|&(_, heard)| heard > 0).collect()
+    /// See [`Cut::heard`](crate::manifest::Cut::heard). Each node's entry is at least `floor` of its number.
+    pub fn heard(&self, floor: impl Fn(usize) -> Position) -> Vec<(NodeId, Position)> {
+        let heard =
+            self.readers.iter().enumerate().map(|(node, reader)| (node as NodeId, reader.heard.max(floor(node))));
+        heard.filter(|&(_, heard)| heard > 0).collect()
     }
 
     /// Whether a reader that restarted from the committed save might want this version again.

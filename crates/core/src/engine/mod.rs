@@ -10,6 +10,7 @@
 
 mod cuts;
 mod graph;
+mod handovers;
 mod keeping;
 mod memory;
 mod read_log;
@@ -22,6 +23,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use cuts::{Content, Item};
+pub use handovers::Handover;
 pub use read_log::log_read;
 pub(crate) use read_log::place_in_log;
 use records::{Key, Tasks, Versions};
@@ -137,6 +139,8 @@ pub struct Engine<K, S> {
     memory: memory::Memory,
     transfers: transfers::Transfers,
     keeping: keeping::Keeping,
+    /// By node.
+    taken: Vec<handovers::Taken>,
     cuts: cuts::Cuts,
     reads: reads::Reads<S>,
     /// How many [`Pin`]s the driver holds.
@@ -162,6 +166,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             transfers: transfers::Transfers::new(config.nodes),
             keeping: keeping::Keeping::new(&config, &restored.heard),
             reads: reads::Reads::default(),
+            taken: vec![handovers::Taken::default(); config.nodes.into()],
             cuts: cuts::Cuts::new(restored, announced),
             lent: 0,
             actions: VecDeque::new(),
@@ -192,7 +197,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// later cut, so their owners can let go of them.
     pub fn prefix(&self) -> Position {
         let own = self.tasks.earliest().map_or(self.reached.position, |task| task.position - 1);
-        own.max(self.cuts.restored.prefix())
+        own.min(self.reached.position).max(self.cuts.restored.prefix())
     }
 
     /// Whether the walk has ended and all of this node's tasks have finished.

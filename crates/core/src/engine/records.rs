@@ -86,6 +86,12 @@ pub(super) struct Version<K, S> {
     pub owed: u32,
     /// Nodes that have asked for it and not been sent it.
     pub wanted_by: SmallVec<[NodeId; 8]>,
+    /// The position of its writer, if this incarnation has that task to run.
+    pub written_at: Position,
+    /// The node that overwrites it, from its request for the handover until the answer.
+    pub next_owner: Option<NodeId>,
+    /// For a copy: its successor waits for the owner's handover.
+    pub awaits_handover: bool,
     pub afterlife: Afterlife,
     /// The walk has passed the task that overwrites it.
     pub overwritten: bool,
@@ -154,6 +160,9 @@ impl<K, S> Versions<K, S> {
             readers: SmallVec::new(),
             owed: 0,
             wanted_by: SmallVec::new(),
+            written_at: 0,
+            next_owner: None,
+            awaits_handover: false,
             afterlife: Afterlife::Undecided,
             overwritten: false,
             loading: false,
@@ -208,6 +217,8 @@ pub(super) enum Kind<K> {
     Read,
     /// Sends a version that is not in memory to those who want it.
     Serve,
+    /// Gets a final version from the node that owns it, and keeps it. Its position is past the end of the list.
+    Fetch,
     /// Hands a final version to the driver.
     Collect,
     /// Has the program's thread make a version 0.
@@ -219,7 +230,7 @@ impl<K> Kind<K> {
         match self {
             Kind::Kernel { lane, .. } => *lane,
             Kind::Make => Lane::Program,
-            Kind::Read | Kind::Serve | Kind::Collect => Lane::Workers,
+            Kind::Read | Kind::Serve | Kind::Fetch | Kind::Collect => Lane::Workers,
         }
     }
 }
@@ -245,7 +256,7 @@ pub(super) struct Task<K> {
     pub slots: SmallVec<[Slot; 4]>,
     /// The least memory in which it can run.
     pub footprint: u64,
-    /// How many versions it waits for.
+    /// How many versions and handovers it waits for.
     pub missing: u32,
     /// It waits for others to finish with a version that it overwrites.
     pub blocked: bool,

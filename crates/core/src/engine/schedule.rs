@@ -186,12 +186,18 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         version.state = State::Held;
         let warm = version.successor.filter(|_| version.bytes >= WARM_BYTES);
         for task in std::mem::take(&mut version.waiters) {
-            self.tasks[task].missing -= 1;
-            if self.tasks[task].missing == 0 {
-                self.make_ready(task, if warm == Some(task) { Urgency::Warm } else { Urgency::Plain });
-            }
+            self.arrive_for(task, if warm == Some(task) { Urgency::Warm } else { Urgency::Plain });
         }
         self.serve(key);
+        self.hand_over(key);
+    }
+
+    /// One of the things that a task waits for has come.
+    pub(super) fn arrive_for(&mut self, task: TaskKey, urgency: Urgency) {
+        self.tasks[task].missing -= 1;
+        if self.tasks[task].missing == 0 {
+            self.make_ready(task, urgency);
+        }
     }
 
     pub(super) fn queue_new_tasks(&mut self) {
@@ -202,6 +208,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     pub(super) fn make_ready(&mut self, key: TaskKey, urgency: Urgency) {
         let task = &self.tasks[key];
+        if matches!(task.kind, Kind::Fetch) {
+            // Its need of the version is never counted as met, which keeps the copy until it is collected.
+            self.tasks.start(key);
+            let fetched = self.tasks.remove(key).slots[0].old;
+            return self.mark_used(fetched);
+        }
         // These need no thread, and the walk is waiting for them.
         if matches!(task.kind, Kind::Read | Kind::Make) && self.versions[task.slots[0].old].data.is_some() {
             self.start(key);
@@ -402,7 +414,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn take_operand(&mut self, slot: &mut Slot) -> Operand {
-        self.mark_used(slot.old);
+        if slot.mode.reads() {
+            self.mark_used(slot.old);
+        }
         let old = &self.versions[slot.old];
         let (bytes, stamp, mode) = (old.bytes as usize, old.stamp, slot.mode);
         if let Some(new) = slot.new {
@@ -432,8 +446,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.unpin(slot.old);
         }
         for (new, buffer) in slots.iter().filter_map(|slot| slot.new).zip(outputs) {
+            // If another node has overwritten it already, the last unpinning drops it.
+            self.versions[new].pins += 1;
             self.hold(new, buffer);
             self.written(new);
+            self.unpin(new);
         }
         self.schedule.retry_staged = true;
         self.note_progress();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use super::records::{Key, Kind, State, Version};
-use super::{Action, Engine, Fault, Pin};
+use super::{Action, Engine, Fault, Handover, Pin};
 use crate::{Buffer, Name, NodeId, Position, Rule, TileId};
 
 /// Whom a want is put to, and what they may answer.
@@ -21,6 +21,8 @@ pub enum Route {
     Withdraw,
     /// The sender's parent for a `flow.read`, who has it, or will, at this offset of its log.
     Log(u64),
+    /// The owner, whose version the sender is going to overwrite. The answer is a [`Message::Handover`], with no bytes.
+    Handover,
 }
 
 /// From one node to another. Each is safe to repeat, and a link delivers them in order until it breaks.
@@ -41,6 +43,8 @@ pub enum Message {
     Gone(Name),
     /// Want this version from that reader, to spare the owner's link.
     Ask(Name, NodeId),
+    /// A version that the receiver is going to overwrite has been written.
+    Handover(Handover),
 }
 
 #[derive(Default)]
@@ -115,6 +119,15 @@ impl Transfers {
         link
     }
 
+    /// Asks `peer` for a version, in one message with the last such want if it can.
+    pub fn want(&mut self, peer: NodeId, route: Route, name: Name) {
+        self.links[usize::from(peer)].active = true;
+        match self.outbox.last_mut() {
+            Some((to, Message::Want(same, names), _)) if (*to, *same) == (peer, route) => names.push(name),
+            _ => self.say(peer, Message::Want(route, vec![name])),
+        }
+    }
+
     pub fn say(&mut self, peer: NodeId, message: Message) {
         self.outbox.push((peer, message, None));
     }
@@ -134,7 +147,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Hands out every message that is due. The longer between calls, the more each one covers.
     ///
-    /// Send a `Have`, `Gone` or `Ask` only on a link that is up; the others open one. Give each pin back with
+    /// A `Want` or a `Progress` opens a link. Send the others only on one that is up. Give each pin back with
     /// [`Engine::release`] once its message is written, or dropped.
     pub fn poll_messages(&mut self, mut send: impl FnMut(NodeId, Message, Option<Pin>)) {
         let (prefix, save) = (self.prefix(), self.cuts.newest);
@@ -168,6 +181,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 }
                 self.hear(peer, prefix);
             }
+            Message::Handover(handover) => self.take_over(peer, handover),
+            Message::Gone(name) if self.handover_failed(peer, name) => {}
             Message::Gone(name) => match self.asked_of(peer, name) {
                 Some(key) if self.versions[key].owner == peer => {
                     self.actions.push_back(Action::Gone { owner: peer, name })
@@ -207,6 +222,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         for key in self.versions.select(|version| version.state == State::Asked(peer)) {
             self.ask_again(key, self.versions[key].owner, Route::OwnerOnly);
         }
+        self.reset_handovers(peer);
         unsent.into_iter().filter_map(|(_, _, pin)| pin).for_each(|pin| self.release(pin));
     }
 
@@ -215,7 +231,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let versions =
             self.tasks.unstarted().take(16).flat_map(|task| &task.slots).map(|slot| &self.versions[slot.old]);
         let mut tiles = Vec::new();
-        for version in versions.filter(|version| matches!(version.state, State::Asked(_))) {
+        for version in versions.filter(|version| matches!(version.state, State::Asked(_)) || version.awaits_handover) {
             if tiles.len() < 8 && !tiles.contains(&(version.owner, version.name.tile)) {
                 tiles.push((version.owner, version.name.tile));
             }
@@ -282,8 +298,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             was_open |= (wanted, by) == (name, peer);
             (wanted, by) != (name, peer)
         };
-        self.transfers.early.retain(|want| stays(want.0.0, want.0.1));
-        self.transfers.undeclared.retain(|want| stays(want.0.0, want.0.1));
+        self.transfers.early.retain(|&Reverse((wanted, by, route))| route == Route::Handover || stays(wanted, by));
+        self.transfers.undeclared.retain(|&Reverse((wanted, by, route))| route == Route::Handover || stays(wanted, by));
         self.reads.wanted.retain(|&(wanted, child, _)| stays(wanted, child));
         if let Some(key) = self.versions.find(name) {
             self.versions[key].wanted_by.retain(|node| stays(name, *node));
@@ -362,6 +378,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             let queue = if name.version == 0 { &mut self.transfers.undeclared } else { &mut self.transfers.early };
             return queue.push(Reverse((name, peer, route)));
         }
+        if route == Route::Handover {
+            return self.handover_wanted(name, peer);
+        }
         let coming = |&key: &Key| match self.versions[key].state {
             State::Unasked => false,
             // A relay that has restarted may be waiting for a log, and that log for the very node that is asking.
@@ -413,11 +432,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         // The owner may have dropped what it doesn't owe to this node.
         let (peer, route) = in_log_of.map_or((peer, route), |(parent, offset)| (parent, Route::Log(offset)));
         self.versions[key].state = State::Asked(peer);
-        self.transfers.links[usize::from(peer)].active = true;
-        match self.transfers.outbox.last_mut() {
-            Some((to, Message::Want(same, names), _)) if (*to, *same) == (peer, route) => names.push(name),
-            _ => self.transfers.say(peer, Message::Want(route, vec![name])),
-        }
+        self.transfers.want(peer, route, name);
     }
 
     fn arrived(&mut self, peer: NodeId, name: Name, buffer: Arc<Buffer>) {

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use ledgerline_core::engine::{Message, Pin, Route};
+use ledgerline_core::engine::{Handover, Message, Pin, Route};
 use ledgerline_core::names::MAX_TILE_BYTES;
 use ledgerline_core::{Buffer, Digest, Name, NodeId};
 use smallvec::SmallVec;
@@ -29,10 +29,11 @@ const WANT: u16 = 1;
 const PROGRESS: u16 = 2;
 const GONE: u16 = 3;
 const ASK: u16 = 4;
+const HANDOVER: u16 = 5;
 
 /// The routes, by their number on the wire.
-fn routes(offset: u64) -> [Route; 5] {
-    [Route::Owner, Route::OwnerOnly, Route::Relay, Route::Withdraw, Route::Log(offset)]
+fn routes(offset: u64) -> [Route; 6] {
+    [Route::Owner, Route::OwnerOnly, Route::Relay, Route::Withdraw, Route::Log(offset), Route::Handover]
 }
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -49,6 +50,7 @@ struct Header {
     number: u64,
     /// A stamp, a save's number, or an offset in the log of reads.
     extra: u64,
+    /// The payload's digest, or a handover's position and save number.
     digest: [u8; 16],
 }
 
@@ -104,6 +106,10 @@ impl Outbox {
             }
             Message::Gone(name) => (Header::about(GONE, name), None),
             Message::Ask(name, relay) => (Header { detail: relay, ..Header::about(ASK, name) }, None),
+            Message::Handover(Handover { name, stamp, written_at, save }) => {
+                let digest = bytemuck::cast([written_at, save]);
+                (Header { extra: stamp, digest, ..Header::about(HANDOVER, name) }, None)
+            }
         };
         if let Some(payload) = &payload {
             (header.payload, header.digest) = (payload.bytes().len() as u32, payload.digest().0);
@@ -218,6 +224,10 @@ impl Inbox {
             (PROGRESS, None) => Message::Progress { prefix: number, save: extra },
             (GONE, None) => Message::Gone(name),
             (ASK, None) => Message::Ask(name, detail as NodeId),
+            (HANDOVER, None) => {
+                let [written_at, save] = bytemuck::cast(digest);
+                Message::Handover(Handover { name, stamp: extra, written_at, save })
+            }
             _ => return Err(damaged()),
         }))
     }

@@ -204,8 +204,8 @@ impl Node {
                 self.begin(world, manifest.as_deref());
             }
             Err(RestoreError::Missing { tiles, all_answered }) => {
-                let own =
-                    (0..world.program.tiles.len() as TileId).filter(|&tile| world.program.owner(tile) == self.me.node);
+                let own = (0..world.program.tiles.len() as TileId)
+                    .filter(|&tile| world.program.ever_owns(self.me.node, tile));
                 let tiles = tiles.unwrap_or_else(|| own.collect()).iter().map(TileId::to_string).collect();
                 let report = Report::Missing { tiles, all_answered };
                 if self.keeper.last_miss.replace(report.clone()).as_ref() != Some(&report) {

@@ -29,7 +29,7 @@ impl Node {
         if let Message::Have(name, buffer) = &mut message {
             world.check_value(*name, buffer, "on the network");
             world.ledger.transfers.push((*name, peer));
-            if world.program.owner(name.tile) != self.me.node {
+            if world.program.owner(*name) != self.me.node {
                 world.tally.note("versions relayed");
             }
             if let Some(pin) = pin {
@@ -41,6 +41,9 @@ impl Node {
                 assert!(is_read && Arc::strong_count(buffer) == 1, "a version is pinned while it is sent");
                 world.tally.note("reads passed on from a log");
             }
+        }
+        if let Message::Handover(_) = message {
+            world.tally.note("handovers");
         }
         if let Message::Want(Route::Withdraw, _) = message {
             world.tally.note("wants withdrawn");

@@ -9,7 +9,7 @@ use ledgerline_core::engine::{self, Action, Engine, Message, Pin, Ticket, Work};
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::walk::{self, Batch, Group, Walk};
-use ledgerline_core::{Buffer, Name, NodeId, TileId};
+use ledgerline_core::{Buffer, Name, NodeId};
 
 use super::{Input, Node};
 use crate::faults::Moment;
@@ -111,7 +111,7 @@ impl Tasks {
         for tile in &program.tiles[self.walk.tiles() as usize..up_to] {
             let recipe = || tile.has_recipe.then_some(None);
             self.walk
-                .declare(tile.bytes, Group::from(u64::from(tile.owner)), 0, &mut self.batch, recipe)
+                .declare(tile.bytes, Group::from(tile.group), 0, &mut self.batch, recipe)
                 .expect("the tile is valid");
         }
     }
@@ -121,6 +121,7 @@ impl Tasks {
         let index = self.walk.position() as usize;
         let step = &program.steps[index];
         self.declare(program, step.declared);
+        step.moves.iter().for_each(|&(group, node)| self.walk.place(Group::on(group, node.into())));
         if step.task.is_none() {
             self.walk.read(step.accesses[0].tile, &mut self.batch).expect("the read is valid");
             self.walker = Walker::Reading;
@@ -293,9 +294,7 @@ impl Node {
             }
             Walker::Ended if tasks.engine.is_computed() => {
                 tasks.walker = Walker::Collecting;
-                let own: Vec<TileId> =
-                    (0..tasks.walk.tiles()).filter(|&tile| tasks.walk.owner(tile) == self.me.node).collect();
-                own.into_iter().for_each(|tile| tasks.engine.collect(tasks.walk.current(tile)));
+                tasks.walk.delivered().iter().for_each(|&tile| tasks.engine.collect(tasks.walk.current(tile)));
                 self.report_status(world, false);
                 self.report(world, Report::Computed);
                 world.moment(Moment::Computed);
