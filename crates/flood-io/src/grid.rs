@@ -119,6 +119,15 @@ impl Window {
         Window { row: row as isize, col: col as isize, rows, cols }
     }
 
+    /// The smallest window that has some cells, of which there is at least one.
+    pub fn around(cells: impl IntoIterator<Item = Cell>) -> Window {
+        let (mut first, mut last) = ((usize::MAX, usize::MAX), (0, 0));
+        for Cell { row, col } in cells {
+            (first, last) = ((first.0.min(row), first.1.min(col)), (last.0.max(row), last.1.max(col)));
+        }
+        Window::new(first.0, first.1, last.0 + 1 - first.0, last.1 + 1 - first.1)
+    }
+
     /// How many cells it has.
     pub fn cells(&self) -> usize {
         self.rows * self.cols

@@ -14,7 +14,7 @@ mod text;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};
-pub use output::{Map, Plane, Volume, gauges_csv, snapshot_file, write_maps};
+pub use output::{ByEdge, Map, Plane, Volume, gauges_csv, snapshot_file, write_maps};
 pub use raster::{Field, Raster};
 pub use scenario::{Boundary, Edges, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Settings};
 pub use series::Series;

@@ -2,6 +2,7 @@
 //!
 //! A block has no tiles and no tasks until water comes near it. The [`Dealer`] then chooses its node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline::grid::{Block, Grid};
@@ -24,6 +25,18 @@ struct Companions {
     tally: Tile<Tally>,
     /// The current spell's rates, if any spell is a raster.
     rain: Option<Tile<f32>>,
+    /// The readings of its gauges, if it has any.
+    readings: Option<Tile<f32>>,
+    /// Its part of the restart point. Without one it restarts from time 0, when it had no water if it woke later.
+    kept: Option<Kept>,
+}
+
+/// Copies of a block's tiles.
+#[derive(Clone, Copy)]
+struct Kept {
+    water: Tile<f32>,
+    records: Tile<f32>,
+    tally: Tile<Tally>,
 }
 
 /// The whole grid.
@@ -38,6 +51,10 @@ pub struct Basin {
     tree: Tree,
     spell: Option<usize>,
     time_s: f64,
+    /// The time of the restart point.
+    kept_s: f64,
+    /// The places in the scenario of each block's gauges.
+    gauged: BTreeMap<usize, Vec<usize>>,
 }
 
 impl Basin {
@@ -53,24 +70,25 @@ impl Basin {
             tree: Tree::new("survey"),
             spell: None,
             time_s: 0.0,
+            kept_s: 0.0,
+            gauged: BTreeMap::new(),
         };
+        let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
+        gauged.clone().enumerate().for_each(|(gauge, index)| basin.gauged.entry(index).or_default().push(gauge));
         if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
             let survey = probe(flow, model)?;
             basin.follow(flow, &survey);
         }
-        let inflows =
-            scenario.inflows.iter().map(|inflow| Window::new(inflow.cells[0].0.row, inflow.cells[0].0.col, 1, 1));
-        let sources = inflows.chain(scenario.levels.iter().map(|level| level.cells));
+        let sources = model.edges.source_cells().map(|cell| Window::around([cell]));
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
-        let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
             basin.wake(flow, index, 0.0);
         }
         basin.for_blocks(flow, |flow, model, block, water, tiles| {
             let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
             flow.task_with("open", model.fingerprint, accesses, move |_, (ground, water, records, tally)| {
-                stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0]);
+                stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
             });
         });
         Ok(basin)
@@ -92,15 +110,61 @@ impl Basin {
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = self.companions[block.index].expect("a block in the grid is awake");
-                (tiles.ground.read(), tiles.rain.map(Tile::read), tiles.records.update(), tiles.tally.update())
+                let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
+                (inputs, tiles.records.update(), tiles.readings.map(Tile::update), tiles.tally.update())
             };
             self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let (ground, rain, records, tally) = others;
-                let tiles = Tiles { ground: Ground::of(block, ground), rain, water, records, tally: &mut tally[0] };
-                kernel::advance(&model, block, tiles, batch, steps);
+                let ((ground, rain), records, readings, tally) = others;
+                let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
+                kernel::advance(&model, block, Tiles { ground, rain, water, records, readings, tally }, batch, steps)
             });
         }
         self.time_s = batch.end_s;
+    }
+
+    /// Makes the water as it is now the restart point.
+    pub fn keep(&mut self, flow: &mut Flow) {
+        for block in self.model.settings.layout.blocks() {
+            let (Some((water, group)), Some(tiles)) = (self.water.tile(&block), &mut self.companions[block.index])
+            else {
+                continue;
+            };
+            let name = |part: &str| format!("kept {part} {},{}", block.row, block.col);
+            let kept = *tiles.kept.get_or_insert_with(|| Kept {
+                water: flow.tile(&name("water"), block.tile_len(), group),
+                records: flow.tile(&name("records"), records::tile_len(&block), group),
+                tally: flow.tile(&name("tally"), 1, group),
+            });
+            let from = (water.read(), tiles.records.read(), tiles.tally.read());
+            flow.task("keep", (from, (kept.water.fill(), kept.records.fill(), kept.tally.fill())), |(from, to)| {
+                copy(from, to);
+            });
+        }
+        self.kept_s = self.time_s;
+    }
+
+    /// Adds the tasks that go back to the restart point. Readings stay: later ones are written again.
+    pub fn restore(&mut self, flow: &mut Flow) {
+        let model = Arc::clone(&self.model);
+        let others = |block: &Block| {
+            let tiles = self.companions[block.index].expect("a block in the grid is awake");
+            let kept = tiles.kept.map(|kept| (kept.water.read(), kept.records.read(), kept.tally.read()));
+            (tiles.ground.read(), kept, tiles.records.update(), tiles.tally.update())
+        };
+        // A sweep, so that the rims go back too.
+        self.water.sweep(flow, "restore", (), others, move |(), block, water, (ground, kept, records, tally)| {
+            if let Some(kept) = kept {
+                copy(kept, (water, records, tally));
+                return Ok(());
+            }
+            water.fill(0.0);
+            records.fill(0.0);
+            tally.fill(bytemuck::Zeroable::zeroed());
+            stock::pour(&model.scenario, block, water)?;
+            records::clear(block, records);
+            stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
+        });
+        (self.time_s, self.spell) = (self.kept_s, None);
     }
 
     /// Adds the tasks that survey the water as it is now.
@@ -111,8 +175,9 @@ impl Basin {
     /// Adds the tasks that measure the stored water, for the next survey.
     pub fn measure(&self, flow: &mut Flow) {
         self.for_blocks(flow, |flow, model, block, water, tiles| {
-            flow.task("measure", (water.read(), tiles.tally.update()), move |(water, tally)| {
-                tally[0].stored_m3 = stock::volume_m3(&model, &block, water);
+            let accesses = (tiles.ground.read(), water.read(), tiles.records.read(), tiles.tally.update());
+            flow.task("measure", accesses, move |(ground, water, records, tally)| {
+                stock::measure(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
             });
         });
     }
@@ -125,6 +190,16 @@ impl Basin {
     /// A block's tile of maxima and arrival times, if it is awake.
     pub fn records(&self, block: &Block) -> Option<Tile<f32>> {
         self.companions[block.index].map(|tiles| tiles.records)
+    }
+
+    /// For each gauge, the tile of its block's readings, and its place among that block's gauges.
+    pub fn gauges(&self) -> Vec<(Tile<f32>, usize)> {
+        let mut all = BTreeMap::new();
+        for (&index, gauges) in &self.gauged {
+            let tile = self.companions[index].and_then(|tiles| tiles.readings).expect("a gauge's block is awake");
+            all.extend(gauges.iter().enumerate().map(|(place, gauge)| (gauge, (tile, place))));
+        }
+        all.into_values().collect()
     }
 
     fn wake(&mut self, flow: &mut Flow, index: usize, load: f64) {
@@ -141,6 +216,7 @@ impl Basin {
         let model = Arc::clone(&self.model);
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
+        let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
         let tiles = Companions {
             ground: flow.tile_with(&name("ground"), Ground::tile_len(scenario, &block), group, read_ground),
             records: flow.tile_with(&name("records"), records::tile_len(&block), group, move |tile: &mut [f32]| {
@@ -148,6 +224,8 @@ impl Basin {
             }),
             tally: flow.tile(&name("tally"), 1, group),
             rain: gridded.then(|| flow.tile(&name("rain"), ground::window(&block).cells(), group)),
+            readings: readings.map(|len| flow.tile(&name("readings"), len, group)),
+            kept: None,
         };
         self.companions[index] = Some(tiles);
         self.tallies.push((tiles.tally, group));
@@ -175,6 +253,12 @@ impl Basin {
     }
 }
 
+fn copy(from: (&[f32], &[f32], &[Tally]), to: (&mut [f32], &mut [f32], &mut [Tally])) {
+    to.0.copy_from_slice(from.0);
+    to.1.copy_from_slice(from.1);
+    to.2.copy_from_slice(from.2);
+}
+
 /// Surveys the water at time 0 without keeping any, so that blocks far from it can stay asleep.
 fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
     let probe = |block: Block| {
@@ -189,5 +273,5 @@ fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
         (tile, group)
     };
     let probes: Vec<_> = model.settings.layout.blocks().map(probe).collect();
-    Tree::new("first survey").gather(flow, model, &probes, 0.0).read(flow, model)
+    Tree::new("first survey").gather(flow, model, &probes, 0.0).read(flow)
 }

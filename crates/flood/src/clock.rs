@@ -1,24 +1,33 @@
-//! Choosing the time step.
+//! Choosing the time step, and checking it afterwards.
 //!
 //! Steps come in batches that share one Δt. A batch is planned while the one before it is still being computed, so
-//! the newest survey of the water is a whole batch old, and Δt allows for what the depth can have become since.
+//! the newest survey of the water is a whole batch old, and Δt allows for what the flow can have become since. If a
+//! batch passes the Courant limit all the same, the run goes back to its restart point, repeats the sound batches, and
+//! goes on with shorter steps.
 
-use std::iter::Peekable;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline::Arg;
-use ledgerline_flood_io::{Field, Scenario};
+use ledgerline::{Arg, Error, Flow, Result};
+use ledgerline_flood_io::{Cell, Scenario};
 
-use crate::Model;
+use crate::edges::Spread;
 use crate::survey::Survey;
+use crate::tally::Fault;
+use crate::{GRAVITY, Model};
 
-/// The acceleration of gravity in m/s².
-pub const GRAVITY: f64 = 9.81;
-/// Δt always suits at least this depth, which is what rain can gather on dry ground before a survey shows it.
-const LEAST_DEPTH_M: f64 = 1.0;
-/// A flood travels at 5/3 of its water's speed. With this share of α, that is just within what the scheme can carry.
-const FAST_SHARE: f64 = 0.75;
+/// Δt always suits a wave in 1 m of water, which is what rain can gather on dry ground before a survey shows it.
+const LEAST_SIGNAL_M_S: f64 = 4.4;
+/// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
+const MOST_SIGNAL_M_S: f64 = 2000.0;
+/// Water that is let go at once has a signal this many times its waves': 5/3 of Ritter's front, over √(2gh).
+const RELEASE: f64 = 2.4;
+/// Water that spreads from a source of q per unit width has a signal of about this many times ∛(g·q).
+const SOURCE: f64 = 3.0;
+/// The share of a signal that is still allowed for one batch later.
+const MEMORY: f64 = 0.9;
+/// Once a batch has been redone, the restart point moves up this often. Until then it is time 0, which takes no memory.
+const BATCHES_A_RESTART_POINT: usize = 16;
 
 /// Equal steps from one time to another.
 #[derive(Debug, Clone, Copy)]
@@ -60,75 +69,141 @@ impl Arg for Batch {
     }
 }
 
-/// The greatest depth that a survey found.
-#[derive(Clone, Copy, Default)]
-struct Sounding {
-    time_s: f64,
-    depth_m: f64,
+/// What a survey says of its batch.
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    /// It kept to the Courant limit.
+    Sound,
+    /// It did not. The clock has gone back to its start, and forgotten any later batch.
+    Broken,
 }
 
 /// Plans the batches of a run.
 pub struct Clock {
     model: Arc<Model>,
     now_s: f64,
-    /// The times on which a batch has to end: outputs, changes of rain, and the end.
-    stops: Peekable<std::vec::IntoIter<f64>>,
-    /// The last two soundings, newest last.
-    soundings: [Sounding; 2],
-    /// The longest step for now.
-    dt_s: f64,
-    /// Steps planned so far.
-    pub steps: usize,
+    /// The times on which a batch has to end: snapshots, changes of rain, and the end.
+    stops: Vec<f64>,
+    /// The batches since the restart point.
+    batches: Vec<Batch>,
+    /// How many of them have been found sound.
+    sound: usize,
+    /// The newest sound batch, and the fastest signal in it.
+    seen: (Range<f64>, f64),
+    /// By how much that signal exceeds the one before.
+    growth_m_s: f64,
+    /// A signal to allow for because of earlier batches.
+    remembered_m_s: f64,
+    steps: usize,
+    steps_redone: usize,
+    /// The greatest Courant number of a sound batch.
+    courant: f64,
 }
 
 impl Clock {
-    /// A clock at time 0.
-    pub fn new(model: &Arc<Model>) -> Self {
-        let scenario = &model.scenario;
-        let mut stops = scenario.gauge_times_s();
+    /// A clock at time 0, given the survey of that time.
+    pub fn new(model: &Arc<Model>, survey: &Survey) -> Self {
+        let (scenario, signal_m_s) = (&model.scenario, survey.tally.signal_m_s);
+        let mut stops = vec![scenario.duration_s];
         stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
-        stops.retain(|&time_s| time_s > 0.0 && time_s <= scenario.duration_s);
+        stops.retain(|&time_s| time_s <= scenario.duration_s);
         stops.sort_by(f64::total_cmp);
-        stops.dedup();
-        let stops = stops.into_iter().peekable();
-        Self { model: Arc::clone(model), now_s: 0.0, stops, soundings: Default::default(), dt_s: 0.0, steps: 0 }
+        Self {
+            model: Arc::clone(model),
+            now_s: 0.0,
+            stops,
+            batches: Vec::new(),
+            sound: 0,
+            seen: (0.0..0.0, signal_m_s),
+            growth_m_s: 0.0,
+            remembered_m_s: RELEASE * signal_m_s,
+            steps: 0,
+            steps_redone: 0,
+            courant: 0.0,
+        }
     }
 
-    /// The next batch, going by the newest survey, or `None` at the end.
-    pub fn plan(&mut self, survey: &Survey) -> Option<Batch> {
-        let stop_s = *self.stops.peek()?;
-        let sounding = Sounding { time_s: survey.time_s, depth_m: survey.tally.deepest_m };
-        self.soundings = [self.soundings[1], sounding];
-
-        let (left_s, most) = (stop_s - self.now_s, self.model.settings.steps_per_batch);
-        // Every change of Δt sends out a ripple, which fast flow amplifies. So it changes seldom, and by enough to last.
-        let allowed_s = self.longest_step(survey.tally.fastest_m_s, stop_s);
-        if !(0.8 * allowed_s..=allowed_s).contains(&self.dt_s) {
-            self.dt_s = if allowed_s < self.model.settings.max_dt_s { 0.97 * allowed_s } else { allowed_s };
-        }
+    /// The next batch, or `None` at the end.
+    pub fn plan(&mut self) -> Option<Batch> {
+        let stop_s = *self.stops.get(self.stops.partition_point(|&stop_s| stop_s <= self.now_s))?;
+        let (left_s, dt_s) = (stop_s - self.now_s, self.longest_step(stop_s));
+        // A flow that needs the shortest step is about to fail. One step shows where, before the nonsense spreads.
+        let most = if dt_s == self.for_signal(MOST_SIGNAL_M_S) { 1 } else { self.model.settings.steps_per_batch };
         // Rounding must not add a step where the time left is a whole number of them.
-        let to_stop = (left_s / self.dt_s - 1e-6).ceil().max(1.0);
+        let to_stop = (left_s / dt_s - 1e-6).ceil().max(1.0);
         let (steps, end_s) = if to_stop <= most as f64 {
-            self.stops.next();
             (to_stop as usize, stop_s)
         } else {
             (most, self.now_s + left_s / to_stop * most as f64)
         };
-        self.steps += steps;
-        Some(Batch { start_s: std::mem::replace(&mut self.now_s, end_s), end_s, steps })
+        let batch = Batch { start_s: std::mem::replace(&mut self.now_s, end_s), end_s, steps };
+        self.batches.push(batch);
+        Some(batch)
     }
 
-    /// The longest Δt that suits the speed of the water, and of waves at the depth expected by the batch's end.
-    fn longest_step(&self, fastest_m_s: f64, stop_s: f64) -> f64 {
-        let Model { scenario, settings, .. } = &*self.model;
-        let reach_m = settings.alpha * scenario.terrain.grid().cell_m();
-        // Deeper water than this ends the run, so there is no need to plan for it.
-        let for_depth = |depth_m: f64| reach_m / (GRAVITY * depth_m.clamp(LEAST_DEPTH_M, crate::MOST_DEPTH_M)).sqrt();
-        let mut dt_s =
-            for_depth(self.soundings[1].depth_m).min(FAST_SHARE * reach_m / fastest_m_s).min(settings.max_dt_s);
-        // A shorter step also brings the batch's end nearer, and so lowers the depth to expect.
+    /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
+    pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
+        let (batch, signal_m_s) = (self.batches[self.sound], survey.tally.signal_m_s);
+        let limit_m_s = self.model.cell_m() / batch.dt_s();
+        if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
+            // The signal itself may be the nonsense that followed the first broken step.
+            self.remembered_m_s = 1.5 * limit_m_s;
+            self.steps_redone += self.batches.iter().map(|batch| batch.steps).sum::<usize>();
+            self.batches.truncate(self.sound);
+            self.now_s = batch.start_s;
+            return Ok(Verdict::Broken);
+        }
+        if signal_m_s > limit_m_s || survey.tally.fault().is_some() {
+            return Err(self.unstable(survey.tally.fault(), batch.end_s));
+        }
+        self.sound += 1;
+        self.steps += batch.steps;
+        self.courant = self.courant.max(signal_m_s / limit_m_s);
+        // A short batch says little of the next whole one.
+        let whole = batch.steps as f64 / self.model.settings.steps_per_batch as f64;
+        let fading = |share: f64| 1.0 - whole * (1.0 - share);
+        self.growth_m_s = (fading(0.0) * self.growth_m_s + signal_m_s - self.seen.1).max(0.0);
+        self.remembered_m_s = signal_m_s.max(fading(MEMORY) * self.remembered_m_s);
+        self.seen = (batch.start_s..batch.end_s, signal_m_s);
+        Ok(Verdict::Sound)
+    }
+
+    /// The batches that lead from the restart point to the clock's time.
+    pub fn since_restart_point(&self) -> &[Batch] {
+        &self.batches
+    }
+
+    /// Whether the restart point should move up to the clock's time, once all the batches have been found sound.
+    pub fn wants_restart_point(&self) -> bool {
+        self.steps_redone > 0 && self.batches.len() >= BATCHES_A_RESTART_POINT
+    }
+
+    /// Notes that it has.
+    pub fn move_restart_point(&mut self) {
+        self.batches.clear();
+        self.sound = 0;
+    }
+
+    /// Adds its figures to the report.
+    pub fn report(&self, flow: &mut Flow) {
+        flow.report("steps", self.steps);
+        flow.report("steps_redone", self.steps_redone);
+        flow.report("courant", (self.courant * 1e3).round() / 1e3);
+    }
+
+    fn for_signal(&self, m_s: f64) -> f64 {
+        self.model.settings.alpha * self.model.cell_m() / m_s.clamp(LEAST_SIGNAL_M_S, MOST_SIGNAL_M_S)
+    }
+
+    /// The longest Δt that suits the signal expected by the batch's end.
+    fn longest_step(&self, stop_s: f64) -> f64 {
+        let settings = &self.model.settings;
+        let trend_m_s = self.seen.1 + (2.0 * self.growth_m_s).min(self.seen.1);
+        let mut dt_s = self.for_signal(trend_m_s.max(self.remembered_m_s)).min(settings.max_dt_s);
+        // A shorter step also brings the batch's end nearer, and so lowers the signal to expect.
         loop {
-            let allowed_s = for_depth(self.depth_by(stop_s.min(self.now_s + dt_s * settings.steps_per_batch as f64)));
+            let allowed_s =
+                self.for_signal(self.signal_by(stop_s.min(self.now_s + dt_s * settings.steps_per_batch as f64)));
             if dt_s <= allowed_s {
                 return dt_s;
             }
@@ -136,29 +211,37 @@ impl Clock {
         }
     }
 
-    /// The greatest depth to expect by a time: the last trend, plus whatever the sources add that was not in it.
-    fn depth_by(&self, end_s: f64) -> f64 {
-        let (scenario, [older, newer]) = (&self.model.scenario, self.soundings);
-        let (seen_s, ahead_s) = (newer.time_s - older.time_s, end_s - newer.time_s);
-        let continued = |seen: f64| if seen_s > 0.0 { seen / seen_s * ahead_s } else { 0.0 };
-
-        // At worst, an inflow's extra water stays in its own cell.
-        let extra_m3 = scenario.inflows.iter().map(|inflow| {
-            inflow.m3_s.integral(newer.time_s, end_s) - continued(inflow.m3_s.integral(older.time_s, newer.time_s))
+    /// The signal to expect by a time from the inflows and levels that rise beyond what the newest survey saw.
+    fn signal_by(&self, end_s: f64) -> f64 {
+        let (Model { scenario, edges, .. }, (seen_s, signal_m_s)) = (&*self.model, self.seen.clone());
+        let rises_m3_s = scenario.inflows.iter().zip(&edges.inflows).map(|(inflow, inlets)| {
+            let seen_m3_s =
+                inflow.m3_s.integral(seen_s.start, seen_s.end) / (seen_s.end - seen_s.start).max(f64::MIN_POSITIVE);
+            let most_m3_s = inflow.m3_s.max(seen_s.end, end_s);
+            if most_m3_s <= seen_m3_s {
+                return 0.0;
+            }
+            let spread = Spread::new(inlets, most_m3_s);
+            (most_m3_s - seen_m3_s) * inlets.iter().map(|inlet| spread.share(inlet)).fold(0.0, f64::max)
         });
-        let cell_m = scenario.terrain.grid().cell_m();
-        let inflow_m = extra_m3.fold(0.0, f64::max) / (cell_m * cell_m);
-        let rises =
-            scenario.levels.iter().map(|edge| edge.level_m.max(newer.time_s, end_s) - edge.level_m.at(newer.time_s));
-        let spells = scenario.rain.partition_point(|spell| spell.from_s <= self.now_s);
-        let rain_m = match scenario.rain[..spells].last().map(|spell| &spell.m_s) {
-            Some(Field::Uniform(m_s)) => m_s * ahead_s,
-            _ => 0.0,
-        };
-        newer.depth_m
-            + continued((newer.depth_m - older.depth_m).max(0.0))
-            + inflow_m
-            + rises.fold(0.0, f64::max)
-            + rain_m
+        let rise_m2_s = rises_m3_s.fold(0.0, f64::max) / self.model.cell_m();
+        let rises_m =
+            scenario.levels.iter().map(|edge| edge.level_m.max(seen_s.end, end_s) - edge.level_m.at(seen_s.end));
+        let cube = |x: f64| x * x * x;
+        let fed_m_s = libm::cbrt(cube(signal_m_s) + cube(SOURCE) * GRAVITY * rise_m2_s);
+        (fed_m_s * fed_m_s + RELEASE * RELEASE * 2.0 * GRAVITY * rises_m.fold(0.0, f64::max)).sqrt()
+    }
+
+    fn unstable(&self, fault: Option<Fault>, time_s: f64) -> Error {
+        let there = fault.map_or(String::new(), |Fault { row, col, depth_m, speed_m_s, .. }| {
+            let (x, y) = self.model.scenario.terrain.grid().centre(Cell { row: row as usize, col: col as usize });
+            format!(
+                " at row {row}, column {col} (x = {x:.1}, y = {y:.1}), where it reached a depth of {depth_m:.1} m and a \
+                 speed of {speed_m_s:.1} m/s"
+            )
+        });
+        Error::msg(format!(
+            "the flow turned unstable by {time_s:.1} s{there}. Check the terrain, inflows and levels, and their units"
+        ))
     }
 }

@@ -17,8 +17,6 @@ pub const OUTSIDE: f32 = 1e30;
 struct Outline {
     start: u32,
     end: u32,
-    /// Whether one of its cells touches the outside.
-    borders: u32,
 }
 
 /// A block's ground tile: the beds, then n² if it varies, then each row's outline. Rows and columns are the tile's.
@@ -41,6 +39,30 @@ pub fn own_window(block: &Block) -> Window {
     Window::new(block.row, block.col, block.rows, block.cols)
 }
 
+/// The rows of a block's tile that are its own.
+#[inline(always)]
+pub fn own_rows(block: &Block) -> Range<usize> {
+    block.halo..block.halo + block.rows
+}
+
+/// The columns of a block's tile that are its own.
+#[inline(always)]
+pub fn own_cols(block: &Block) -> Range<usize> {
+    block.halo..block.halo + block.cols
+}
+
+/// Whether a cell of a block's tile is its own.
+pub fn owns(block: &Block, row: usize, col: usize) -> bool {
+    own_rows(block).contains(&row) && own_cols(block).contains(&col)
+}
+
+/// The heights of the cells that a block's tiles cover. The padding beyond the halo is NaN, like nodata.
+pub fn heights(scenario: &Scenario, block: &Block) -> Result<Vec<f64>> {
+    let mut heights = scenario.terrain.read(window(block))?;
+    heights.chunks_mut(block.stride).for_each(|row| row[block.cols + 2 * block.halo..].fill(f64::NAN));
+    Ok(heights)
+}
+
 impl<'a> Ground<'a> {
     /// The length of a block's tile.
     pub fn tile_len(scenario: &Scenario, block: &Block) -> usize {
@@ -57,7 +79,7 @@ impl<'a> Ground<'a> {
         let window = window(block);
         let (layers, outlines) = tile.split_at_mut(tile.len() - Self::outlines_len(block));
         let (bed, n2) = layers.split_at_mut(window.cells());
-        for (bed, height) in bed.iter_mut().zip(scenario.terrain.read(window)?) {
+        for (bed, height) in bed.iter_mut().zip(heights(scenario, block)?) {
             *bed = if height.is_nan() { OUTSIDE } else { height as f32 };
         }
         if !n2.is_empty() {
@@ -65,16 +87,11 @@ impl<'a> Ground<'a> {
                 *n2 = if n.is_nan() { 1.0 } else { (n * n) as f32 };
             }
         }
-        let rows: Vec<&[f32]> = bed.chunks(block.stride).collect();
-        for (row, outline) in bytemuck::cast_slice_mut::<_, Outline>(outlines).iter_mut().enumerate() {
+        for (row, outline) in bed.chunks(block.stride).zip(bytemuck::cast_slice_mut::<_, Outline>(outlines)) {
             let inside = |&bed: &f32| bed < OUTSIDE;
-            let (Some(first), Some(last)) = (rows[row].iter().position(inside), rows[row].iter().rposition(inside))
-            else {
-                continue;
-            };
-            let near = &rows[row.saturating_sub(1)..rows.len().min(row + 2)];
-            let borders = near.iter().any(|row| row.contains(&OUTSIDE));
-            *outline = Outline { start: first as u32, end: last as u32 + 1, borders: borders.into() };
+            if let (Some(first), Some(last)) = (row.iter().position(inside), row.iter().rposition(inside)) {
+                *outline = Outline { start: first as u32, end: last as u32 + 1 };
+            }
         }
         Ok(())
     }
@@ -89,10 +106,5 @@ impl<'a> Ground<'a> {
     /// The columns from a row's first cell of terrain to its last.
     pub fn terrain(&self, row: usize) -> Range<usize> {
         self.outlines[row].start as usize..self.outlines[row].end as usize
-    }
-
-    /// Whether a cell of the row may touch the outside.
-    pub fn borders(&self, row: usize) -> bool {
-        self.outlines[row].borders != 0
     }
 }

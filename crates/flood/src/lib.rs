@@ -1,10 +1,12 @@
-//! A local-inertial flood solver, written on Ledgerline's public API as one sequential list of tasks.
+//! A shallow-water flood solver, written on Ledgerline's public API as one sequential list of tasks.
 //!
 //! [`solve`] is the whole program. `docs/flood.md` has the scheme, and `docs/scenario.md` the scenario format.
 
 mod basin;
+mod boundary;
 mod clock;
 mod dealer;
+mod edges;
 mod ground;
 mod kernel;
 mod recorder;
@@ -13,19 +15,28 @@ mod stock;
 mod survey;
 mod tally;
 
+use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use fearless_simd::Level;
+use ledgerline::grid::Block;
 use ledgerline::{Arg, Flow, Result, bad_input};
 pub use ledgerline_flood_io as io;
 use ledgerline_flood_io::{Field, Scenario};
 
 use basin::Basin;
-use clock::Clock;
+use boundary::Boundary;
+use clock::{Clock, Verdict};
+use edges::Edges;
+use ground::Ground;
 use recorder::Recorder;
 use settings::Settings;
 
+/// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
+pub const SCHEME: u32 = 2;
+/// The acceleration of gravity in m/s².
+const GRAVITY: f64 = 9.81;
 /// Water deeper than any sea means that the flow has turned unstable.
 const MOST_DEPTH_M: f64 = 12_000.0;
 /// So does water faster than any flood.
@@ -56,28 +67,49 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 
 /// Like [`solve`], and gives `watch` the share of the duration that is known to be solved, after each batch of steps.
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
-    let model = Arc::new(model);
-    let mut clock = Clock::new(&model);
-    let mut basin = Basin::new(flow, &model)?;
-    let mut recorder = Recorder::new(flow, &model, &basin);
+    let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
+    let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
     recorder.record(flow, &basin, 0.0)?;
+    let first = basin.survey(flow).read(flow)?;
+    basin.follow(flow, &first);
 
-    // Each survey is read one batch late, so the nodes have work to do while it makes its way to them.
-    let mut pending = basin.survey(flow);
-    let mut survey = pending.read(flow, &model)?;
-    while let Some(batch) = clock.plan(&survey) {
-        basin.follow(flow, &survey);
+    let (mut clock, mut surveys) = (Clock::new(&model, &first), VecDeque::new());
+    'batches: while let Some(batch) = clock.plan() {
         basin.advance(flow, batch);
+        surveys.push_back(basin.survey(flow));
+        // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
+        // or a restart point is made only of water that is known to be sound.
+        let is_final = recorder.is_due(batch.end_s) || batch.end_s == model.scenario.duration_s;
+        let late = usize::from(!is_final && !clock.wants_restart_point());
+        for pending in surveys.drain(..surveys.len() - late).collect::<Vec<_>>() {
+            let survey = pending.read(flow)?;
+            if clock.judge(&survey)? == Verdict::Broken {
+                surveys.clear();
+                basin.restore(flow);
+                clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
+                move_restart_point(flow, &mut clock, &mut basin);
+                continue 'batches;
+            }
+            basin.follow(flow, &survey);
+            let share = survey.time_s / model.scenario.duration_s;
+            flow.progress(share);
+            watch(share);
+        }
         recorder.record(flow, &basin, batch.end_s)?;
-        survey = std::mem::replace(&mut pending, basin.survey(flow)).read(flow, &model)?;
-        let share = survey.time_s / model.scenario.duration_s;
-        flow.progress(share);
-        watch(share);
+        move_restart_point(flow, &mut clock, &mut basin);
     }
 
     basin.measure(flow);
-    let last = basin.survey(flow);
-    recorder.finish(flow, &basin, &last, clock.steps)
+    let last = basin.survey(flow).read(flow)?;
+    clock.report(flow);
+    recorder.finish(flow, &basin, &last.tally)
+}
+
+fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {
+    if clock.wants_restart_point() {
+        basin.keep(flow);
+        clock.move_restart_point();
+    }
 }
 
 /// A scenario, and how to solve it.
@@ -87,6 +119,12 @@ pub struct Model {
     level: Level,
     /// Goes into the list's hash, so that results can't be verified against another scenario.
     fingerprint: u64,
+    gauge_times_s: Vec<f64>,
+    /// Empty until the solve has found them.
+    edges: Edges,
+    /// Each block's, once this process has needed it.
+    boundaries: Vec<OnceLock<Box<Boundary>>>,
+    verdicts: edges::nodata::Verdicts,
 }
 
 impl Model {
@@ -95,17 +133,41 @@ impl Model {
         // These may come from files beside the scenario's own.
         let inflows = scenario.inflows.iter().map(|inflow| &inflow.m3_s);
         let series = inflows.chain(scenario.levels.iter().map(|level| &level.level_m));
-        let fingerprint = series.fold(0, |hash, series| series.points().fold(hash));
+        let fingerprint = series.fold(SCHEME.fold(0), |hash, series| series.points().fold(hash));
         let fingerprint = scenario.rain.iter().fold(fingerprint, |hash, spell| match spell.m_s {
             Field::Uniform(m_s) => (spell.from_s, m_s).fold(hash),
             Field::Raster(_) => spell.from_s.fold(hash),
         });
-        Ok(Self { settings: Settings::of(&scenario)?, scenario, level: Level::new(), fingerprint })
+        let settings = Settings::of(&scenario)?;
+        Ok(Self {
+            gauge_times_s: scenario.gauge_times_s(),
+            edges: Edges::default(),
+            boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
+            verdicts: Default::default(),
+            level: Level::new(),
+            scenario,
+            settings,
+            fingerprint,
+        })
     }
 
     /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.
     pub fn with_level(self, level: Level) -> Self {
         Self { level, ..self }
+    }
+
+    fn boundary(&self, block: &Block, ground: Ground<'_>) -> Result<&Boundary> {
+        let known = &self.boundaries[block.index];
+        if let Some(boundary) = known.get() {
+            return Ok(boundary);
+        }
+        let boundary = Box::new(Boundary::of(self, block, ground)?);
+        Ok(known.get_or_init(|| boundary))
+    }
+
+    fn has_free_edges(&self) -> bool {
+        let stretches = self.scenario.boundaries.iter().map(|stretch| stretch.kind);
+        stretches.chain([self.scenario.edges]).any(|kind| kind == io::Edges::Free)
     }
 
     fn cell_m(&self) -> f64 {

@@ -3,80 +3,54 @@
 use std::sync::Arc;
 
 use ledgerline::grid::Block;
-use ledgerline::{Error, Flow, Group, Result, Tile};
+use ledgerline::{Error, Flow, Result, Tile};
 use ledgerline_flood_io::{Map, Plane, gauges_csv, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
 use crate::settings::MOST_READINGS;
-use crate::survey::Pending;
-use crate::{Model, ground};
-
-/// One gauge's tiles.
-struct Gauge {
-    water: Tile<f32>,
-    /// Where its cell's depth is in `water`.
-    at: usize,
-    readings: Tile<f32>,
-    group: Group,
-}
+use crate::tally::Tally;
+use crate::{Model, edges, ground};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
     model: Arc<Model>,
-    gauges: Vec<Gauge>,
-    times_s: Vec<f64>,
-    /// How many of `times_s` have passed.
-    taken: usize,
 }
 
 impl Recorder {
-    /// Declares the gauges' tiles, each beside its block.
-    pub fn new(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Self {
-        let scenario = &model.scenario;
-        let times_s = scenario.gauge_times_s();
-        let gauges = scenario.gauges.iter().map(|gauge| {
-            let block = model.settings.layout.holding(gauge.cell.row, gauge.cell.col);
-            let (water, group) = basin.water(&block).expect("a gauge's block is awake from the start");
-            let at = block.at(DEPTH, (gauge.cell.row - block.row) as isize, (gauge.cell.col - block.col) as isize);
-            Gauge { water, at, readings: flow.tile(&format!("gauge {}", gauge.name), times_s.len(), group), group }
-        });
-        Self { model: Arc::clone(model), gauges: gauges.collect(), times_s, taken: 0 }
+    /// A recorder of a model's results.
+    pub fn new(model: &Arc<Model>) -> Self {
+        Self { model: Arc::clone(model) }
     }
 
-    /// Takes the readings and the snapshot that are due at `time_s`, which is the basin's time.
-    pub fn record(&mut self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
-        if self.times_s.get(self.taken) == Some(&time_s) {
-            for gauge in &self.gauges {
-                let accesses = (gauge.water.read(), gauge.readings.update());
-                flow.task_with("read gauge", (self.taken, gauge.at), accesses, |(time, at), (water, readings)| {
-                    readings[time] = water[at];
-                });
-            }
-            self.taken += 1;
-        }
-        if self.model.scenario.snapshots_s.binary_search_by(|due_s| due_s.total_cmp(&time_s)).is_ok() {
+    /// Whether a snapshot is due at a time.
+    pub fn is_due(&self, time_s: f64) -> bool {
+        self.model.scenario.snapshots_s.binary_search_by(|due_s| due_s.total_cmp(&time_s)).is_ok()
+    }
+
+    /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
+    pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
+        if self.is_due(time_s) {
             write_maps(flow, &self.model.scenario.terrain, &[self.depths(basin, snapshot_file(time_s))])?;
         }
         Ok(())
     }
 
-    /// Writes the results, unless the `last` survey shows that they are nonsense.
-    pub fn finish(self, flow: &mut Flow, basin: &Basin, last: &Pending, steps: usize) -> Result<()> {
-        let tally = last.read(flow, &self.model)?.tally;
+    /// Writes the results, unless the last tally shows that they are nonsense.
+    pub fn finish(self, flow: &mut Flow, basin: &Basin, tally: &Tally) -> Result<()> {
         let volume = tally.volume();
         let balances = volume.error_m3().abs() <= 1e-3 * (volume.initial_m3 + volume.rain_m3 + volume.inflow_m3);
         if !balances {
             return Err(Error::msg(format!("the volumes don't balance: {volume:?}. Check the scenario's units")));
         }
         flow.write_file("volume.json", volume.to_json());
-        flow.report("steps", steps);
+        flow.report("notes", edges::notes::of(&self.model, tally.walls));
         flow.report("cell_updates", tally.cell_updates);
-        self.write_gauges(flow)?;
+        self.write_gauges(flow, basin)?;
 
         let record = |file: &str, line, absent, convert| {
             let planes = self.planes(basin, |block, _| {
-                Some((basin.records(block)?, line * records::stride(block), records::pitch(block)))
+                Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
             });
             Map { file: file.to_owned(), planes, absent, convert, picture: None }
         };
@@ -90,15 +64,21 @@ impl Recorder {
     }
 
     /// Gathers the readings into as few tiles as can be read, since every read stops every node.
-    fn write_gauges(&self, flow: &mut Flow) -> Result<()> {
-        let (times, mut depths) = (self.times_s.len(), Vec::new());
-        for (index, gauges) in self.gauges.chunks(MOST_READINGS / times).enumerate() {
-            let all = flow.tile::<f32>(&format!("readings {index}"), gauges.len() * times, gauges[0].group);
-            let each: Vec<_> = gauges.iter().map(|gauge| gauge.readings.read()).collect();
-            flow.task("gather readings", (each, all.fill()), |(each, all)| all.copy_from_slice(&each.concat()));
+    fn write_gauges(&self, flow: &mut Flow, basin: &Basin) -> Result<()> {
+        let (times_s, gauges) = (&self.model.gauge_times_s, basin.gauges());
+        let (times, mut depths) = (times_s.len(), Vec::new());
+        for (index, gauges) in gauges.chunks(MOST_READINGS / times).enumerate() {
+            let group = flow.group(gauges[0].0);
+            let all = flow.tile::<f32>(&format!("readings {index}"), gauges.len() * times, group);
+            let (each, places): (Vec<_>, Vec<_>) = gauges.iter().map(|(tile, place)| (tile.read(), *place)).unzip();
+            flow.task("gather readings", (each, all.fill()), move |(each, all)| {
+                for ((to, from), place) in all.chunks_mut(times).zip(each).zip(&places) {
+                    to.copy_from_slice(&from[place * times..][..times]);
+                }
+            });
             depths.extend(flow.read(all)?);
         }
-        let csv = gauges_csv(&self.model.scenario.gauges, &self.times_s, |time, gauge| depths[gauge * times + time]);
+        let csv = gauges_csv(&self.model.scenario.gauges, times_s, |time, gauge| depths[gauge * times + time]);
         flow.write_file("gauges.csv", csv);
         Ok(())
     }

@@ -8,15 +8,17 @@ use ledgerline_flood_io::{Field, Grid, Placement, Scenario};
 
 use crate::kernel::{CHUNK, LAYERS};
 
-/// Seven steps reach 15 cells, so the halo is one vector wide.
+/// Seven steps reach 8 cells, so the halos of a row add up to one vector.
 const STEPS_PER_TASK: usize = 7;
 const MOST_STEPS_PER_TASK: usize = 63;
-/// Past this α a step leaves no room for the depth to grow before the next one is chosen.
-const MOST_ALPHA: f64 = 0.6;
+/// The default α. Past it a step leaves no room for the flow to quicken before the next one is chosen.
+const MOST_ALPHA: f64 = 0.9;
 /// A survey has a byte for each block, and must be small enough to read.
 const MOST_BLOCKS: usize = 1_000_000;
-/// The most values that `Flow::read` returns at once.
-pub const MOST_READINGS: usize = (1 << 20) / size_of::<f32>();
+/// The most bytes that `Flow::read` returns at once.
+pub const MOST_READ_BYTES: usize = 1 << 20;
+/// The most readings that fit in them.
+pub const MOST_READINGS: usize = MOST_READ_BYTES / size_of::<f32>();
 
 /// How a scenario is solved.
 #[derive(Debug, Clone)]
@@ -27,10 +29,8 @@ pub struct Settings {
     pub steps_per_task: usize,
     /// Steps that share one Δt.
     pub steps_per_batch: usize,
-    /// Δt as a fraction of the time that the fastest signal takes to cross a cell.
+    /// The Courant number to aim for: Δt over the time that the fastest signal takes to cross a cell.
     pub alpha: f64,
-    /// The weight of a face's own discharge against its neighbours'.
-    pub theta: f64,
     /// The longest Δt.
     pub max_dt_s: f64,
     /// How blocks are dealt to nodes.
@@ -44,18 +44,15 @@ impl Settings {
     pub fn of(scenario: &Scenario) -> Result<Self> {
         let (given, grid) = (&scenario.solver, scenario.terrain.grid());
         let steps_per_task = given.steps_per_task.unwrap_or(STEPS_PER_TASK);
-        let (alpha, theta) = (given.alpha.unwrap_or(0.5), 0.9);
+        let alpha = given.alpha.unwrap_or(MOST_ALPHA);
         within("steps_per_task", steps_per_task as f64, 1.0, MOST_STEPS_PER_TASK as f64)?;
         within("alpha", alpha, 0.01, MOST_ALPHA)?;
-        if !scenario.boundaries.is_empty() || scenario.inflows.iter().any(|inflow| inflow.cells.len() > 1) {
-            return Err(bad_input("this solver takes no [[boundary]] and no inflow along a line"));
-        }
         if scenario.duration_s / scenario.output_every_s > (MOST_READINGS - 2) as f64 {
             return Err(bad_input(format!("a gauge takes at most {MOST_READINGS} readings; raise output_every_s")));
         }
 
         let rains = scenario.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)));
-        let halo = (2 * steps_per_task + 1).next_multiple_of(CHUNK);
+        let halo = steps_per_task + 1;
         let (rows, cols) = given
             .block
             .map_or_else(|| if rains { block_for_rain(grid) } else { block_for_rivers(grid) }, |side| (side, side));
@@ -72,7 +69,6 @@ impl Settings {
             steps_per_task,
             steps_per_batch: steps_per_batch(grid.rows * grid.cols),
             alpha,
-            theta,
             max_dt_s: given.max_dt_s.unwrap_or(5.0),
             placement: given.placement.unwrap_or(if rains { Placement::Compact } else { Placement::Scattered }),
             rains,
@@ -87,7 +83,7 @@ fn within(name: &str, value: f64, least: f64, most: f64) -> Result<()> {
     Err(bad_input(format!("[solver] {name} is {value}; give a value from {least} to {most}, or leave it out")))
 }
 
-/// Blocks are wide, since a row's halo costs two whole vectors at every step. A small grid is cut into 16 blocks or a
+/// Blocks are wide, since a row's halo costs a whole vector at every step. A small grid is cut into 16 blocks or a
 /// multiple of that, which share out evenly over the cores of one machine.
 fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
     const LARGEST: (usize, usize) = (256, 512);

@@ -4,23 +4,22 @@ use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Initial, Scenario};
 
-use crate::Model;
 use crate::ground::{self, Ground, OUTSIDE};
-use crate::kernel::{self, CARRY, DEPTH, records};
+use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
+use crate::{GRAVITY, Model};
 
 /// Fills a water tile of zeros, halo included, with the depths at time 0.
 pub fn pour(scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
-    let window = ground::window(block);
     let depths = match &scenario.initial {
         Initial::Dry => return Ok(()),
         // The level is taken above the bed as the solver rounds it, so that a lake starts flat.
         Initial::Level(level) => {
-            scenario.terrain.read(window)?.iter().map(|&bed| level - f64::from(bed as f32)).collect()
+            ground::heights(scenario, block)?.iter().map(|&bed| level - f64::from(bed as f32)).collect()
         }
         Initial::Depth(raster) => {
-            let mut depths = raster.read(window)?;
-            let beds = scenario.terrain.read(window)?;
+            let mut depths = raster.read(ground::window(block))?;
+            let beds = ground::heights(scenario, block)?;
             depths.iter_mut().zip(beds).filter(|(_, bed)| bed.is_nan()).for_each(|(depth, _)| *depth = 0.0);
             depths
         }
@@ -34,31 +33,57 @@ pub fn pour(scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()>
 }
 
 /// Starts a block's records and tally from its water at time 0.
-pub fn open(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], tile: &mut [f32], tally: &mut Tally) {
+pub fn open(
+    model: &Model,
+    block: &Block,
+    ground: Ground<'_>,
+    water: &[f32],
+    tile: &mut [f32],
+    tally: &mut Tally,
+) -> Result<()> {
+    let mut deepest_m = 0.0_f64;
     for row in 0..block.rows {
         let depths = &water[block.at(DEPTH, row as isize, 0)..][..block.cols];
-        let peaks = records::row(block, tile, row, 0..block.cols);
+        let peaks = records::row(block, tile, block.halo + row, &ground::own_cols(block));
         peaks.depth.copy_from_slice(depths);
         for (arrival, &depth) in peaks.arrival.iter_mut().zip(depths) {
             *arrival = if depth >= model.scenario.arrival_depth_m as f32 { 0.0 } else { *arrival };
         }
-        tally.deepest_m = tally.deepest_m.max(depths.iter().copied().fold(0.0, f32::max).into());
+        deepest_m = deepest_m.max(depths.iter().copied().fold(0.0, f32::max).into());
     }
     // A level boundary's depth is there from the first step, which has to be short enough for it.
-    for boundary in &model.scenario.levels {
-        let cells = boundary.cells.overlap(ground::own_window(block)).into_iter().flat_map(kernel::cells);
-        for bed in cells.filter_map(|cell| ground::window(block).index_of(cell)).map(|at| ground.bed[at]) {
-            tally.deepest_m = tally.deepest_m.max(boundary.level_m.at(0.0) - f64::from(bed));
+    for (row, held) in model.boundary(block, ground)?.levels.all() {
+        let level_m = model.scenario.levels[held.level].level_m.at(0.0);
+        deepest_m = deepest_m.max(level_m - f64::from(ground.bed[row * block.stride + held.col]));
+    }
+    tally.signal_m_s = (2.0 * GRAVITY * deepest_m).sqrt();
+    tally.initial_m3 = volume_m3(model, block, water, tile);
+    tally.area_m2 = sum_own(model, block, |row, col| f64::from(ground.bed[row * block.stride + col] < OUTSIDE));
+    Ok(())
+}
+
+/// Notes the water that a block holds, and the walls that it has reached.
+pub fn measure(
+    model: &Model,
+    block: &Block,
+    ground: Ground<'_>,
+    water: &[f32],
+    tile: &[f32],
+    tally: &mut Tally,
+) -> Result<()> {
+    tally.stored_m3 = volume_m3(model, block, water, tile);
+    for (row, closed) in model.boundary(block, ground)?.closed.all() {
+        if tile[records::at(block, records::ARRIVAL, row, closed.col)].is_finite() {
+            tally.walls |= closed.bit;
         }
     }
-    tally.initial_m3 = volume_m3(model, block, water);
-    tally.area_m2 = sum_own(model, block, |row, col| f64::from(ground.bed[row * block.stride + col] < OUTSIDE));
+    Ok(())
 }
 
 /// The water in a block's own cells.
-pub fn volume_m3(model: &Model, block: &Block, water: &[f32]) -> f64 {
-    let value = |layer, row: usize, col: usize| f64::from(water[row * block.pitch() + layer * block.stride + col]);
-    sum_own(model, block, |row, col| value(DEPTH, row, col) + value(CARRY, row, col))
+fn volume_m3(model: &Model, block: &Block, water: &[f32], tile: &[f32]) -> f64 {
+    let depth = |row: usize, col: usize| f64::from(water[row * block.pitch() + DEPTH * block.stride + col]);
+    sum_own(model, block, |row, col| depth(row, col) + f64::from(tile[records::at(block, records::CARRY, row, col)]))
 }
 
 /// Fills a rain tile with a spell's rates.
@@ -81,7 +106,7 @@ pub fn load_rain(
 /// The integral over a block's own cells of a value that is given by the tile's row and column.
 fn sum_own(model: &Model, block: &Block, value: impl Fn(usize, usize) -> f64) -> f64 {
     let mut columns = vec![0.0; block.cols];
-    for row in block.halo..block.halo + block.rows {
+    for row in ground::own_rows(block) {
         columns.iter_mut().zip(block.halo..).for_each(|(sum, col)| *sum += value(row, col));
     }
     columns.iter().sum::<f64>() * model.cell_m2()

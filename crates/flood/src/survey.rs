@@ -3,7 +3,7 @@
 //! The tasks form a tree whose shape depends on the blocks alone, so the sums have the same bits on any number of nodes.
 
 use ledgerline::grid::Layout;
-use ledgerline::{Error, Flow, Group, Read, Result, Tile};
+use ledgerline::{Flow, Group, Read, Result, Tile};
 use ledgerline_flood_io::Window;
 
 use crate::Model;
@@ -43,26 +43,12 @@ pub struct Pending {
 }
 
 impl Pending {
-    /// Waits for the survey. It is an error if the flow has turned unstable.
-    pub fn read(&self, flow: &mut Flow, model: &Model) -> Result<Survey> {
+    /// Waits for the survey.
+    pub fn read(&self, flow: &mut Flow) -> Result<Survey> {
         let mut words = flow.read(self.tile)?;
         let (tally, near) = split(&mut words);
-        match tally.fault() {
-            Some(fault) => Err(unstable(model, fault)),
-            None => Ok(Survey { time_s: self.time_s, tally: *tally, near: near.to_vec() }),
-        }
+        Ok(Survey { time_s: self.time_s, tally: *tally, near: near.to_vec() })
     }
-}
-
-fn unstable(model: &Model, fault: crate::tally::Fault) -> Error {
-    let cell = ledgerline_flood_io::Cell { row: fault.row as usize, col: fault.col as usize };
-    let (x, y) = model.scenario.terrain.grid().centre(cell);
-    Error::msg(format!(
-        "the flow turned unstable by {:.1} s at row {}, column {} (x = {x:.1}, y = {y:.1}), where it reached a depth of \
-         {:.1} m and a speed of {:.1} m/s. Check the terrain, inflows and levels near that cell, and their units. \
-         The scheme is for slow, rough flow, with manning of 0.03 or more",
-        fault.time_s, cell.row, cell.col, fault.depth_m, fault.speed_m_s
-    ))
 }
 
 /// The blocks that water in `wet` can reach before a survey that is taken now has had its effect. Water moves by at

@@ -1,9 +1,9 @@
-//! What a block reports: its share of the volume ledger, and the extremes that set the time step.
+//! What a block reports: its share of the volume ledger, and the speed that sets the time step.
 
 use bytemuck::{Pod, Zeroable};
-use ledgerline_flood_io::{Volume, Window};
+use ledgerline_flood_io::{ByEdge, Volume, Window};
 
-/// The figures of one block, or of several merged. Volumes and counts run from the start, and extremes cover one batch.
+/// The figures of one block, or of several merged. Volumes and counts run from the start, and the signal covers one batch.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, Pod, Zeroable)]
 #[allow(missing_docs, reason = "the volumes are those of `Volume`")]
@@ -11,7 +11,8 @@ pub struct Tally {
     pub initial_m3: f64,
     pub rain_m3: f64,
     pub inflow_m3: f64,
-    pub outflow_m3: f64,
+    /// By edge.
+    pub outflow_m3: [f64; 4],
     pub infiltration_m3: f64,
     /// As of the last time that it was measured.
     pub stored_m3: f64,
@@ -19,8 +20,10 @@ pub struct Tally {
     pub area_m2: f64,
     /// The rate at which rain falls on a block, where it comes from rasters.
     pub rain_m3_s: f64,
-    pub deepest_m: f64,
-    pub fastest_m_s: f64,
+    /// The speed of the fastest wave or flood in any cell, at any step.
+    pub signal_m_s: f64,
+    /// The walls that water has reached, of those that the scenario has free, as of the last time that it was measured.
+    pub walls: u64,
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
@@ -32,7 +35,7 @@ pub struct Tally {
 
 /// A cell whose water no real flood could have.
 #[repr(C)]
-#[derive(Debug, Clone, Copy, Pod, Zeroable)]
+#[derive(Debug, Clone, Copy, Default, Pod, Zeroable)]
 pub struct Fault {
     /// When it was noticed, or 0 for no fault.
     pub time_s: f64,
@@ -63,11 +66,11 @@ impl Tally {
         self.initial_m3 += other.initial_m3;
         self.rain_m3 += other.rain_m3;
         self.inflow_m3 += other.inflow_m3;
-        self.outflow_m3 += other.outflow_m3;
+        self.outflow_m3.iter_mut().zip(other.outflow_m3).for_each(|(ours, theirs)| *ours += theirs);
         self.infiltration_m3 += other.infiltration_m3;
         self.stored_m3 += other.stored_m3;
-        self.deepest_m = self.deepest_m.max(other.deepest_m);
-        self.fastest_m_s = self.fastest_m_s.max(other.fastest_m_s);
+        self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
+        self.walls |= other.walls;
         self.cell_updates += other.cell_updates;
         if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.comes_before(&ours))) {
             self.fault = other.fault;
@@ -88,6 +91,8 @@ impl Tally {
     /// The volume ledger.
     pub fn volume(&self) -> Volume {
         let Tally { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, stored_m3, .. } = *self;
-        Volume { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, stored_m3 }
+        let [north, south, west, east] = outflow_m3;
+        let (outflow_m3, outflow_by_edge_m3) = (outflow_m3.iter().sum(), ByEdge { north, south, west, east });
+        Volume { initial_m3, rain_m3, inflow_m3, outflow_m3, outflow_by_edge_m3, infiltration_m3, stored_m3 }
     }
 }

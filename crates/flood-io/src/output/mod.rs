@@ -8,4 +8,4 @@ mod render;
 mod tables;
 
 pub use maps::{Map, Plane, snapshot_file, write_maps};
-pub use tables::{Volume, gauges_csv};
+pub use tables::{ByEdge, Volume, gauges_csv};

@@ -13,10 +13,22 @@ pub struct Volume {
     pub inflow_m3: f64,
     /// Gone over edges and level boundaries.
     pub outflow_m3: f64,
+    /// The same, by the side of the terrain that it left by.
+    pub outflow_by_edge_m3: ByEdge,
     /// Soaked away.
     pub infiltration_m3: f64,
     /// There at the end.
     pub stored_m3: f64,
+}
+
+/// A figure for each side of the terrain.
+#[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+#[allow(missing_docs, reason = "they are the edges")]
+pub struct ByEdge {
+    pub north: f64,
+    pub south: f64,
+    pub west: f64,
+    pub east: f64,
 }
 
 impl Volume {

@@ -1,50 +1,83 @@
 //! The kernel that takes one block through several steps.
 //!
-//! A step reaches two cells, and one face more to the west and north. So with a halo of 2k + 1 a block can take k steps
-//! alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its own by the last step.
+//! A step reaches one cell, and a cell's east and south faces need the depth beyond them. So with a halo of k + 1 a
+//! block can take k steps alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its
+//! own by the last step.
 
-mod boundary;
-mod limiter;
+mod flows;
+mod gauges;
+mod mass;
 mod momentum;
 pub mod records;
-mod rows;
+mod sources;
 mod spans;
+mod vector;
 mod wavefront;
 
 use std::ops::Range;
 
 use fearless_simd::{Simd, dispatch};
+use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Field;
 
+use crate::boundary::Boundary;
 use crate::clock::Batch;
 use crate::ground::{self, Ground};
 use crate::tally::{Fault, Tally};
-use crate::{MOST_DEPTH_M, MOST_SPEED_M_S, Model};
-use boundary::Boundary;
-pub use boundary::cells;
-use wavefront::Wavefront;
+use crate::{GRAVITY, MOST_SPEED_M_S, Model};
+use gauges::Traces;
+pub use vector::CHUNK;
+use wavefront::{Wavefront, Work};
 
-/// Rows are computed in whole chunks of this many cells, at every vector width.
-pub const CHUNK: usize = 16;
-
-/// The water tile's layer of discharges per unit width through east faces, positive eastward.
-const QX: usize = 0;
-/// The layer of discharges through south faces, positive southward.
-const QY: usize = 1;
+/// The water tile's layer of velocities through east faces, positive eastward.
+pub const U: usize = 0;
+/// The layer of velocities through south faces, positive southward.
+pub const V: usize = 1;
 /// The layer of depths.
 pub const DEPTH: usize = 2;
-/// The layer of water that the depths have no bits for yet.
-pub const CARRY: usize = 3;
 /// How many layers a water tile has.
-pub const LAYERS: usize = 4;
+pub const LAYERS: usize = 3;
+/// Water no deeper than this over a face does not flow.
+pub const FILM_M: f32 = 1e-3;
 
 /// How far into each layer's halo a task of this many steps depends on.
 pub fn reach(steps: usize) -> [usize; LAYERS] {
-    let mut reach = [2 * steps + 1; LAYERS];
-    // A carry counts only in the cells that the first step brings up to date.
-    (reach[DEPTH], reach[CARRY]) = (2 * steps, 2 * steps - 2);
+    let mut reach = [steps; LAYERS];
+    reach[DEPTH] += 1;
     reach
+}
+
+/// What is the same for every cell during one step.
+#[derive(Debug, Clone, Copy)]
+struct Constants {
+    /// g·Δt / Δx.
+    gravity: f32,
+    /// g·Δt.
+    friction: f32,
+    /// Δt / Δx, which turns a discharge per unit width into a change of depth.
+    spread: f32,
+    /// The square of the critical flux is this times the cube of the energy head.
+    weir: f32,
+    dt: f32,
+    /// The depth that can soak away in one step.
+    soak: f32,
+    /// The depth at which the flood counts as having arrived.
+    arrival_depth: f32,
+}
+
+impl Constants {
+    fn new(model: &Model, dt_s: f64) -> Self {
+        Self {
+            gravity: (GRAVITY * dt_s / model.cell_m()) as f32,
+            friction: (GRAVITY * dt_s) as f32,
+            spread: (dt_s / model.cell_m()) as f32,
+            weir: (8.0 / 27.0 * GRAVITY * dt_s * dt_s / model.cell_m2()) as f32,
+            dt: dt_s as f32,
+            soak: (model.scenario.infiltration_m_s * dt_s) as f32,
+            arrival_depth: model.scenario.arrival_depth_m as f32,
+        }
+    }
 }
 
 /// One block's tiles.
@@ -57,51 +90,61 @@ pub struct Tiles<'a> {
     pub water: &'a mut [f32],
     /// See [`records`].
     pub records: &'a mut [f32],
+    /// The readings of its gauges, if it has any.
+    pub readings: Option<&'a mut [f32]>,
     /// Its figures.
     pub tally: &'a mut Tally,
 }
 
 /// Takes a block through some of a batch's steps.
-pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) {
-    dispatch!(model.level, simd => advance_with(simd, model, block, tiles, batch, steps));
+pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
+    let boundary = model.boundary(block, tiles.ground)?;
+    dispatch!(model.level, simd => advance_with(simd, model, (block, boundary), tiles, batch, steps));
+    Ok(())
 }
 
 #[inline(always)]
 fn advance_with<S: Simd>(
     simd: S,
     model: &Model,
-    block: &Block,
+    (block, boundary): (&Block, &Boundary),
     mut tiles: Tiles<'_>,
     batch: Batch,
     steps: Range<usize>,
 ) {
-    let (uniform_rain, rain_m3_s) = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s) {
+    let (uniform_rain_m_s, rain_m3_s) = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s)
+    {
         Some(Field::Uniform(m_s)) => (*m_s, m_s * tiles.tally.area_m2),
         _ => (0.0, tiles.tally.rain_m3_s),
     };
-    let mut boundary = Boundary::sources(model, block, tiles.ground);
+    // After a step back to before the first spell, the tile still has a later one's rates.
+    tiles.rain = tiles.rain.filter(|_| batch.spell(&model.scenario).is_some());
     let mut wet = Vec::with_capacity(ground::window(block).rows);
     for (row, water) in tiles.water.chunks(block.pitch()).enumerate() {
         let rained_on = |rain: &[f32]| rain[row * block.stride..][..block.stride].iter().any(|&rate| rate > 0.0);
-        let rains = uniform_rain > 0.0 || tiles.rain.is_some_and(rained_on);
+        let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(rained_on);
         wet.push(if rains { tiles.ground.terrain(row) } else { spans::wet(simd, block, water) });
     }
     boundary.source_cells().for_each(|(row, col)| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
     let spans = spans::spread(block, &wet, steps.len() + 1);
-    boundary.find_openings(model, block, tiles.ground, &spans);
 
-    let (start_s, end_s) = (batch.time_s(steps.start), batch.time_s(steps.end));
-    tiles.tally.rain_m3 += rain_m3_s * (end_s - start_s);
+    tiles.tally.rain_m3 += rain_m3_s * (batch.time_s(steps.end) - batch.time_s(steps.start));
     if steps.start == 0 {
-        (tiles.tally.deepest_m, tiles.tally.fastest_m_s) = (0.0, 0.0);
+        tiles.tally.signal_m_s = 0.0;
     }
     count_work(block, &spans, steps.len(), tiles.tally);
+    let work = Work { block: *block, boundary, spans: &spans, batch, steps, uniform_rain_m_s };
+    let mut traces = Traces::new(&work, tiles.water);
     if spans.iter().any(|span| !span.is_empty()) {
-        Wavefront::new(simd, model, block, &mut tiles, &boundary, &spans, batch, uniform_rain as f32).run(steps);
+        Wavefront::new(simd, model, &work, &mut tiles).run(|step, row, depths| traces.note(step, row, depths));
     }
-    let Tally { deepest_m, fastest_m_s, .. } = *tiles.tally;
-    if (deepest_m > MOST_DEPTH_M || fastest_m_s > MOST_SPEED_M_S) && tiles.tally.fault().is_none() {
-        tiles.tally.fault = worst_cell(block, tiles.records, end_s);
+    if let Some(readings) = &mut tiles.readings {
+        traces.finish(model, tiles.water, readings);
+    }
+    // Water past either limit has a signal past this one.
+    if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {
+        tiles.tally.fault =
+            Some(worst_cell(block, tiles.records, batch.end_s)).filter(|cell| cell.excess() > 1.0).unwrap_or_default();
     }
 }
 
@@ -110,7 +153,7 @@ fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut T
     tally.load = spans.iter().map(Range::len).sum::<usize>() as f64 / (spans.len() * block.stride) as f64;
     let (mut rows, mut cols) = (0..0, 0..0);
     for (row, span) in spans[block.halo..][..block.rows].iter().enumerate() {
-        let own = spans::overlap(span, &(block.halo..block.halo + block.cols));
+        let own = spans::overlap(span, &ground::own_cols(block));
         if !own.is_empty() {
             tally.cell_updates += (own.len() * steps) as u64;
             (rows, cols) =
@@ -131,7 +174,7 @@ pub fn locate(model: &Model, block: &Block, water: &[f32], tally: &mut Tally) {
 fn worst_cell(block: &Block, tile: &mut [f32], time_s: f64) -> Fault {
     let mut worst = Fault { time_s, row: block.row as u64, col: block.col as u64, depth_m: 0.0, speed_m_s: 0.0 };
     for row in 0..block.rows {
-        let peaks = records::row(block, tile, row, 0..block.cols);
+        let peaks = records::row(block, tile, block.halo + row, &ground::own_cols(block));
         for (col, (&depth, &speed2)) in peaks.depth.iter().zip(peaks.speed2.iter()).enumerate() {
             let (row, col) = ((block.row + row) as u64, (block.col + col) as u64);
             let cell = Fault { time_s, row, col, depth_m: depth.into(), speed_m_s: f64::from(speed2).sqrt() };

@@ -1,245 +1,304 @@
-//! The momentum equation: a row's new discharges, before the limiter. This is where most of the time goes.
+//! The momentum equation, which is where most of the time goes. `docs/flood.md` has its terms.
 //!
-//! One face is a chain of about 100 cycles, too long for a CPU to overlap with the next by itself. So it is cut into four
-//! stages, and each turn of the loop works on four different vectors. Multipliers are the scarcest units, so
-//! doublings are sums, constant factors are folded together, and comparisons are made on the floats' bits.
+//! The same code serves east faces and south faces: *before* and *after* are the cells on a face's two sides, in the
+//! direction of positive flow. One face is a chain of operations too long for a CPU to overlap with the next by itself,
+//! so a row is taken in several short passes.
+
+use std::ops::Range;
 
 use fearless_simd::prelude::*;
 
-use super::rows::{Constants, FILM_M, larger, load, smaller, store};
+use super::flows::{Faces, Flows};
+use super::vector::{Line, larger, load, smaller, store, vectors};
+use super::{Constants, FILM_M, U, V};
+use crate::GRAVITY;
 
-/// A float's bits are nearly its logarithm. Two thirds of those of a depth h, taken from this, give y ≈ 0.28·h^(−2/3).
-///
-/// The factor makes 16·y³·h² lie between 0.31 and 0.40 s²/m, a little over (5/3)² / g: see `Geometry::balance`.
-const GUESS: f32 = 0x68df_3000 as f32;
-/// With t = h²·y³, h^(−10/3) is exactly y⁵·t^(−5/3). Over t's narrow range this cubic gives the last factor to 0.01%.
-const CUBIC: [f32; 4] = [-1.467_215_2e8, 1.239_562_2e7, -376_239.22, 4_418.960_4];
+/// A difference of level below this share of the two depths is rounding, and would stir a lake.
+const ROUNDING: f32 = 2.4e-7;
+/// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
+const GUESS: f32 = 0x54a2_3000 as f32;
+/// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
+const CUBIC: [f32; 4] = [-1.724_248_4, 6.748_001_6, -9.656_696, 5.632_917_4];
 
-/// Manning's n, squared.
+/// The cells before and after each of some faces.
 #[derive(Clone, Copy)]
-pub enum Roughness<'a> {
-    /// The same everywhere.
-    Uniform(f32),
-    /// This row's, one cell longer, and the next row's.
-    Cells(&'a [f32], &'a [f32]),
-}
-
-/// What the new discharges of one row depend on.
-pub struct Around<'a> {
-    /// Beds: this row's, one cell longer, and the next row's.
+pub struct Cells<'a> {
+    /// Their beds.
     pub bed: [&'a [f32]; 2],
-    /// Depths, likewise.
+    /// Their depths.
     pub depth: [&'a [f32]; 2],
-    /// Eastward discharges from one cell early: this row's, to one cell late, and the next row's.
-    pub qx: [&'a [f32]; 2],
-    /// Southward discharges to one cell late in the row before and in this row, and the next row's.
-    pub qy: [&'a [f32]; 3],
-    /// Manning's n.
-    pub roughness: Roughness<'a>,
+    /// Their Manning's n, squared.
+    pub n2: [&'a [f32]; 2],
 }
 
-/// The first stage's result for one face of each cell in a vector.
-#[derive(Clone, Copy)]
-struct Geometry<S: Simd> {
-    /// How much higher the water stands beyond the face.
-    rise: S::f32s,
-    /// The depth of water over the face, h.
-    depth: S::f32s,
-    /// See [`GUESS`].
-    y: S::f32s,
+/// The flows around each of some faces, before the step.
+pub struct Around<'a> {
+    own: &'a [f32],
+    /// The velocities of the four parallel faces: behind, ahead, and to each side.
+    parallel: [&'a [f32]; 4],
+    /// For each of those, the two fluxes that pass between it and this face.
+    fluxes: [[&'a [f32]; 2]; 4],
+    /// For the cell before and the cell after, the velocities of its two crosswise faces.
+    crosswise: [[&'a [f32]; 2]; 2],
 }
 
-impl<S: Simd> Geometry<S> {
-    /// From the beds and depths of the cell and of its neighbour.
+impl<'a> Around<'a> {
+    /// For the east faces of some columns, from the rows above, here and below.
     #[inline(always)]
-    fn new(simd: S, bed: [S::f32s; 2], depth: [S::f32s; 2]) -> Self {
-        let zero = S::f32s::splat(simd, 0.0);
-        // Levels are taken above the higher bed and never above the datum, which would lose the depths' low bits.
-        let step = bed[1] - bed[0];
-        let (here, there) = (depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero));
-        let depth = larger::<S>(here, there);
-        let bits: S::f32s = depth.to_bits().cast_signed().to_float();
-        let guess: S::i32s = bits.mul_add_precise(-2.0 / 3.0, GUESS).to_int();
-        Self { rise: there - here, depth, y: S::f32s::from_bits(guess.cast_unsigned()) }
+    pub fn east([above, here, below]: [&'a Flows; 3], cols: &Range<usize>) -> Self {
+        let (Faces { velocity, flux }, north, south) = (&here.faces[U], &above.faces[V], &here.faces[V]);
+        Self {
+            own: velocity.part(cols),
+            parallel: [
+                velocity.shifted(cols, -1),
+                velocity.shifted(cols, 1),
+                above.faces[U].velocity.part(cols),
+                below.faces[U].velocity.part(cols),
+            ],
+            fluxes: [
+                [flux.shifted(cols, -1), flux.part(cols)],
+                [flux.part(cols), flux.shifted(cols, 1)],
+                [north.flux.part(cols), north.flux.shifted(cols, 1)],
+                [south.flux.part(cols), south.flux.shifted(cols, 1)],
+            ],
+            crosswise: [
+                [north.velocity.part(cols), south.velocity.part(cols)],
+                [north.velocity.shifted(cols, 1), south.velocity.shifted(cols, 1)],
+            ],
+        }
     }
 
-    /// `factor`·h^(−10/3), and y³.
+    /// For the south faces, likewise.
     #[inline(always)]
-    fn powers(self, simd: S, factor: f32) -> [S::f32s; 2] {
-        let y2 = self.y * self.y;
-        let y3 = y2 * self.y;
-        let t = self.depth * self.depth * y3;
-        let cubic = S::f32s::splat(simd, CUBIC[0] * factor).mul_add_precise(t, CUBIC[1] * factor);
-        [y2 * y3 * cubic.mul_add_precise(t, CUBIC[2] * factor).mul_add_precise(t, CUBIC[3] * factor), y3]
-    }
-
-    /// The second stage. `drag` is g·Δt·n² / 8.
-    #[inline(always)]
-    fn balance(self, simd: S, constants: &Constants, old: Discharges<S>, drag: f32) -> Balance<S> {
-        let [power, y3] = self.powers(simd, drag);
-        // All three are four times a discharge: this face's, and the means along and across it.
-        let twice = old.own + old.own;
-        let (own, along, across2) = (twice + twice, old.in_line + old.in_line, old.crosswise * old.crosswise);
-
-        // Waves travel as they would in water of this depth. Where it is not the real one, the water has less inertia
-        // or more, which changes no steady flow. A flood moves at 5/3 of its water's speed, and if it outran its waves
-        // every ripple would grow without bound.
-        let to_keep_up = along.mul_add_precise(along, across2) * y3;
-        let wave_depth = smaller::<S>(larger::<S>(to_keep_up, self.depth), S::f32s::splat(simd, constants.depth_cap));
-
-        let pull = self.rise * constants.gravity * wave_depth;
-        let plain = old.own - pull;
-        let damped = (old.in_line - twice).mul_add_precise(0.5 * (1.0 - constants.theta), plain);
-        let uphill = (damped * self.rise).to_bits().cast_signed().simd_gt(0);
-        Balance {
-            flows: self.depth.to_bits().cast_signed().simd_ge(FILM_M.to_bits().cast_signed()),
-            driven: uphill.select(plain, damped),
-            eighth: wave_depth * power,
-            sideways4: own.mul_add_precise(own, across2).sqrt() - own.abs(),
+    pub fn south([above, here, below]: [&'a Flows; 3], cols: &Range<usize>) -> Self {
+        let (Faces { velocity, flux }, before, after) = (&here.faces[V], &here.faces[U], &below.faces[U]);
+        Self {
+            own: velocity.part(cols),
+            parallel: [
+                above.faces[V].velocity.part(cols),
+                below.faces[V].velocity.part(cols),
+                velocity.shifted(cols, -1),
+                velocity.shifted(cols, 1),
+            ],
+            fluxes: [
+                [above.faces[V].flux.part(cols), flux.part(cols)],
+                [flux.part(cols), below.faces[V].flux.part(cols)],
+                [before.flux.shifted(cols, -1), after.flux.shifted(cols, -1)],
+                [before.flux.part(cols), after.flux.part(cols)],
+            ],
+            crosswise: [
+                [before.velocity.shifted(cols, -1), before.velocity.part(cols)],
+                [after.velocity.shifted(cols, -1), after.velocity.part(cols)],
+            ],
         }
     }
 }
 
-/// The discharges at and around a face, before the step.
-struct Discharges<S: Simd> {
-    own: S::f32s,
-    /// The sum over the faces before and after it.
-    in_line: S::f32s,
-    /// The sum over the four crosswise faces.
-    crosswise: S::f32s,
-}
-
-/// Friction is implicit in the face's own discharge q, which solves q·(1 + resistance·(|q| + sideways)) = driven.
+/// The water on both sides of a vector of faces.
 #[derive(Clone, Copy)]
-struct Balance<S: Simd> {
-    flows: S::mask32s,
-    driven: S::f32s,
-    /// An eighth of the resistance.
-    eighth: S::f32s,
-    /// Four times what the crosswise flow adds to the magnitude of the discharge.
-    sideways4: S::f32s,
+struct Sill<S: Simd> {
+    /// How much higher the bed is after the face.
+    step: S::f32s,
+    depth: [S::f32s; 2],
+    /// The levels over the higher bed. They are never taken above the datum, which would lose the depths' low bits.
+    level: [S::f32s; 2],
 }
 
-impl<S: Simd> Balance<S> {
-    /// The third stage.
+impl<S: Simd> Sill<S> {
     #[inline(always)]
-    fn solve(self) -> Quotient<S> {
-        let resistance = S::f32s::from_bits(self.eighth.to_bits() + (3 << 23));
-        let half = self.eighth.mul_add_precise(self.sideways4, 0.5);
-        let root = half.mul_add_precise(half, resistance * self.driven.abs()).sqrt();
-        Quotient { flows: self.flows, driven: self.driven, divisor: half + root }
+    fn at(simd: S, cells: &Cells<'_>, at: usize) -> Self {
+        let zero = S::f32s::splat(simd, 0.0);
+        let step = load(simd, cells.bed[1], at) - load(simd, cells.bed[0], at);
+        let depth = [load(simd, cells.depth[0], at), load(simd, cells.depth[1], at)];
+        Self { step, depth, level: [depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero)] }
+    }
+
+    /// The upwind level over the sill, and the depth that flows, which is 0 where the face is shut.
+    #[inline(always)]
+    fn upwind(self, simd: S, forward: S::mask32s) -> [S::f32s; 2] {
+        let level = forward.select(self.level[0], self.level[1]);
+        let flowing = smaller::<S>(forward.select(self.depth[0], self.depth[1]), level + level);
+        [level, level.simd_gt(FILM_M).select(flowing, S::f32s::splat(simd, 0.0))]
     }
 }
 
-#[derive(Clone, Copy)]
-struct Quotient<S: Simd> {
-    flows: S::mask32s,
-    driven: S::f32s,
-    divisor: S::f32s,
-}
-
-/// Writes the new discharges through the east and south faces of a row of at least one vector.
+/// Gives the flows that go with velocities from a water tile. They are those that the step before computed.
 #[inline(always)]
-pub fn discharges<S: Simd>(simd: S, constants: Constants, around: Around<'_>, qx: &mut [f32], qy: &mut [f32]) {
-    match around.roughness {
-        Roughness::Uniform(_) => pipeline::<S, false>(simd, constants, around, qx, qy),
-        Roughness::Cells(..) => pipeline::<S, true>(simd, constants, around, qx, qy),
-    }
-}
-
-#[inline(always)]
-fn pipeline<S: Simd, const VARIES: bool>(
+pub fn resume<S: Simd>(
     simd: S,
     constants: Constants,
-    around: Around<'_>,
-    qx: &mut [f32],
-    qy: &mut [f32],
+    cells: Cells<'_>,
+    from: &[f32],
+    to: &mut Faces,
+    cols: &Range<usize>,
 ) {
-    let (len, lanes) = (qx.len(), S::f32s::LEN);
-    let (around, qy) = (around.cut(len), &mut qy[..len]);
-    let mut geometries = around.geometries(simd, 0);
-    let mut balances = around.balances::<S, VARIES>(simd, &constants, geometries, 0);
-    let mut quotients = [balances[0].solve(), balances[1].solve()];
-    let count = len / lanes;
-    for turn in 1..count + 3 {
-        if turn >= 3 {
-            for (q, Quotient { flows, driven, divisor }) in [(&mut *qx, quotients[0]), (&mut *qy, quotients[1])] {
-                store::<S>(flows.select(driven / divisor, S::f32s::splat(simd, 0.0)), q, (turn - 3) * lanes);
+    let (velocities, fluxes) = (to.velocity.part_mut(cols), to.flux.part_mut(cols));
+    for at in vectors::<S>(cols.len()) {
+        let velocity = load(simd, from, at);
+        let [_, depth] = Sill::at(simd, &cells, at).upwind(simd, velocity.simd_gt(0.0));
+        let velocity = depth.simd_gt(0.0).select(velocity, S::f32s::splat(simd, 0.0));
+        store::<S>(velocity, velocities, at);
+        store::<S>(velocity * (depth * constants.spread), fluxes, at);
+    }
+}
+
+/// What one pass over a row leaves for the next.
+pub struct Momentum {
+    /// The velocity that the face would have without friction.
+    driven: Line,
+    /// Half of what the crosswise flow adds to its speed.
+    sideways: Line,
+    /// The depth that flows.
+    depth: Line,
+    /// The square of the greatest flux that can pass.
+    most2: Line,
+    /// g·Δt·n² / depth^(4/3).
+    drag: Line,
+}
+
+impl Momentum {
+    /// For rows of `len` cells.
+    pub fn new(len: usize) -> Self {
+        let line = || Line::new(len, 0.0);
+        Self { driven: line(), sideways: line(), depth: line(), most2: line(), drag: line() }
+    }
+
+    /// Writes the new flows through some faces, given the depths at the end of the step. `held` has the column of each
+    /// face of a cell whose level is given, and whether that cell is before it.
+    #[inline(always)]
+    pub fn step<S: Simd>(
+        &mut self,
+        simd: S,
+        constants: Constants,
+        (around, cells): (Around<'_>, Cells<'_>),
+        held: impl Iterator<Item = (usize, bool)>,
+        new: &mut Faces,
+        cols: &Range<usize>,
+    ) {
+        self.advect(simd, &around, cols);
+        self.drive(simd, constants, &around, &cells, cols);
+        // Like a reservoir, such a cell gives no more than critical flow.
+        for (col, forward) in held.filter(|(col, _)| cols.contains(col)) {
+            if self.depth[col] > 0.0 && (self.driven[col] > 0.0) == forward {
+                let behind = around.parallel[usize::from(!forward)][col - cols.start];
+                let energy = behind * behind * (0.5 / GRAVITY) as f32 + self.depth[col];
+                self.most2[col] = self.most2[col].min(constants.weir * energy * energy * energy);
             }
         }
-        if (3..count + 2).contains(&turn) {
-            quotients = [balances[0].solve(), balances[1].solve()];
+        self.weigh(simd, constants, &cells, cols);
+        self.resist(simd, constants, new, cols);
+    }
+
+    /// Leaves in `driven` the momentum that the water entering each face's volume brings, beyond what it would have at
+    /// the face's own velocity.
+    #[inline(always)]
+    fn advect<S: Simd>(&mut self, simd: S, around: &Around<'_>, cols: &Range<usize>) {
+        let (brought, sideways) = (self.driven.part_mut(cols), self.sideways.part_mut(cols));
+        let zero = S::f32s::splat(simd, 0.0);
+        for at in vectors::<S>(cols.len()) {
+            let own = load(simd, around.own, at);
+            let (before, after) = (sum(simd, around.crosswise[0], at), sum(simd, around.crosswise[1], at));
+            // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
+            // would make every bank that is at an angle to the grid rough.
+            let turned = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
+            let mut gained = [zero; 4];
+            let mut entering = [zero; 4];
+            for side in 0..4 {
+                let (theirs, flux) = (load(simd, around.parallel[side], at), sum(simd, around.fluxes[side], at));
+                gained[side] = theirs.simd_eq(0.0).select(turned, theirs) - own;
+                entering[side] = if side % 2 == 0 { larger::<S>(flux, zero) } else { smaller::<S>(flux, zero) };
+            }
+            let forward = entering[0].mul_add_precise(gained[0], entering[2] * gained[2]);
+            store::<S>(forward - entering[1].mul_add_precise(gained[1], entering[3] * gained[3]), brought, at);
+            let across = (before + after) * 0.25;
+            store::<S>((own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5, sideways, at);
         }
-        if (2..count + 1).contains(&turn) {
-            balances = around.balances::<S, VARIES>(simd, &constants, geometries, (turn - 1) * lanes);
+    }
+
+    /// Adds the pull of the water's slope, and finds what can flow in the direction that results.
+    #[inline(always)]
+    fn drive<S: Simd>(
+        &mut self,
+        simd: S,
+        constants: Constants,
+        around: &Around<'_>,
+        cells: &Cells<'_>,
+        cols: &Range<usize>,
+    ) {
+        let (drivens, depths, most2) =
+            (self.driven.part_mut(cols), self.depth.part_mut(cols), self.most2.part_mut(cols));
+        for at in vectors::<S>(cols.len()) {
+            let sill = Sill::at(simd, cells, at);
+            let (both, rise) = (sill.depth[0] + sill.depth[1], sill.level[1] - sill.level[0]);
+            let rise = rise.abs().simd_gt(both * ROUNDING).select(rise, S::f32s::splat(simd, 0.0));
+            let pulled = rise.mul_add_precise(-constants.gravity, load(simd, around.own, at));
+            let driven = pulled + load(simd, drivens, at) / both;
+            let forward = driven.simd_gt(0.0);
+            let [level, depth] = sill.upwind(simd, forward);
+
+            // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
+            let behind = forward.select(load(simd, around.parallel[0], at), load(simd, around.parallel[1], at));
+            let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
+            let climbs = (sill.step * driven).simd_gt(0.0);
+            store::<S>(
+                climbs.select((energy * constants.weir) * (energy * energy), S::f32s::splat(simd, f32::INFINITY)),
+                most2,
+                at,
+            );
+            store::<S>(driven, drivens, at);
+            store::<S>(depth, depths, at);
         }
-        if turn < count {
-            geometries = around.geometries(simd, turn * lanes);
+    }
+
+    /// A face takes the mean of its cells' n².
+    #[inline(always)]
+    fn weigh<S: Simd>(&mut self, simd: S, constants: Constants, cells: &Cells<'_>, cols: &Range<usize>) {
+        let (depths, drags) = (self.depth.part(cols), self.drag.part_mut(cols));
+        for at in vectors::<S>(cols.len()) {
+            let power = power(simd, load(simd, depths, at), 0.5 * constants.friction);
+            store::<S>(power * sum(simd, cells.n2, at), drags, at);
+        }
+    }
+
+    /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven.
+    #[inline(always)]
+    fn resist<S: Simd>(&self, simd: S, constants: Constants, new: &mut Faces, cols: &Range<usize>) {
+        let (drivens, sideways, depths) = (self.driven.part(cols), self.sideways.part(cols), self.depth.part(cols));
+        let (most2, drags) = (self.most2.part(cols), self.drag.part(cols));
+        let (velocities, fluxes) = (new.velocity.part_mut(cols), new.flux.part_mut(cols));
+        for at in vectors::<S>(cols.len()) {
+            let (driven, drag, depth) = (load(simd, drivens, at), load(simd, drags, at), load(simd, depths, at));
+            let half = drag.mul_add_precise(load(simd, sideways, at), 0.5);
+            let slowed = driven / (half + half.mul_add_precise(half, drag * driven.abs()).sqrt());
+            let mut velocity = depth.simd_gt(0.0).select(slowed, S::f32s::splat(simd, 0.0));
+            let (per_velocity, most2) = (depth * constants.spread, load(simd, most2, at));
+            let mut flux = velocity * per_velocity;
+            let choked = (flux * flux).simd_gt(most2) & depth.simd_gt(0.0);
+            if choked.any_true() {
+                velocity = choked.select((most2.sqrt() / per_velocity).copysign(velocity), velocity);
+                flux = velocity * per_velocity;
+            }
+            store::<S>(velocity, velocities, at);
+            store::<S>(flux, fluxes, at);
         }
     }
 }
 
-impl Around<'_> {
-    /// With exactly the lengths that `len` cells need, which lets the compiler drop the loop's bounds checks.
-    #[inline(always)]
-    fn cut(self, len: usize) -> Self {
-        Self {
-            bed: [&self.bed[0][..len + 1], &self.bed[1][..len]],
-            depth: [&self.depth[0][..len + 1], &self.depth[1][..len]],
-            qx: [&self.qx[0][..len + 2], &self.qx[1][..len + 1]],
-            qy: [&self.qy[0][..len + 1], &self.qy[1][..len + 1], &self.qy[2][..len]],
-            roughness: self.roughness,
-        }
-    }
+#[inline(always)]
+fn sum<S: Simd>(simd: S, rows: [&[f32]; 2], at: usize) -> S::f32s {
+    load(simd, rows[0], at) + load(simd, rows[1], at)
+}
 
-    /// For the east faces and the south faces.
-    #[inline(always)]
-    fn geometries<S: Simd>(&self, simd: S, at: usize) -> [Geometry<S>; 2] {
-        let (z, h) = (load(simd, self.bed[0], at), load(simd, self.depth[0], at));
-        [
-            Geometry::new(simd, [z, load(simd, self.bed[0], at + 1)], [h, load(simd, self.depth[0], at + 1)]),
-            Geometry::new(simd, [z, load(simd, self.bed[1], at)], [h, load(simd, self.depth[1], at)]),
-        ]
-    }
-
-    #[inline(always)]
-    fn balances<S: Simd, const VARIES: bool>(
-        &self,
-        simd: S,
-        constants: &Constants,
-        [east, south]: [Geometry<S>; 2],
-        at: usize,
-    ) -> [Balance<S>; 2] {
-        let ([row, below], [above, here, next]) = (self.qx, self.qy);
-        let (west, qx, north, qy) =
-            (load(simd, row, at), load(simd, row, at + 1), load(simd, above, at), load(simd, here, at));
-        let eastward = Discharges::<S> {
-            own: qx,
-            in_line: west + load(simd, row, at + 2),
-            crosswise: (north + qy) + (load(simd, above, at + 1) + load(simd, here, at + 1)),
-        };
-        let southward = Discharges::<S> {
-            own: qy,
-            in_line: north + load(simd, next, at),
-            crosswise: (west + qx) + (load(simd, below, at) + load(simd, below, at + 1)),
-        };
-        match self.roughness {
-            Roughness::Uniform(n2) if !VARIES => {
-                let drag = constants.friction * n2 / 8.0;
-                [east.balance(simd, constants, eastward, drag), south.balance(simd, constants, southward, drag)]
-            }
-            Roughness::Cells(here, below) if VARIES => {
-                // A face takes the mean of its cells' n².
-                let (own, drag) = (load(simd, here, at), constants.friction / 16.0);
-                let mut east = east.balance(simd, constants, eastward, drag);
-                let mut south = south.balance(simd, constants, southward, drag);
-                east.eighth *= own + load(simd, here, at + 1);
-                south.eighth *= own + load(simd, below, at);
-                [east, south]
-            }
-            _ => unreachable!("the pipeline is chosen by the roughness"),
-        }
-    }
+/// `factor`·depth^(−4/3).
+#[inline(always)]
+fn power<S: Simd>(simd: S, depth: S::f32s, factor: f32) -> S::f32s {
+    let bits: S::f32s = depth.to_bits().cast_signed().to_float();
+    let guess: S::i32s = bits.mul_add_precise(-1.0 / 3.0, GUESS).to_int();
+    let y = S::f32s::from_bits(guess.cast_unsigned());
+    let y2 = y * y;
+    let t = (depth * y) * y2;
+    let cubic = S::f32s::splat(simd, CUBIC[0] * factor).mul_add_precise(t, CUBIC[1] * factor);
+    (y2 * y2) * cubic.mul_add_precise(t, CUBIC[2] * factor).mul_add_precise(t, CUBIC[3] * factor)
 }
 
 #[cfg(test)]
@@ -248,17 +307,16 @@ mod tests {
 
     use super::*;
 
-    fn power<S: Simd>(simd: S, h: f32) -> f32 {
-        Geometry::new(simd, [S::f32s::splat(simd, 0.0); 2], [S::f32s::splat(simd, h); 2]).powers(simd, 1.0)[0]
-            .as_slice()[0]
+    fn power_of<S: Simd>(simd: S, h: f32) -> f32 {
+        power(simd, S::f32s::splat(simd, h), 1.0).as_slice()[0]
     }
 
     #[test]
     fn the_power_is_close_from_a_film_to_an_ocean() {
         for step in 0..20_000 {
             let h = FILM_M * 1.000_85_f32.powi(step);
-            let got = dispatch!(Level::new(), simd => power(simd, h));
-            assert!((f64::from(got) / f64::from(h).powf(-10.0 / 3.0) - 1.0).abs() < 1e-4, "at {h} m");
+            let got = dispatch!(Level::new(), simd => power_of(simd, h));
+            assert!((f64::from(got) / f64::from(h).powf(-4.0 / 3.0) - 1.0).abs() < 1e-4, "at {h} m");
         }
     }
 }

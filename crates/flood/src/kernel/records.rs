@@ -1,27 +1,32 @@
-//! A block's records: for each of its own cells, the greatest depth, the greatest squared speed and the arrival time.
+//! What a block keeps for its own cells alone: the greatest depth and speed, the arrival time, and the carry.
+//!
+//! The tile has the block's own rows, and the water tile's columns, so that their vectors line up.
 
 use std::ops::Range;
 
 use ledgerline::grid::Block;
 
-use super::CHUNK;
-use super::rows::Peaks;
-
 /// The line of each row that holds the greatest depths.
 pub const DEPTH: usize = 0;
 /// The line that holds the squares of the greatest speeds.
 pub const SPEED2: usize = 1;
+/// The line that holds the water that the depths have had no bits for.
+pub const CARRY: usize = 2;
 /// The line that holds the arrival times, which are infinite until the flood comes.
-pub const ARRIVAL: usize = 2;
+pub const ARRIVAL: usize = 3;
 
-/// The length of a line.
-pub fn stride(block: &Block) -> usize {
-    block.cols.next_multiple_of(CHUNK)
+/// Part of each line of one row.
+#[allow(missing_docs, reason = "they are the lines above")]
+pub struct Row<'a> {
+    pub depth: &'a mut [f32],
+    pub speed2: &'a mut [f32],
+    pub carry: &'a mut [f32],
+    pub arrival: &'a mut [f32],
 }
 
 /// The length of a row.
 pub fn pitch(block: &Block) -> usize {
-    3 * stride(block)
+    4 * block.stride
 }
 
 /// The length of a block's tile.
@@ -29,15 +34,22 @@ pub fn tile_len(block: &Block) -> usize {
     block.rows * pitch(block)
 }
 
-/// Turns a tile of zeros into the records of a block that has never been wet.
-pub fn clear(block: &Block, tile: &mut [f32]) {
-    tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * stride(block)..].fill(f32::INFINITY));
+/// Where a line's value is for a cell, by its row and column in the water tile.
+pub fn at(block: &Block, line: usize, row: usize, col: usize) -> usize {
+    (row - block.halo) * pitch(block) + line * block.stride + col
 }
 
-/// Some columns of one row, both counted from the block's first cell.
+/// Turns a tile of zeros into the records of a block that has never been wet.
+pub fn clear(block: &Block, tile: &mut [f32]) {
+    tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * block.stride..].fill(f32::INFINITY));
+}
+
+/// Some columns of one row, both counted as in the water tile.
 #[inline(always)]
-pub fn row<'a>(block: &Block, tile: &'a mut [f32], row: usize, cols: Range<usize>) -> Peaks<'a> {
-    let (depth, rest) = tile[row * pitch(block)..].split_at_mut(stride(block));
-    let (speed2, arrival) = rest.split_at_mut(stride(block));
-    Peaks { depth: &mut depth[cols.clone()], speed2: &mut speed2[cols.clone()], arrival: &mut arrival[cols] }
+pub fn row<'a>(block: &Block, tile: &'a mut [f32], row: usize, cols: &Range<usize>) -> Row<'a> {
+    let (depth, rest) = tile[at(block, DEPTH, row, cols.start)..].split_at_mut(block.stride);
+    let (speed2, rest) = rest.split_at_mut(block.stride);
+    let (carry, arrival) = rest.split_at_mut(block.stride);
+    let len = cols.len();
+    Row { depth: &mut depth[..len], speed2: &mut speed2[..len], carry: &mut carry[..len], arrival: &mut arrival[..len] }
 }

@@ -1,6 +1,6 @@
 //! Which part of each row a task has to compute.
 //!
-//! Where depths and discharges are all zero and no water comes in, a step changes nothing. Skipping such cells gives
+//! Where depths and velocities are all zero and no water comes in, a step changes nothing. Skipping such cells gives
 //! the same bits as computing them.
 
 use std::ops::Range;
@@ -9,7 +9,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, u32x16};
 use ledgerline::grid::Block;
 
-use super::{CHUNK, DEPTH, QX, QY};
+use super::{CHUNK, DEPTH, U, V};
 
 /// The smallest range that covers both.
 pub fn hull(a: Range<usize>, b: Range<usize>) -> Range<usize> {
@@ -26,7 +26,7 @@ pub fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
     start..a.end.min(b.end).max(start)
 }
 
-/// The columns from a row's first cell with water or a discharge to its last. `row` is all the row's layers.
+/// The columns from a row's first cell with water or a velocity to its last. `row` is all the row's layers.
 #[inline(always)]
 pub fn wet<S: Simd>(simd: S, block: &Block, row: &[f32]) -> Range<usize> {
     let mut span = 0..0;
@@ -48,11 +48,11 @@ pub fn wet<S: Simd>(simd: S, block: &Block, row: &[f32]) -> Range<usize> {
     span
 }
 
-/// A bit for each cell of a chunk that has water or a discharge.
+/// A bit for each cell of a chunk that has water or a velocity.
 #[inline(always)]
 fn wet_cells<S: Simd>(simd: S, block: &Block, row: &[f32], at: usize) -> u64 {
     let mut bits = u32x16::splat(simd, 0);
-    for layer in [QX, QY, DEPTH] {
+    for layer in [U, V, DEPTH] {
         bits |= f32x16::from_slice(simd, &row[layer * block.stride + at..][..CHUNK]).to_bits();
     }
     bits.simd_ne(0).to_bitmask()

@@ -1,400 +1,282 @@
 //! The order in which a task's rows and steps are computed.
 //!
-//! All the steps move down the block together, each two rows behind the one before it, and update the water in place.
+//! All the steps move down the block together, each two rows behind the one before it, and update the depths in place.
 //! So a row is fetched from memory once for the whole task, however large the block is. Rows and columns here are the
 //! tile's.
 
-use std::mem::replace;
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
-use super::boundary::Boundary;
-use super::limiter::{self, Before, Drafted, Patch};
-use super::momentum::{self, Around, Roughness};
-use super::rows::{self, Cells, Constants, Faces, Recording};
+use super::flows::Ring;
+use super::mass::{self, Recording};
+use super::momentum::{self, Around, Momentum};
+use super::sources::Sources;
 use super::spans::overlap;
-use super::{CARRY, CHUNK, DEPTH, LAYERS, QX, QY, Tiles, records};
+use super::vector::{Line, prefetch};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, records};
 use crate::Model;
-use crate::clock::{Batch, GRAVITY};
+use crate::boundary::Boundary;
+use crate::clock::Batch;
+use crate::ground::{self, Ground};
 
 /// A step computes this many rows before the next one takes its turn, so that most of them are still in the L1 cache.
 const BAND: usize = 8;
-/// The scheme is stable up to a Courant number of √(θ/2). A face's flow depth is capped at this share of that.
-const COURANT_SHARE: f64 = 0.94;
+/// How many rows each step is behind the one before it.
+const LAG: usize = 2;
 
-#[repr(C, align(64))]
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-struct Chunk([f32; CHUNK]);
-
-/// A row of working values, aligned like a tile's, with a spare chunk at each end.
-#[derive(Clone)]
-struct Line(Vec<Chunk>);
-
-impl Line {
-    fn new(block: &Block, value: f32) -> Self {
-        Self(vec![Chunk([value; CHUNK]); block.stride / CHUNK + 2])
-    }
-
-    /// The values from a column on. With `early`, from the one before it.
-    #[inline(always)]
-    fn from(&self, col: usize, early: bool) -> &[f32] {
-        &bytemuck::cast_slice(&self.0)[CHUNK + col - usize::from(early)..]
-    }
-
-    #[inline(always)]
-    fn part(&mut self, cols: Range<usize>) -> &mut [f32] {
-        &mut bytemuck::cast_slice_mut(&mut self.0)[CHUNK..][cols]
-    }
-
-    /// Some columns, and the one before them.
-    #[inline(always)]
-    fn wide(&mut self, cols: Range<usize>) -> &mut [f32] {
-        &mut bytemuck::cast_slice_mut(&mut self.0)[CHUNK + cols.start - 1..CHUNK + cols.end]
-    }
+/// What a task is to do.
+pub struct Work<'a> {
+    /// The block.
+    pub block: Block,
+    /// Its sources, gauges and open faces.
+    pub boundary: &'a Boundary,
+    /// The part of each row to compute.
+    pub spans: &'a [Range<usize>],
+    /// The batch.
+    pub batch: Batch,
+    /// Which of its steps.
+    pub steps: Range<usize>,
+    /// The rate of rain, unless it comes from rasters.
+    pub uniform_rain_m_s: f64,
 }
 
-/// A row's new discharges, which are zero outside `span`.
-#[derive(Clone)]
-struct Draft {
-    qx: Line,
-    qy: Line,
-    span: Range<usize>,
-}
-
-impl Draft {
-    /// The faces of its cells from a column on, given their north faces.
-    #[inline(always)]
-    fn faces<'a>(&'a self, north: &'a [f32], col: usize) -> Faces<'a> {
-        Faces { qx_wide: self.qx.from(col, true), north, south: self.qy.from(col, false) }
-    }
-}
-
-/// One step on its way down the block.
-struct Step {
-    start_s: f64,
-    end_s: f64,
-    /// The rows whose depths it computes.
-    rows: Range<usize>,
-    /// The drafts of its latest even row and odd row.
-    drafts: [Draft; 2],
-}
-
-/// One task's work.
+/// One task on its way down the block. Stage 0 reads the tile's velocities, and each later stage is a step.
 pub struct Wavefront<'a, 't, S: Simd> {
     simd: S,
     model: &'a Model,
-    block: Block,
+    work: &'a Work<'a>,
     tiles: &'a mut Tiles<'t>,
-    boundary: &'a Boundary<'a>,
-    spans: &'a [Range<usize>],
-    batch: Batch,
     constants: Constants,
+    sources: Sources<'a>,
+    ring: Ring,
+    momentum: Momentum,
+    uniform_n2: Line,
+    /// The depth of a step's rain, if it is uniform.
     uniform_rain: Line,
-    /// See [`Before::entry2`]. Between rows it is all zeros.
-    entry2: Line,
-    /// What soaked away in the current row.
+    /// The depth that a step adds to the current row, if it has more than that.
+    added: Line,
+    /// See [`Recording`] for these three.
+    own: Line,
     soaked: Line,
-    /// What has soaked away in each of the block's own columns.
+    signal: Line,
+    /// What has soaked away in each column.
     soaked_m: Vec<f64>,
-    /// The greatest depth and squared speed in each lane.
-    top: [S::f32s; 2],
 }
 
 impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
-    /// Prepares to compute the part of each row that `spans` gives.
+    /// Prepares the work.
     #[inline(always)]
-    #[allow(clippy::too_many_arguments, reason = "they are the struct's fields")]
-    pub fn new(
-        simd: S,
-        model: &'a Model,
-        block: &Block,
-        tiles: &'a mut Tiles<'t>,
-        boundary: &'a Boundary<'a>,
-        spans: &'a [Range<usize>],
-        batch: Batch,
-        uniform_rain_m_s: f32,
-    ) -> Self {
-        let (dt_s, cell_m, theta) = (batch.dt_s(), model.cell_m(), model.settings.theta);
-        let stable_m_s = COURANT_SHARE * (theta / 2.0).sqrt() * cell_m / dt_s;
-        let slow_m_s = limiter::slow_m_s(cell_m);
-        let constants = Constants {
-            gravity: (GRAVITY * dt_s / cell_m) as f32,
-            friction: (GRAVITY * dt_s) as f32,
-            spread: (dt_s / cell_m) as f32,
-            harmless_m_s: slow_m_s.min(0.99 * cell_m / dt_s) as f32,
-            slow2: (slow_m_s * slow_m_s) as f32,
-            theta: theta as f32,
-            depth_cap: (stable_m_s * stable_m_s / GRAVITY).min(crate::MOST_DEPTH_M) as f32,
-            dt: dt_s as f32,
-            soak: (model.scenario.infiltration_m_s * dt_s) as f32,
-            arrival_depth: model.scenario.arrival_depth_m as f32,
-        };
+    pub fn new(simd: S, model: &'a Model, work: &'a Work<'a>, tiles: &'a mut Tiles<'t>) -> Self {
+        let (block, stages) = (work.block, work.steps.len() + 1);
+        let line = |value| Line::new(block.stride, value);
+        let mut own = line(0.0);
+        own.part_mut(&ground::own_cols(&block)).fill(1.0);
         Self {
             simd,
             model,
-            block: *block,
+            work,
             tiles,
-            boundary,
-            spans,
-            batch,
-            constants,
-            uniform_rain: Line::new(block, uniform_rain_m_s),
-            entry2: Line::new(block, 0.0),
-            soaked: Line::new(block, 0.0),
-            soaked_m: vec![0.0; records::stride(block)],
-            top: [S::f32s::splat(simd, 0.0); 2],
+            constants: Constants::new(model, work.batch.dt_s()),
+            sources: Sources::new(model, work),
+            ring: Ring::new(block.stride, stages, BAND + LAG * stages),
+            momentum: Momentum::new(block.stride),
+            uniform_n2: line(model.uniform_n2()),
+            uniform_rain: line((work.uniform_rain_m_s * work.batch.dt_s()) as f32),
+            added: line(0.0),
+            own,
+            soaked: line(0.0),
+            signal: line(0.0),
+            soaked_m: vec![0.0; block.stride],
         }
     }
 
-    /// Takes these steps of the batch, and brings the tally up to date.
+    /// Takes the steps, and brings the tally up to date. After each, `watch` gets the step's place among them, a row
+    /// of the block's own, and that row's depths.
     #[inline(always)]
-    pub fn run(mut self, numbers: Range<usize>) {
-        let (block, line) = (self.block, Line::new(&self.block, 0.0));
-        let draft = Draft { qx: line.clone(), qy: line, span: 0..0 };
-        let step = |number: usize| {
-            let needed_later = 2 * (numbers.end - 1 - number);
-            Step {
-                start_s: self.batch.time_s(number),
-                end_s: self.batch.time_s(number + 1),
-                rows: block.halo - needed_later..block.halo + block.rows + needed_later,
-                drafts: [draft.clone(), draft.clone()],
-            }
-        };
-        let mut steps: Vec<Step> = numbers.clone().map(step).collect();
-        for band in (0..self.spans.len() + 2 * steps.len()).step_by(BAND) {
-            for (behind, step) in (0..).step_by(2).zip(&mut steps) {
-                let rows = band.saturating_sub(behind)..(band + BAND).saturating_sub(behind);
-                for row in overlap(&rows, &(step.rows.start - 2..step.rows.end + 1)) {
-                    self.prefetch(row + behind + BAND + 2, behind / 2);
-                    self.visit(step, row);
+    pub fn run(mut self, mut watch: impl FnMut(usize, usize, &[f32])) {
+        let (block, last) = (self.work.block, self.work.steps.len());
+        let own_rows = ground::own_rows(&block);
+        for band in (0..self.work.spans.len() + LAG * last).step_by(BAND) {
+            for stage in 0..=last {
+                let needed = own_rows.start - (last - stage)..own_rows.end + (last - stage);
+                let turn = band.saturating_sub(LAG * stage)..(band + BAND).saturating_sub(LAG * stage);
+                for row in overlap(&turn, &(needed.start - 1..needed.end)) {
+                    self.prefetch(row + LAG * stage + BAND + 1, stage);
+                    // A row's south faces need the new depths of the row below.
+                    if stage > 0 && !self.work.spans[row + 1].is_empty() {
+                        self.update_depths(stage, row + 1);
+                        if own_rows.contains(&(row + 1)) {
+                            watch(stage - 1, row + 1, &self.tiles.water[line(&block, DEPTH, row + 1)..]);
+                        }
+                    }
+                    if row >= needed.start {
+                        self.update_flows(stage, row);
+                        self.open(stage, row, row == needed.start);
+                    }
+                    if row >= needed.start && stage == last {
+                        self.keep_velocities(row);
+                    }
                 }
             }
         }
-        let tally = &mut *self.tiles.tally;
-        tally.infiltration_m3 += self.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
-        tally.deepest_m = tally.deepest_m.max(self.top[0].reduce_max().into());
-        tally.fastest_m_s = tally.fastest_m_s.max(f64::from(self.top[1].reduce_max()).sqrt());
+        if self.work.steps.end == self.work.batch.steps {
+            for row in own_rows {
+                self.settle(row);
+            }
+        }
+        let (tally, own) = (&mut *self.tiles.tally, ground::own_cols(&block));
+        tally.infiltration_m3 += self.soaked_m[own.clone()].iter().sum::<f64>() * self.model.cell_m2();
+        // As bits, a NaN is above every speed.
+        let signal = self.signal.part(&own).iter().map(|signal| signal.to_bits()).max().unwrap_or(0);
+        tally.signal_m_s = tally.signal_m_s.max(f32::from_bits(signal.min(f32::MAX.to_bits())).into());
     }
 
-    /// Asks for one line of a row that the first step will soon need from memory. Each step asks for another line, which
-    /// spreads the fetching over the whole task.
+    /// Asks for one line of a row that the first stage will soon need from memory. Each stage asks for another line,
+    /// which spreads the fetching over the whole task.
     #[inline(always)]
-    fn prefetch(&mut self, row: usize, line: usize) {
-        let (block, Some(span)) = (&self.block, self.spans.get(row).cloned()) else { return };
-        match line.checked_sub(LAYERS) {
-            None => prefetch(&self.tiles.water[row * block.pitch() + line * block.stride..][span]),
+    fn prefetch(&self, row: usize, which: usize) {
+        let (block, Some(span)) = (&self.work.block, self.work.spans.get(row).cloned()) else { return };
+        match which.checked_sub(LAYERS) {
+            None => prefetch(&self.tiles.water[line(block, which, row)..][span]),
             Some(0) => prefetch(&self.tiles.ground.bed[row * block.stride..][span]),
-            Some(record @ (1 | 2)) if self.owns(row, block.halo) => {
-                let own = overlap(&span, &(block.halo..block.halo + records::stride(block)));
-                if !own.is_empty() {
-                    let cols = own.start - block.halo..own.end - block.halo;
-                    let peaks = records::row(block, self.tiles.records, row - block.halo, cols);
-                    prefetch(if record == 1 { peaks.depth } else { peaks.speed2 });
-                }
+            Some(record @ 1..=3) if ground::own_rows(block).contains(&row) => {
+                prefetch(&self.tiles.records[records::at(block, record - 1, row, 0)..][span]);
             }
             Some(_) => {}
         }
     }
 
-    /// Drafts a row's discharges, which is the last thing that the row above it needs to be finished.
     #[inline(always)]
-    fn visit(&mut self, step: &mut Step, row: usize) {
-        let [even, odd] = &mut step.drafts;
-        let (draft, above) = if row.is_multiple_of(2) { (even, odd) } else { (odd, even) };
-        self.set_openings(row, row + 2 == step.rows.start);
-        self.draft(row, draft, above);
-        let row = row - 1;
-        if row + 1 >= step.rows.start && !self.spans[row].is_empty() {
-            if row >= step.rows.start {
-                self.finish(row, above, step.start_s..step.end_s);
-            } else {
-                // The first row of cells needs its north faces.
-                let line = &mut self.tiles.water[row * self.block.pitch() + QY * self.block.stride..];
-                line[above.span.clone()].copy_from_slice(above.qy.part(above.span.clone()));
+    fn update_depths(&mut self, stage: usize, row: usize) {
+        let (block, span, step) = (&self.work.block, &self.work.spans[row], self.work.steps.start + stage - 1);
+        let Tiles { ground, rain, water, records, tally, .. } = self.tiles;
+        let flows = [self.ring.row(stage - 1, row - 1), self.ring.row(stage - 1, row)];
+        let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
+
+        let mut added = &self.uniform_rain;
+        if rain.is_some() || self.sources.feed(row) {
+            let to = self.added.part_mut(span);
+            match rain {
+                None => to.copy_from_slice(self.uniform_rain.part(span)),
+                Some(rain) => {
+                    let rates = &rain[row * block.stride..][span.clone()];
+                    to.iter_mut().zip(rates).for_each(|(depth, rate)| *depth = rate * self.constants.dt);
+                }
             }
+            self.sources.pour(step, row, &mut self.added, tally);
+            self.sources.hold(step, row, (flows, bed), (depth, &mut self.added), tally);
+            added = &self.added;
+        }
+
+        let (bed, depth) = (&bed[span.start..][..span.len()], &mut depth[span.start..][..span.len()]);
+        let cells = mass::Cells { flows, bed, added: added.part(span), depth };
+        if !ground::own_rows(block).contains(&row) {
+            return mass::update(self.simd, self.constants, cells, None, span);
+        }
+        let recording = Recording {
+            time_s: self.work.batch.time_s(step + 1) as f32,
+            records: records::row(block, records, row, span),
+            own: self.own.part(span),
+            soaked: self.soaked.part_mut(span),
+            signal: self.signal.part_mut(span),
+        };
+        mass::update(self.simd, self.constants, cells, Some(recording), span);
+        if self.constants.soak > 0.0 {
+            let sums = &mut self.soaked_m[span.clone()];
+            sums.iter_mut().zip(self.soaked.part(span)).for_each(|(sum, &depth)| *sum += f64::from(depth));
+        }
+        for opening in self.work.boundary.openings.row(row).iter().filter(|face| self.own[face.col] > 0.0) {
+            let (its_row, col) = opening.face(row);
+            let flux = flows[its_row + 1 - row].faces[opening.layer()].flux[col];
+            tally.outflow_m3[opening.edge as usize] += f64::from(flux.abs()) * self.model.cell_m2();
         }
     }
 
-    /// Sets the discharges of the openings that drafting `row` reads, from the depths before the step. A north edge
-    /// depends on the row below its own, which the step before has only just finished.
     #[inline(always)]
-    fn set_openings(&mut self, row: usize, is_first: bool) {
-        let here = self.boundary.openings.row(row).filter(|opening| is_first || opening.is_north());
-        for opening in here.chain(self.boundary.openings.row(row + 1).filter(|opening| !opening.is_north())) {
-            opening.open(self.model.cell_m() as f32, self.tiles.water);
-        }
-    }
-
-    #[inline(always)]
-    fn draft(&mut self, row: usize, draft: &mut Draft, above: &mut Draft) {
-        let span = self.spans[row].clone();
-        if draft.span != span {
-            let stale = replace(&mut draft.span, span.clone());
-            draft.qx.part(stale.clone()).fill(0.0);
-            draft.qy.part(stale).fill(0.0);
-        }
+    fn update_flows(&mut self, stage: usize, row: usize) {
+        let (simd, constants, block, span) = (self.simd, self.constants, &self.work.block, &self.work.spans[row]);
+        let (new, old) = self.ring.step(stage, row);
+        new.reuse(span);
         if span.is_empty() {
             return;
         }
-        let (water, ground, stride) = (&*self.tiles.water, self.tiles.ground, self.block.stride);
-        let at = |layer: usize, row: usize| row * self.block.pitch() + layer * stride + span.start;
-        let (here, south) = (row * stride + span.start, (row + 1) * stride + span.start);
-        let around = Around {
-            bed: [&ground.bed[here..], &ground.bed[south..]],
-            depth: [&water[at(DEPTH, row)..], &water[at(DEPTH, row + 1)..]],
-            qx: [&water[at(QX, row) - 1..], &water[at(QX, row + 1) - 1..]],
-            qy: [&water[at(QY, row - 1)..], &water[at(QY, row)..], &water[at(QY, row + 1)..]],
-            roughness: match ground.n2 {
-                [] => Roughness::Uniform(self.model.uniform_n2()),
-                n2 => Roughness::Cells(&n2[here..], &n2[south..]),
-            },
-        };
-        momentum::discharges(
-            self.simd,
-            self.constants,
-            around,
-            draft.qx.part(span.clone()),
-            draft.qy.part(span.clone()),
-        );
-
-        for outlet in self.boundary.outlets(row) {
-            let (line, col) = match (outlet.layer, outlet.backward) {
-                (QX, backward) => (&mut draft.qx, outlet.col - usize::from(backward)),
-                (_, true) => (&mut above.qy, outlet.col),
-                (_, false) => (&mut draft.qy, outlet.col),
-            };
-            line.part(col..col + 1)[0] = water[outlet.face];
-        }
-        self.limit(row, draft, above);
-    }
-
-    /// Makes the outflows of a drafted row's cells final.
-    #[inline(always)]
-    fn limit(&mut self, row: usize, draft: &mut Draft, above: &mut Draft) {
-        let (water, span) = (&*self.tiles.water, draft.span.clone());
-        let (pitch, stride) = (self.block.pitch(), self.block.stride);
-        for inlet in self.boundary.inlets(row) {
-            self.entry2.part(inlet.col..inlet.col + 1)[0] += inlet.entry_speed2(water);
-        }
-        let layer = |layer: usize| Patch { tile: water, first: row * pitch + layer * stride + span.start, pitch };
-        let before = Before {
-            bed: Patch { tile: self.tiles.ground.bed, first: row * stride + span.start, pitch: stride },
-            depth: layer(DEPTH),
-            qx: layer(QX),
-            qy: layer(QY),
-            entry2: self.entry2.from(span.start, false),
-        };
-        let qx_wide = draft.qx.wide(span.clone());
-        let drafted = Drafted { qx_wide, north: above.qy.part(span.clone()), south: draft.qy.part(span) };
-        limiter::limit(self.simd, self.constants, &before, drafted);
-        for inlet in self.boundary.inlets(row) {
-            self.entry2.part(inlet.col..inlet.col + 1)[0] = 0.0;
-        }
-    }
-
-    /// Brings a row up to date from its final discharges and its sources.
-    #[inline(always)]
-    fn finish(&mut self, row: usize, draft: &Draft, time_s: Range<f64>) {
-        let (span, block) = (&draft.span, self.block);
-        self.pour_inflows(row, &time_s);
-        self.impose_levels(row, draft, time_s.end);
-        let own = overlap(span, &(block.halo..block.halo + records::stride(&block)));
-        if own.is_empty() || !self.owns(row, block.halo) {
-            return self.update(row, draft, span.clone(), None);
-        }
-        self.update(row, draft, own.clone(), Some(time_s.end as f32));
-        for halo in [span.start..own.start, own.end..span.end] {
-            self.update(row, draft, halo, None);
-        }
-        if self.constants.soak > 0.0 {
-            let sums = &mut self.soaked_m[own.start - block.halo..own.end - block.halo];
-            sums.iter_mut().zip(self.soaked.from(own.start, false)).for_each(|(sum, &depth)| *sum += f64::from(depth));
-        }
-        for outlet in self.boundary.outlets(row) {
-            if self.owns(row, outlet.col) {
-                let depth_m = f64::from(self.tiles.water[outlet.face].abs()) * f64::from(self.constants.spread);
-                self.tiles.tally.outflow_m3 += depth_m * self.model.cell_m2();
+        let (water, ground, uniform_n2) = (&*self.tiles.water, self.tiles.ground, self.uniform_n2.part(span));
+        for layer in [U, V] {
+            let cells = beside(block, (ground, uniform_n2), water, layer, row, span);
+            if stage == 0 {
+                let velocities = &water[line(block, layer, row) + span.start..][..span.len()];
+                momentum::resume(simd, constants, cells, velocities, &mut new.faces[layer], span);
+            } else {
+                let around = if layer == U { Around::east(old, span) } else { Around::south(old, span) };
+                let levels = &self.work.boundary.levels;
+                let after = levels.row(row + usize::from(layer == V)).iter();
+                let after = after.map(|held| (held.col.wrapping_sub(usize::from(layer == U)), false));
+                let held = levels.row(row).iter().map(|held| (held.col, true)).chain(after);
+                self.momentum.step(simd, constants, (around, cells), held, &mut new.faces[layer], span);
             }
         }
     }
 
-    /// Updates some of a row's cells. If they are the block's own, it records them at `time_s`.
+    /// Sets the flows through the open faces of a row's cells. Nothing needs the north faces of a stage's first row.
     #[inline(always)]
-    fn update(&mut self, row: usize, draft: &Draft, cols: Range<usize>, time_s: Option<f32>) {
-        let (block, first) = (&self.block, row * self.block.stride + cols.start);
-        let (north, [qx, qy, depth, carry]) = split(block, self.tiles.water, row);
-        let cells = Cells {
-            faces: draft.faces(&north[cols.start..], cols.start),
-            bed: &self.tiles.ground.bed[first..],
-            rain: self.tiles.rain.map_or(self.uniform_rain.from(cols.start, false), |rain| &rain[first..]),
-            water: [&mut qx[cols.start..], &mut qy[cols.start..], &mut depth[cols.clone()], &mut carry[cols.start..]],
-            soaked: self.soaked.part(cols.clone()),
-        };
-        let Some(time_s) = time_s else { return rows::update(self.simd, self.constants, cells, None) };
-        let peaks =
-            records::row(block, self.tiles.records, row - block.halo, cols.start - block.halo..cols.end - block.halo);
-        rows::update(self.simd, self.constants, cells, Some(Recording { time_s, peaks, top: &mut self.top }));
-    }
-
-    /// Adds a row's inflows to its carries.
-    #[inline(always)]
-    fn pour_inflows(&mut self, row: usize, time_s: &Range<f64>) {
-        for inflow in self.boundary.inflows.row(row) {
-            let m3 = inflow.series.integral(time_s.start, time_s.end);
-            split(&self.block, self.tiles.water, row).1[CARRY][inflow.col] += (m3 / self.model.cell_m2()) as f32;
-            if self.owns(row, inflow.col) {
-                self.tiles.tally.inflow_m3 += m3;
+    fn open(&mut self, stage: usize, row: usize, is_first: bool) {
+        let block = &self.work.block;
+        for opening in self.work.boundary.openings.row(row) {
+            let (face, inner_face, inner) = (opening.face(row), opening.inner_face(row), opening.inner(row));
+            let depth = |(row, col): (usize, usize)| self.tiles.water[line(block, DEPTH, row) + col];
+            if depth((row, opening.col)) <= super::FILM_M || is_first && face.0.min(inner_face.0) < row {
+                continue;
             }
+            let inner_velocity = self.ring.row(stage, inner_face.0).faces[opening.layer()].velocity[inner_face.1];
+            let (velocity, discharge) = opening.flow(depth((row, opening.col)), depth(inner), inner_velocity);
+            let faces = &mut self.ring.row_mut(stage, face.0).faces[opening.layer()];
+            (faces.velocity[face.1], faces.flux[face.1]) = (velocity, discharge * self.constants.spread);
         }
     }
 
-    /// Gives a row's cells on a level boundary their depth at `time_s`, with a carry that cancels the step's change.
     #[inline(always)]
-    fn impose_levels(&mut self, row: usize, draft: &Draft, time_s: f64) {
-        for level in self.boundary.levels.row(row) {
-            let (col, at) = (level.col, row * self.block.stride + level.col);
-            let (north, [_, _, depth, carry]) = split(&self.block, self.tiles.water, row);
-            let Faces { qx_wide, north, south } = draft.faces(&north[col..], col);
-            let rain = self.tiles.rain.map_or(self.uniform_rain.from(col, false)[0], |rain| rain[at]);
-            let change =
-                ((qx_wide[0] - qx_wide[1]) + (north[0] - south[0])) * self.constants.spread + rain * self.constants.dt;
-            let imposed = (level.series.at(time_s) - f64::from(self.tiles.ground.bed[at])).max(0.0) as f32;
-            let held = f64::from(replace(&mut depth[col], imposed)) + f64::from(replace(&mut carry[col], -change));
-            if self.owns(row, col) {
-                let added_m3 = (f64::from(imposed) - f64::from(change) - held) * self.model.cell_m2();
-                self.tiles.tally.inflow_m3 += added_m3.max(0.0);
-                self.tiles.tally.outflow_m3 -= added_m3.min(0.0);
-            }
+    fn keep_velocities(&mut self, row: usize) {
+        let (flows, span) = (self.ring.row(self.work.steps.len(), row), &self.work.spans[row]);
+        for layer in [U, V] {
+            let to = &mut self.tiles.water[line(&self.work.block, layer, row)..][span.clone()];
+            to.copy_from_slice(flows.faces[layer].velocity.part(span));
         }
     }
 
-    fn owns(&self, row: usize, col: usize) -> bool {
-        let Block { rows, cols, halo, .. } = self.block;
-        (halo..halo + rows).contains(&row) && (halo..halo + cols).contains(&col)
+    #[inline(always)]
+    fn settle(&mut self, row: usize) {
+        let (block, span) = (&self.work.block, &self.work.spans[row]);
+        let depth = &mut self.tiles.water[line(block, DEPTH, row)..][span.clone()];
+        let records = records::row(block, self.tiles.records, row, span);
+        mass::settle(self.simd, self.constants, depth, records, self.own.part(span), self.work.batch.end_s as f32);
     }
 }
 
-/// The southward discharges of the row above a row of a water tile, and the row's own four layers.
+/// Where a layer's line of a row starts in the water tile.
 #[inline(always)]
-fn split<'a>(block: &Block, water: &'a mut [f32], row: usize) -> (&'a [f32], [&'a mut [f32]; LAYERS]) {
-    const { assert!(QX == 0 && QY == 1 && DEPTH == 2 && CARRY == 3) };
-    let (above, rest) = water[(row - 1) * block.pitch()..].split_at_mut(block.pitch());
-    let (qx, rest) = rest.split_at_mut(block.stride);
-    let (qy, rest) = rest.split_at_mut(block.stride);
-    let (depth, carry) = rest.split_at_mut(block.stride);
-    (&above[QY * block.stride..], [qx, qy, depth, carry])
+fn line(block: &Block, layer: usize, row: usize) -> usize {
+    row * block.pitch() + layer * block.stride
 }
 
-/// Starts to bring cells into the L2 cache, on the CPUs where that has been found to pay.
+/// The cells on both sides of some of a row's east or south faces.
 #[inline(always)]
-#[allow(unused_variables)]
-fn prefetch(cells: &[f32]) {
-    #[cfg(target_arch = "x86_64")]
-    for chunk in cells.chunks(CHUNK) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 CPU has the instruction, and it changes nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(chunk.as_ptr().cast()) };
+fn beside<'a>(
+    block: &Block,
+    (ground, uniform_n2): (Ground<'a>, &'a [f32]),
+    water: &'a [f32],
+    layer: usize,
+    row: usize,
+    cols: &Range<usize>,
+) -> momentum::Cells<'a> {
+    let pair = |values: &'a [f32], first: usize, pitch: usize| {
+        let apart = if layer == U { 1 } else { pitch };
+        [&values[first + cols.start..][..cols.len()], &values[first + apart + cols.start..][..cols.len()]]
+    };
+    momentum::Cells {
+        bed: pair(ground.bed, row * block.stride, block.stride),
+        depth: pair(water, line(block, DEPTH, row), block.pitch()),
+        n2: if ground.n2.is_empty() { [uniform_n2; 2] } else { pair(ground.n2, row * block.stride, block.stride) },
     }
 }

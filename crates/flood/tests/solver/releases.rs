@@ -36,7 +36,7 @@ fn a_column_on_a_flat_bed_collapses_at_a_speed_that_water_can_have() {
             let case = format!("{speed:.1} m/s and {depth:.2} m from {column_m} m at n = {manning}");
             println!("{case}");
             assert!(speed < front_m_s(column_m, 0.0) && depth < 1.1 * column_m, "{case}");
-            // The water at the dam itself reaches a third of the front's speed, so the brake must leave that much.
+            // The water at the dam itself reaches a third of the front's speed.
             assert!(speed > front_m_s(column_m, 0.0) / 3.0, "{case}");
             assert!((run.m3("stored") / run.m3("initial") - 1.0).abs() < 1e-6, "{case}");
         }
@@ -70,7 +70,7 @@ fn a_level_that_starts_high_above_dry_ground_is_a_release_too() {
 
 #[test]
 fn a_collapsing_column_leaves_no_hole_behind_its_front() {
-    // Full shallow-water flow leaves at least 0.9 m. Unbraked discharges outlive their water, and leave under 1 cm.
+    // Full shallow-water flow leaves at least 0.9 m. Without advection, discharges outlive their water and leave under 1 cm.
     let mut scenario = column(4.0, 5.0, 0.0, 0.03);
     scenario.snapshots_s = vec![20.0];
     let depths = Run::of(&scenario).map("depth_000020s.tif");

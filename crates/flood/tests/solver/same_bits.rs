@@ -30,7 +30,7 @@ fn river() -> Scenario {
     scenario
 }
 
-/// A deep pool on a smooth bed, let go at once, so that many cells are braked.
+/// A deep pool on a smooth bed, let go at once, so that the flow is fast and many faces are choked.
 fn release() -> Scenario {
     let mut scenario = scenario(Grid::new(70, 90, 2.0), 20.0, valley);
     let pool = |cell: Cell| if cell.col < 35 && cell.row.abs_diff(33) < 20 { 8.0 } else { 0.0 };

@@ -113,6 +113,6 @@ fn an_unstable_run_stops_and_names_the_cell_and_the_time() {
 #[test]
 fn a_step_too_long_to_be_stable_is_refused() {
     let mut scenario = scenario(Grid::new(4, 4, 10.0), 600.0, |_| 0.0);
-    scenario.solver.alpha = Some(0.7);
-    assert!(Model::new(scenario).err().unwrap().to_string().contains("alpha is 0.7"));
+    scenario.solver.alpha = Some(0.95);
+    assert!(Model::new(scenario).err().unwrap().to_string().contains("alpha is 0.95"));
 }

@@ -1,0 +1,174 @@
+//! The few cells of a block that need more than the equations: sources, gauges, and those on the terrain's outline.
+//!
+//! They follow from the scenario alone, so a process finds them once for each block that it computes, and they are
+//! never sent or saved. Rows and columns here are the tile's, halo included.
+
+use std::collections::HashSet;
+
+use ledgerline::Result;
+use ledgerline::grid::Block;
+use ledgerline_flood_io::Cell;
+
+use crate::Model;
+use crate::edges::faces::{Face, Judge, Opening};
+use crate::edges::{self, Inlet};
+use crate::ground::{self, Ground, OUTSIDE};
+
+/// Things of one kind, by row.
+pub struct ByRow<T> {
+    items: Vec<T>,
+    /// Where each row's things start, up to one past the last row that has any.
+    starts: Vec<usize>,
+}
+
+impl<T> FromIterator<(usize, T)> for ByRow<T> {
+    fn from_iter<I: IntoIterator<Item = (usize, T)>>(items: I) -> Self {
+        let mut items: Vec<_> = items.into_iter().collect();
+        items.sort_by_key(|item| item.0);
+        let rows = items.last().map_or(0, |last| last.0 + 2);
+        let starts = (0..rows).map(|row| items.partition_point(|item| item.0 < row)).collect();
+        Self { items: items.into_iter().map(|item| item.1).collect(), starts }
+    }
+}
+
+impl<T> ByRow<T> {
+    /// Those in one row, in their first order.
+    #[inline(always)]
+    pub fn row(&self, row: usize) -> &[T] {
+        self.starts.get(row + 1).map_or(&[], |&end| &self.items[self.starts[row]..end])
+    }
+
+    /// All of them, each with its row.
+    pub fn all(&self) -> impl Iterator<Item = (usize, &T)> {
+        (0..self.starts.len()).flat_map(|row| self.row(row).iter().map(move |item| (row, item)))
+    }
+}
+
+/// A cell that gets a share of an inflow.
+pub struct Fed {
+    /// Its column.
+    pub col: usize,
+    /// The inflow's place in the scenario.
+    pub inflow: usize,
+    /// What sets its share.
+    pub inlet: Inlet,
+}
+
+/// A cell whose level is given.
+pub struct Held {
+    /// Its column.
+    pub col: usize,
+    /// The level boundary's place in the scenario.
+    pub level: usize,
+}
+
+/// One of the block's own cells whose depth is read.
+pub struct Gauged {
+    /// Its column.
+    pub col: usize,
+    /// Its place among the block's gauges, in the scenario's order.
+    pub place: usize,
+}
+
+/// One of the block's own cells at a wall that the scenario has free.
+pub struct Closed {
+    /// Its column.
+    pub col: usize,
+    /// See [`edges::notes::Reason::bit`].
+    pub bit: u64,
+}
+
+/// All that a block's tile has of them.
+#[allow(missing_docs, reason = "their types say what they are")]
+pub struct Boundary {
+    pub inflows: ByRow<Fed>,
+    pub levels: ByRow<Held>,
+    pub gauges: ByRow<Gauged>,
+    pub openings: ByRow<Opening>,
+    pub closed: ByRow<Closed>,
+}
+
+impl Boundary {
+    /// Finds a block's.
+    pub fn of(model: &Model, block: &Block, ground: Ground<'_>) -> Result<Self> {
+        let in_tile = |cell: Cell| {
+            let at = ground::window(block).index_of(cell).filter(|&at| ground.bed[at] < OUTSIDE)?;
+            Some((at / block.stride, at % block.stride))
+        };
+        let inflows = model.edges.inflows.iter().enumerate().flat_map(|(inflow, inlets)| {
+            inlets
+                .iter()
+                .filter_map(move |&inlet| in_tile(inlet.cell()).map(|(row, col)| (row, Fed { col, inflow, inlet })))
+        });
+        // A corner that two levels share is the first one's.
+        let mut taken = HashSet::new();
+        let levels = model.edges.levels.iter().enumerate().flat_map(|(level, cells)| {
+            cells.iter().filter_map(move |&(row, col)| Some((in_tile(Cell { row, col })?, level)))
+        });
+        let levels = levels.filter(|&(at, _)| taken.insert(at)).map(|((row, col), level)| (row, Held { col, level }));
+        let gauges =
+            model.scenario.gauges.iter().filter(|gauge| ground::own_window(block).index_of(gauge.cell).is_some());
+        let gauges = gauges
+            .enumerate()
+            .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
+        let mut boundary = Self {
+            inflows: inflows.collect(),
+            levels: levels.collect(),
+            gauges: gauges.collect(),
+            openings: ByRow::from_iter([]),
+            closed: ByRow::from_iter([]),
+        };
+        boundary.judge_outline(model, block, ground)?;
+        Ok(boundary)
+    }
+
+    /// The row and column of each source.
+    pub fn source_cells(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.inflows.all().map(|(row, fed)| (row, fed.col)).chain(self.levels.all().map(|(row, held)| (row, held.col)))
+    }
+
+    fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
+        let (window, fed) = (ground::window(block), self.source_cells().collect::<HashSet<_>>());
+        let outline = outline(block, ground);
+        if outline.is_empty() || fed.is_empty() && !model.has_free_edges() {
+            return Ok(());
+        }
+        let (mut judge, mut openings, mut closed) = (Judge::new(model, window)?, Vec::new(), Vec::new());
+        for (row, col, facing) in outline {
+            let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
+            let edge = judge.side(cell, facing);
+            match judge.face(cell, facing, edge, fed.contains(&(row, col)))? {
+                Face::Open(law) => {
+                    let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
+                    openings.push((row, Opening { col, facing, edge, manning, law }));
+                }
+                Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
+                    closed.push((row, Closed { col, bit: reason.bit(edge) }));
+                }
+                Face::Wall(_) => {}
+            }
+        }
+        (self.openings, self.closed) = (openings.into_iter().collect(), closed.into_iter().collect());
+        Ok(())
+    }
+}
+
+/// Each face between the terrain and the outside, as its cell's row and column and the way that it faces.
+fn outline(block: &Block, ground: Ground<'_>) -> Vec<(usize, usize, ledgerline_flood_io::Edge)> {
+    let (rows, cols) = (block.rows + 2 * block.halo, block.cols + 2 * block.halo);
+    let mut faces = Vec::new();
+    for row in 1..rows - 1 {
+        let near = (row - 1..=row + 1).map(|row| &ground.bed[row * block.stride..][..cols]);
+        if !near.into_iter().any(|beds| beds.contains(&OUTSIDE)) {
+            continue;
+        }
+        for col in (1..cols - 1).filter(|col| ground.bed[row * block.stride + col] < OUTSIDE) {
+            let is_outline = |&facing: &_| {
+                let (down, right) = edges::outward(facing);
+                ground.bed[row.wrapping_add_signed(down) * block.stride + col.wrapping_add_signed(right)] >= OUTSIDE
+            };
+            faces.extend(edges::ALL.into_iter().filter(is_outline).map(|facing| (row, col, facing)));
+        }
+    }
+    faces
+}

@@ -1,0 +1,170 @@
+//! The stretches of a free edge that no modeler means to be free: where a river enters, and the sides of a sea.
+
+use std::ops::Range;
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Cell, Edge, Grid, LevelBoundary, Scenario};
+use serde::{Deserialize, Serialize};
+
+use super::profile::{self, Foot, extents, inward};
+use super::{ALL, Inlet, outward, place};
+
+/// Ground that falls inward from an edge by more than this, on average, is a river's way in.
+const RIVER_SLOPE: f64 = 1e-4;
+/// An inflow enters by an edge only from within this many cells or this many metres, and a quarter of the grid.
+const NEAR: (usize, f64) = (32, 1000.0);
+/// Floors that differ by less than this are equally low.
+const LEVEL_M: f64 = 0.02;
+/// Cells this near to an edge belong to its corner, and are no other way out.
+const CORNER_CELLS: usize = 16;
+/// Ground this much higher than a river's floor parts it from an outlet on the same edge.
+const RIDGE_M: f64 = 0.5;
+
+/// The ground under a level boundary's highest level.
+#[derive(Serialize, Deserialize)]
+pub struct Sea {
+    edge: usize,
+    top_m: f64,
+    /// The lowest bed that the boundary holds.
+    floor_m: f64,
+    /// Whether the bed falls inward, as it does where the level feeds a river.
+    feeds: bool,
+}
+
+impl Sea {
+    /// From a boundary and its cells, if it ever covers one.
+    pub fn of(level: &LevelBoundary, feet: &[Option<Foot>], duration_s: f64) -> Option<Self> {
+        let top_m = level.level_m.max(0.0, duration_s);
+        let under: Vec<&Foot> = feet.iter().flatten().filter(|foot| foot.bed_m < top_m).collect();
+        let floor_m = under.iter().map(|foot| foot.bed_m).reduce(f64::min)?;
+        Some(Self { edge: level.edge as usize, top_m, floor_m, feeds: falls_inward(under.into_iter()) })
+    }
+
+    /// Whether it closes a cell on a side of the terrain. Water that a level sends downhill keeps its way out.
+    pub fn closes(&self, side: Edge, bed_m: f64) -> bool {
+        let (rows, cols) = outward(ALL[self.edge]);
+        let is_uphill = bed_m > self.floor_m + LEVEL_M;
+        bed_m < self.top_m
+            && match outward(side) {
+                same if same == (rows, cols) => true,
+                opposite if opposite == (-rows, -cols) => is_uphill && !self.feeds,
+                _ => is_uphill || !self.feeds,
+            }
+    }
+}
+
+fn falls_inward<'a>(feet: impl Iterator<Item = &'a Foot>) -> bool {
+    feet.map(|foot| foot.slope + RIVER_SLOPE).sum::<f64>() < 0.0
+}
+
+/// The width of a river's valley, along the edge by which it enters.
+#[derive(Serialize, Deserialize)]
+pub struct River {
+    edge: usize,
+    /// The places along the edge.
+    pub places: Range<usize>,
+}
+
+impl River {
+    /// The edge.
+    pub fn edge(&self) -> Edge {
+        ALL[self.edge]
+    }
+
+    /// Whether it closes a cell on a side of the terrain.
+    pub fn closes(&self, side: Edge, cell: Cell) -> bool {
+        side == self.edge() && self.places.contains(&place(side, cell))
+    }
+}
+
+/// The valleys by which the inflows enter.
+pub fn rivers(scenario: &Scenario, inflows: &[Vec<Inlet>]) -> Result<Vec<River>> {
+    let (grid, mut rivers) = (scenario.terrain.grid(), Vec::<River>::new());
+    if inflows.is_empty() {
+        return Ok(rivers);
+    }
+    let feet = ALL.iter().map(|&edge| profile::feet(&scenario.terrain, edge, 0..extents(grid, edge).0));
+    // No river stands higher over its bed than this. One flow is often given as many inflows, so all count.
+    let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.max(0.0, scenario.duration_s)).sum();
+    let outline = Outline { grid, feet: feet.collect::<Result<_>>()?, stage_m: 2.0 + 0.5 * libm::pow(m3_s, 0.4) };
+    for edge in ALL {
+        for inlets in inflows {
+            let Some((start, bed_m)) = outline.entry(edge, inlets) else { continue };
+            if !rivers.iter().any(|river| river.edge() == edge && river.places.contains(&start)) {
+                rivers.extend(outline.valley(edge, start, bed_m).map(|places| River { edge: edge as usize, places }));
+            }
+        }
+    }
+    Ok(rivers)
+}
+
+/// The terrain as it is seen from all four edges.
+struct Outline<'a> {
+    grid: &'a Grid,
+    feet: Vec<Vec<Option<Foot>>>,
+    stage_m: f64,
+}
+
+impl Outline<'_> {
+    fn floor_m(&self, edge: Edge, place: usize) -> f64 {
+        self.feet[edge as usize][place].map_or(f64::INFINITY, |foot| foot.floor_m)
+    }
+
+    fn lowest(&self, edge: Edge, places: impl Iterator<Item = usize>) -> Option<usize> {
+        places.min_by(|&a, &b| self.floor_m(edge, a).total_cmp(&self.floor_m(edge, b)))
+    }
+
+    /// If an inflow is near an edge, the lowest place there that is beside it, and the inflow's own lowest bed.
+    fn entry(&self, edge: Edge, inlets: &[Inlet]) -> Option<(usize, f64)> {
+        let (len, across) = extents(self.grid, edge);
+        let near = NEAR.0.max((NEAR.1 / self.grid.cell_m()) as usize).min(across / 4);
+        let distance = |inlet: &Inlet| {
+            let foot = self.feet[edge as usize][place(edge, inlet.cell())]?;
+            Some(inward(self.grid, edge, inlet.cell()) - inward(self.grid, edge, foot.cell))
+        };
+        let distance = inlets.iter().filter_map(distance).max().filter(|&distance| distance <= near)?;
+        let lowest = inlets.iter().min_by(|a, b| a.bed_m.total_cmp(&b.bed_m))?;
+        let at = place(edge, lowest.cell());
+        let start = self.lowest(edge, at.saturating_sub(distance)..len.min(at + distance + 1))?;
+        // Ground that falls well away from the inflow to the edge is where its water is meant to go.
+        let runs_there = distance > 2 && self.floor_m(edge, start) < lowest.bed_m - 0.5 * self.stage_m;
+        (!runs_there).then_some((start, lowest.bed_m.max(self.floor_m(edge, start))))
+    }
+
+    /// The places around `start` that a river on a bed can reach, without the terrain's outlet.
+    fn valley(&self, edge: Edge, start: usize, bed_m: f64) -> Option<Range<usize>> {
+        let is_bank = |&place: &usize| self.floor_m(edge, place) > bed_m + self.stage_m;
+        let len = extents(self.grid, edge).0;
+        let places = (0..start).rfind(is_bank).map_or(0, |bank| bank + 1)..(start..len).find(is_bank).unwrap_or(len);
+        let lowest = self.lowest(edge, places.clone())?;
+        if self.has_other_outlet(edge, &places, self.floor_m(edge, lowest)) {
+            return Some(places);
+        }
+        let between = start.min(lowest)..start.max(lowest);
+        let ridge = between.max_by(|&a, &b| self.floor_m(edge, a).total_cmp(&self.floor_m(edge, b)));
+        match ridge.filter(|&ridge| self.floor_m(edge, ridge) > bed_m + RIDGE_M) {
+            Some(ridge) if start < lowest => Some(places.start..ridge),
+            Some(ridge) => Some(ridge..places.end),
+            None => {
+                // A closed basin's lowest edge is its way in.
+                let feet = &self.feet[edge as usize][places.clone()];
+                (self.floor_m(edge, lowest) > bed_m - RIDGE_M && falls_inward(feet.iter().flatten())).then_some(places)
+            }
+        }
+    }
+
+    /// Whether the outline is lower than a floor away from some places, or as low on the terrain's far side.
+    fn has_other_outlet(&self, edge: Edge, places: &Range<usize>, floor_m: f64) -> bool {
+        let own = self.feet[edge as usize][places.clone()].iter().flatten();
+        let depth = own.map(|foot| inward(self.grid, edge, foot.cell)).min().unwrap_or(0);
+        let far = depth + (extents(self.grid, edge).1 - depth) / 2;
+        ALL.into_iter().any(|side| {
+            self.feet[side as usize].iter().flatten().any(|foot| {
+                let from_edge = inward(self.grid, edge, foot.cell);
+                let is_apart = side == edge || from_edge >= depth + CORNER_CELLS;
+                is_apart && foot.floor_m < floor_m - LEVEL_M
+                    || side != edge && from_edge >= far && foot.floor_m < floor_m + LEVEL_M
+            })
+        })
+    }
+}

@@ -1,0 +1,57 @@
+//! Reading a block's gauges. A reading is interpolated between two steps, so its time never shortens one.
+
+use ledgerline::grid::Block;
+
+use super::DEPTH;
+use super::wavefront::Work;
+use crate::Model;
+
+/// The depths at a block's gauges before a task's first step, and after each.
+pub struct Traces<'a> {
+    work: &'a Work<'a>,
+    /// Gauge by gauge. A row that the task skips is dry.
+    depths: Vec<Vec<f32>>,
+}
+
+impl<'a> Traces<'a> {
+    /// Starts them from the water before the task.
+    pub fn new(work: &'a Work<'a>, water: &[f32]) -> Self {
+        let depths = vec![vec![0.0; work.steps.len() + 1]; work.boundary.gauges.all().count()];
+        let mut traces = Self { work, depths };
+        traces.copy(water, 0);
+        traces
+    }
+
+    /// Notes a row's depths after one of the task's steps.
+    #[inline(always)]
+    pub fn note(&mut self, step: usize, row: usize, depths: &[f32]) {
+        for gauge in self.work.boundary.gauges.row(row) {
+            self.depths[gauge.place][step + 1] = depths[gauge.col];
+        }
+    }
+
+    /// Writes the readings that fall within the task's steps. `readings` has all the times of one gauge after another.
+    pub fn finish(mut self, model: &Model, water: &[f32], readings: &mut [f32]) {
+        let (Work { batch, steps, .. }, times_s) = (self.work, &model.gauge_times_s);
+        self.copy(water, steps.len());
+        for (taken, step) in steps.clone().enumerate() {
+            let (start_s, end_s) = (batch.time_s(step), batch.time_s(step + 1));
+            for time in
+                times_s.partition_point(|&time_s| time_s < start_s)..times_s.partition_point(|&time_s| time_s <= end_s)
+            {
+                let late = (times_s[time] - start_s) / (end_s - start_s);
+                for (depths, readings) in self.depths.iter().zip(readings.chunks_mut(times_s.len())) {
+                    readings[time] =
+                        ((1.0 - late) * f64::from(depths[taken]) + late * f64::from(depths[taken + 1])) as f32;
+                }
+            }
+        }
+    }
+
+    fn copy(&mut self, water: &[f32], taken: usize) {
+        let block: &Block = &self.work.block;
+        for (row, gauge) in self.work.boundary.gauges.all() {
+            self.depths[gauge.place][taken] = water[row * block.pitch() + DEPTH * block.stride + gauge.col];
+        }
+    }
+}

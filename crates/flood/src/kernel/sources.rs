@@ -1,0 +1,78 @@
+//! Inflows and level boundaries. A task applies the ones in its halo too, but counts only its own.
+
+use std::collections::BTreeMap;
+
+use super::flows::Flows;
+use super::mass;
+use super::vector::Line;
+use super::wavefront::Work;
+use crate::Model;
+use crate::edges::Spread;
+use crate::ground;
+use crate::tally::Tally;
+
+/// One task's sources. Rows and columns are the tile's, and steps are the batch's.
+pub struct Sources<'a> {
+    model: &'a Model,
+    work: &'a Work<'a>,
+    /// How each inflow that reaches the tile is spread during the batch.
+    spreads: BTreeMap<usize, Spread>,
+}
+
+impl<'a> Sources<'a> {
+    /// Prepares them.
+    pub fn new(model: &'a Model, work: &'a Work<'a>) -> Self {
+        let mut spreads = BTreeMap::new();
+        for (_, source) in work.boundary.inflows.all() {
+            spreads.entry(source.inflow).or_insert_with(|| {
+                let m3_s = model.scenario.inflows[source.inflow].m3_s.max(work.batch.start_s, work.batch.end_s);
+                Spread::new(&model.edges.inflows[source.inflow], m3_s)
+            });
+        }
+        Self { model, work, spreads }
+    }
+
+    /// Whether a row has any.
+    #[inline(always)]
+    pub fn feed(&self, row: usize) -> bool {
+        !(self.work.boundary.inflows.row(row).is_empty() && self.work.boundary.levels.row(row).is_empty())
+    }
+
+    /// Adds a step's inflows to the depths that a row gains.
+    pub fn pour(&self, step: usize, row: usize, added: &mut Line, tally: &mut Tally) {
+        let Work { block, boundary, batch, .. } = self.work;
+        for source in boundary.inflows.row(row) {
+            let all_m3 =
+                self.model.scenario.inflows[source.inflow].m3_s.integral(batch.time_s(step), batch.time_s(step + 1));
+            let m3 = all_m3 * self.spreads[&source.inflow].share(&source.inlet);
+            added[source.col] += (m3 / self.model.cell_m2()) as f32;
+            if ground::owns(block, row, source.col) {
+                tally.inflow_m3 += m3;
+            }
+        }
+    }
+
+    /// Gives a row's cells on a level boundary their depth at the step's end, and a gain that cancels their fluxes.
+    pub fn hold(
+        &self,
+        step: usize,
+        row: usize,
+        (flows, bed): ([&Flows; 2], &[f32]),
+        (depth, added): (&mut [f32], &mut Line),
+        tally: &mut Tally,
+    ) {
+        let Work { block, boundary, batch, .. } = self.work;
+        for held in boundary.levels.row(row) {
+            let (level, col) = (&self.model.scenario.levels[held.level], held.col);
+            let imposed = (level.level_m.at(batch.time_s(step + 1)) - f64::from(bed[col])).max(0.0) as f32;
+            let net_flux = mass::net_flux(flows, col);
+            let unheld = f64::from(depth[col]) + f64::from(net_flux) + f64::from(added[col]);
+            (depth[col], added[col]) = (imposed, -net_flux);
+            if ground::owns(block, row, col) {
+                let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
+                tally.inflow_m3 += added_m3.max(0.0);
+                tally.outflow_m3[level.edge as usize] -= added_m3.min(0.0);
+            }
+        }
+    }
+}
