@@ -4,6 +4,7 @@
 //! This crate knows nothing of runs, or of which machines ought to hold what.
 
 mod client;
+mod hash;
 mod protocol;
 mod store;
 mod stream;
@@ -29,10 +30,9 @@ pub struct Blob {
 }
 
 impl Blob {
-    /// Reads a file through, on the calling thread.
+    /// Reads a file through, on all cores if it is large. It blocks.
     pub fn of_file(path: &Path) -> io::Result<Self> {
-        let hash = || io::Result::Ok(Self::hashed(blake3::Hasher::new().update_reader(File::open(path)?)?));
-        hash().map_err(about(path))
+        File::open(path).and_then(|file| hash::of(&file)).map_err(about(path))
     }
 
     fn hashed(hasher: &blake3::Hasher) -> Self {

@@ -56,11 +56,9 @@ impl Pin {
 
     /// The BLAKE3 hash of the pinned bytes.
     pub fn hash(&self) -> io::Result<[u8; 32]> {
-        let mut hasher = blake3::Hasher::new();
-        // Reading, unlike mapping, survives a file that is cut short meanwhile.
-        fs::File::open(&self.path).and_then(|file| hasher.update_reader(file)).map_err(about(&self.path))?;
+        let blob = ledgerline_blobs::Blob::of_file(&self.path)?;
         self.check().map_err(io::Error::other)?;
-        Ok(hasher.finalize().into())
+        Ok(blob.hash)
     }
 
     /// The file.
