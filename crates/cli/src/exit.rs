@@ -1,6 +1,7 @@
 //! Exit codes. A subcommand returns an [`anyhow::Result`], and marks the errors that don't mean 1.
 
 use std::fmt;
+use std::io::Write;
 use std::process::ExitStatus;
 
 /// Any failure without a code of its own.
@@ -43,7 +44,8 @@ pub(crate) fn code(result: anyhow::Result<()>) -> u8 {
     let Err(error) = result else { return 0 };
     let message = format!("{error:#}");
     if !message.is_empty() {
-        eprintln!("error: {message}");
+        // The terminal may have closed, and `eprintln!` would then panic.
+        let _ = writeln!(std::io::stderr(), "error: {message}");
     }
     code_of(&error)
 }

@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use ledgerline_blobs::Blob;
 use ledgerline_cluster::host::{self, is_python};
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
+use ledgerline_results::{Provenance, RELEASE, Source, Start};
 
 use crate::exit::{self, bad_input};
 use crate::imports::own_modules;
@@ -27,6 +29,8 @@ pub struct Job {
     pub args: Vec<OsString>,
     /// The files that it reads. For a user's program, these are the arguments that name files, and a script's own modules.
     pub inputs: Vec<PathBuf>,
+    /// Which of the command's own programs it is, if any.
+    pub built_in: Option<BuiltIn>,
 }
 
 impl Job {
@@ -35,6 +39,49 @@ impl Job {
         let mut command = host::command(&self.program);
         command.args(&self.args);
         command
+    }
+
+    /// Refuses a Python script that does not compile. Whatever else is wrong with a script shows when it runs.
+    pub fn check_syntax(&self) -> Result<()> {
+        const COMPILE: &str = "import sys
+try: compile(open(sys.argv[1], 'rb').read(), sys.argv[1], 'exec')
+except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}: {error.msg}')";
+        if !is_python(&self.program) {
+            return Ok(());
+        }
+        let mut python = Command::new(self.command().get_program());
+        let found = python.args(["-I", "-S", "-c", COMPILE]).arg(&self.program).output();
+        match found.ok().filter(|found| found.stdout.starts_with(b"line ")) {
+            Some(found) => {
+                Err(bad_input(format!("{}: {}", self.program.display(), String::from_utf8_lossy(&found.stdout).trim())))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Describes the job that `words` named to its output folder. `hashes` are of its program and all its inputs.
+    pub fn start(&self, words: &[OsString], hashes: &[(PathBuf, [u8; 32])]) -> Result<Start> {
+        let mut hashes = hashes.to_vec();
+        if self.built_in == Some(BuiltIn::Tasks) {
+            // The user knows the list by its text, unless that came through a pipe.
+            hashes.retain(|(path, _)| *path != self.inputs[0]);
+            if let Some(list) = words.last().map(Path::new).filter(|list| list.is_file()) {
+                hashes.insert(0, (list.into(), Blob::of_file(list)?.hash));
+            }
+        }
+        let command = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
+        let mut provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
+        let mut inputs = Vec::new();
+        for (path, hash) in hashes {
+            let absolute = std::path::absolute(&path)?;
+            let source = Source { path: absolute.display().to_string(), blake3: blake3::Hash::from(hash).to_string() };
+            match path == self.program {
+                true => provenance.program = Some(source),
+                false => provenance.inputs.push(source),
+            }
+            inputs.push(absolute.into());
+        }
+        Ok(Start { provenance, inputs, reads_others: self.built_in.is_none() })
     }
 
     /// Runs a [`Job::command`] to its end. If it fails, the error begins with `upshot`.
@@ -64,7 +111,7 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
             if is_python(&program) {
                 inputs.extend(own_modules(&program).map_err(bad_input)?);
             }
-            Ok(Job { program, args: rest.to_vec(), inputs })
+            Ok(Job { program, args: rest.to_vec(), inputs, built_in: None })
         }
     }
 }
@@ -75,7 +122,7 @@ fn tasks(list: &Path, scratch: &Path) -> Result<Job> {
         ledgerline_tasks::Error::Unwritable { .. } => error.into(),
         _ => bad_input(error),
     })?;
-    built_in("tasks", &compiled, vec![compiled.clone()])
+    built_in(BuiltIn::Tasks, &compiled, vec![compiled.clone()])
 }
 
 fn flood(path: &Path) -> Result<Job> {
@@ -83,12 +130,13 @@ fn flood(path: &Path) -> Result<Job> {
     scenario.check().map_err(bad_input)?;
     let inputs = scenario.inputs().to_vec();
     Model::new(scenario).map_err(bad_input)?;
-    built_in("flood", path, inputs)
+    built_in(BuiltIn::Flood, path, inputs)
 }
 
-fn built_in(name: &str, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
+fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
-    Ok(Job { program, args: vec!["program".into(), name.into(), "--".into(), input.into()], inputs })
+    let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
+    Ok(Job { program, args, inputs, built_in: Some(which) })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -17,7 +17,7 @@ pub struct Args {
 }
 
 /// A program that is part of the command. It takes one file.
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum BuiltIn {
     Tasks,
     Flood,
@@ -27,6 +27,11 @@ impl BuiltIn {
     /// The one that a user's word names, if any.
     pub fn named(word: &OsStr) -> Option<Self> {
         Self::from_str(word.to_str()?, false).ok()
+    }
+
+    /// That word.
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is skipped").get_name().into()
     }
 }
 

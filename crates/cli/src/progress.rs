@@ -1,14 +1,15 @@
 //! Showing a run as it goes: a bar on a terminal, and plain lines elsewhere. All of it goes to standard error.
 
 use std::io::{IsTerminal, Write};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use ledgerline_coordinator::{State, View};
-use ledgerline_results::Report;
+use ledgerline_results::{EARLIER_FOLDER, Report};
 
-use crate::text::count;
+use crate::text::{count, printable};
 
 /// The time between plain lines.
 const LINE_EVERY: Duration = Duration::from_secs(5);
@@ -92,10 +93,12 @@ pub fn headline(view: &View) -> String {
     line
 }
 
-/// A complete run in one line.
+/// A complete run in one line, and a line for each of the `notes` that its program has reported.
 pub fn summary(report: &Report) -> String {
+    let notes = report.extra.get("notes").and_then(|notes| notes.as_array()).into_iter().flatten();
+    let notes: String = notes.filter_map(|note| Some(format!("\nnote: {}", printable(note.as_str()?)))).collect();
     format!(
-        "complete: {} on {} in {:.2} s ({:.2} s in all); {} ({}), {}, {}",
+        "complete: {} on {} in {:.2} s ({:.2} s in all); {} ({}), {}, {}{notes}",
         count(report.tasks, "task"),
         count(report.nodes.into(), "node"),
         report.run_seconds,
@@ -105,4 +108,12 @@ pub fn summary(report: &Report) -> String {
         count(report.saves, "save"),
         count(report.recoveries, "recovery"),
     )
+}
+
+/// For a command that has failed, and may have left `out` without the results that the user last saw there.
+pub fn say_where_earlier_results_are(out: &Path) {
+    let earlier = out.join(EARLIER_FOLDER);
+    if earlier.exists() {
+        Progress::default().log(&format!("the last complete run's results are in {}", earlier.display()));
+    }
 }

@@ -49,15 +49,15 @@ fn bad_usage_and_bad_input_exit_with_2() {
     for options in ["--nodes 0", "--nodes 1001", "--save-every often", "--memory lots", "--workers 0"] {
         scene.run(options, what).says(2, &[options.split(' ').next().unwrap()]);
     }
-    scene.run("", "tasks absent.jsonl").failed(2, &["absent.jsonl"]);
-    scene.run("", "flood absent.toml").failed(2, &["absent.toml"]);
-    scene.run("", "./absent").failed(2, &["no program ./absent"]);
-    scene.run("", "list.jsonl").failed(2, &["goes after `tasks`"]);
+    scene.run("", "tasks absent.jsonl").refused(&["absent.jsonl"]);
+    scene.run("", "flood absent.toml").refused(&["absent.toml"]);
+    scene.run("", "./absent").refused(&["no program ./absent"]);
+    scene.run("", "list.jsonl").refused(&["goes after `tasks`"]);
+    fs::write(scene.path("bad.jsonl"), "\n\n{\"tile\": \"a\", \"bytes\": 7}\n").unwrap();
+    scene.run("", "tasks bad.jsonl").refused(&["bad.jsonl: line 3: "]);
     for options in ["--nodes 3", "--sequential"] {
         scene.run(options, "./program bad-input").failed(2, &["no such basin"]);
     }
-    fs::write(scene.path("bad.jsonl"), "\n\n{\"tile\": \"a\", \"bytes\": 7}\n").unwrap();
-    scene.run("", "tasks bad.jsonl").failed(2, &["bad.jsonl: line 3: "]);
 }
 
 #[test]
@@ -69,19 +69,13 @@ fn a_program_that_is_not_built_on_the_library_fails_and_does_not_hang() {
 }
 
 #[test]
-fn dumps_are_the_tiles_bytes_and_no_earlier_result_outlasts_the_next_run() {
+fn dumps_are_the_tiles_bytes() {
     let (scene, list) = (Scene::new(), List::ring(5, 24_000, 3));
     let what = scene.tasks(&list);
     for options in ["--nodes 3 --dump", "--sequential --dump"] {
         scene.run(options, what).exact(&list);
         assert!((0..5).all(|tile| fs::read(scene.path(&format!("out/data/{tile}.bin"))).unwrap() == list.bytes(tile)));
     }
-    fs::write(scene.path("out/notes.txt"), "mine").unwrap();
-    scene.run("--nodes 2", "./program bad-task error").failed(1, &[]);
-    let mut left: Vec<_> = fs::read_dir(scene.path("out")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
-    left.retain(|name| !name.to_string_lossy().starts_with('.'));
-    left.sort();
-    assert_eq!(left, ["notes.txt", "report.json"]);
 }
 
 #[test]
@@ -98,7 +92,7 @@ fn verify_catches_each_kind_of_difference() {
     let right = fs::read_to_string(&path).unwrap();
     let hex = |key: &str| tiles[1][key].as_str().unwrap();
     fs::write(&path, right.replace(hex("xxh3"), &"0".repeat(32))).unwrap();
-    scene.ledgerline(&verify).says(0, &[]);
+    scene.ledgerline(&verify).says(1, &["tiles.jsonl has other bytes"]);
     scene.ledgerline(&recompute).says(1, &["tile \"t1\": the digest"]);
     fs::write(&path, right.replace(hex("stamp"), &"0".repeat(16))).unwrap();
     scene.ledgerline(&verify).says(1, &["tile \"t1\": the stamp"]);

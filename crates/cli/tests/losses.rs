@@ -108,7 +108,7 @@ fn losing_an_owner_and_its_backup_names_the_tiles_the_nodes_and_what_to_do() {
     let backup = status.nodes[3].backups[0];
     run.destroy(&[&status.nodes[3], &status.nodes[backup]]);
     scene.release();
-    let ended = run.wait().failed(3, &["t3", "node 3", &format!("node {backup}"), "Bring back", "A new --state"]);
+    let ended = run.wait().failed(3, &["t3", "node 3", &format!("node {backup}"), "Bring back", "--fresh"]);
     assert_eq!(ended.report["missing_tiles"], serde_json::json!(["t3"]));
 }
 
@@ -159,10 +159,10 @@ fn a_state_folder_is_refused_to_another_program_input_or_node_count() {
     drop(run);
     scene.release();
 
-    scene.start("--nodes 4", &what).wait().failed(2, &["state", "nodes"]);
-    scene.start("--nodes 3", "tasks list.jsonl").wait().failed(2, &["state"]);
+    scene.start("--nodes 4", &what).wait().refused(&["state", "nodes"]);
+    scene.start("--nodes 3", "tasks list.jsonl").wait().refused(&["state"]);
     scene.braked(&List::ring(3, 4096, 1999), free);
-    scene.start("--nodes 3", &what).wait().failed(2, &["state"]);
+    scene.start("--nodes 3", &what).wait().refused(&["state"]);
     scene.release();
 
     // The refusals have harmed nothing, and an input counts by its bytes, not by its date.

@@ -34,7 +34,7 @@ fn a_task_may_read_a_tile_twice_or_read_its_output_but_not_write_it_twice() {
 
     let scene = Scene::new();
     list.task(Task { write: vec![a, a], ..Task::default() });
-    scene.run("--nodes 2", scene.tasks(&list)).failed(2, &["list.jsonl: line 6: ", "output twice"]);
+    scene.run("--nodes 2", scene.tasks(&list)).refused(&["list.jsonl: line 6: ", "output twice"]);
     scene.run("--nodes 2", "./program output-twice").failed(1, &["task 1 (twice)", "output twice"]);
 }
 

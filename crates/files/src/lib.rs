@@ -6,7 +6,7 @@ mod parallel;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub use parallel::in_parallel;
 
@@ -35,10 +35,33 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 
 /// Makes `dir` and the folders above it, so that a power loss can't unlink what is later synced inside.
 pub fn create_durably(dir: &Path) -> io::Result<()> {
-    let dir = std::path::absolute(dir)?;
-    let missing: Vec<&Path> = dir.ancestors().take_while(|dir| !dir.exists()).collect();
-    fs::create_dir_all(&dir)?;
-    missing.into_iter().try_for_each(sync_parent)
+    Made::durably(dir).map(Made::keep)
+}
+
+/// The folders that had to be made for a command that may yet be refused. Dropping this removes the empty ones.
+#[derive(Debug, Default)]
+pub struct Made(Vec<PathBuf>);
+
+impl Made {
+    /// Like [`create_durably`].
+    pub fn durably(dir: &Path) -> io::Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        let made = Self(dir.ancestors().take_while(|dir| !dir.exists()).map(Into::into).collect());
+        fs::create_dir_all(&dir)?;
+        made.0.iter().try_for_each(|dir| sync_parent(dir))?;
+        Ok(made)
+    }
+
+    /// Leaves the folders in place.
+    pub fn keep(mut self) {
+        self.0.clear();
+    }
+}
+
+impl Drop for Made {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|dir| drop(fs::remove_dir(dir)));
+    }
 }
 
 #[cfg(test)]

@@ -28,6 +28,9 @@ pub enum Error {
     /// Another run holds the output folder.
     #[error("another run is writing its results to {}: wait for it, or choose another folder", .0.display())]
     Busy(PathBuf),
+    /// The run would move or delete one of its own inputs.
+    #[error("{} is an input, and this run would move or delete it: copy it out of the results folder", .0.display())]
+    Displaced(PathBuf),
     /// The program chose a name that it may not use.
     #[error("{name:?} can't name {what}: {why}")]
     Name {
@@ -54,7 +57,7 @@ impl From<Error> for io::Error {
         let kind = match &error {
             Error::Io { cause, .. } => cause.kind(),
             Error::Busy(_) => io::ErrorKind::ResourceBusy,
-            Error::Name { .. } => io::ErrorKind::InvalidInput,
+            Error::Name { .. } | Error::Displaced(_) => io::ErrorKind::InvalidInput,
             Error::Damaged { .. } | Error::Misfit(_) => io::ErrorKind::InvalidData,
         };
         Self::new(kind, error)

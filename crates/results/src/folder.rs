@@ -1,62 +1,96 @@
-//! The output folder: clearing an earlier run's results from it, and publishing this run's.
+//! The output folder: holding it for one run, and publishing that run's results or its failure.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Instant;
 
-use ledgerline_files::{create_durably, if_present, in_parallel};
+use ledgerline_files::{Made, if_present, in_parallel};
+use parking_lot::Mutex;
 
+use crate::checksum::Summed;
+use crate::earlier::{Earlier, file_list};
 use crate::error::At;
-use crate::gather::{Gathered, gather};
-use crate::names::{TRACE_FILE, TRACE_SHARES, check_piece_name};
-use crate::part::Span;
-use crate::{Error, REPORT_FILE, Report, Result, Status, TILES_FILE};
+use crate::gather::{Gathered, Piece, checksum, gather};
+use crate::names::{FILE_LIST, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
+use crate::{Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, Start, Status, TILES_FILE, sync};
 
 /// Where files are built. It is inside the output folder, so that publishing one is a rename.
 const STAGING: &str = ".ledgerline-staging";
-/// Lists the files that the last run published, a name a line, so that the next run removes those and no others.
-const PUBLISHED: &str = ".ledgerline-files";
-const PUBLISHED_HEADER: &str = "ledgerline files, format 1\n";
 
-/// An output folder that one run holds. Dropping it removes whatever was staged and not published.
+/// An output folder that one run holds. Dropping it removes whatever was staged and not published. Dropped before
+/// [`Folder::begin`], it leaves the folder as it was.
 #[derive(Debug)]
 pub struct Folder {
     out: PathBuf,
     staging: PathBuf,
+    earlier: Earlier,
+    made: Mutex<Made>,
+    begun: OnceLock<Begun>,
     /// The folder itself, locked.
     handle: File,
 }
 
-/// Makes the folder `out` if need be, locks it against other runs, and clears an earlier run's results from it.
-pub fn prepare(out: &Path) -> Result<Folder> {
-    // The saves are deleted once the results are published, so a power loss must not unlink the folder itself.
-    create_durably(out).at(out)?;
-    let out = out.canonicalize().at(out)?;
-    let handle = File::open(&out).at(&out)?;
-    // Some network file systems can't lock a folder, which is no reason to refuse them.
-    if let Err(TryLockError::WouldBlock) = handle.try_lock() {
-        return Err(Error::Busy(out));
+#[derive(Debug)]
+struct Begun {
+    provenance: Provenance,
+    /// The names of the run's inputs that lie in the folder.
+    inputs: BTreeSet<String>,
+}
+
+impl Begun {
+    fn reads(&self, file: &str) -> bool {
+        self.inputs.contains(file) || sidecars(file).any(|sidecar| self.inputs.contains(&sidecar))
     }
-    let folder = Folder { staging: out.join(STAGING), out, handle };
-    folder.clear()?;
-    if_present(fs::remove_dir_all(&folder.staging)).at(&folder.staging)?;
-    fs::create_dir(&folder.staging).at(&folder.staging)?;
+}
+
+/// Holds the folder `out` for a sequential run in this process, and begins that run.
+pub fn prepare(out: &Path) -> Result<Folder> {
+    let folder = Folder::hold(out)?;
+    folder.begin(Start::of_this_process()?)?;
     Ok(folder)
 }
 
-/// The files that the last run published in `out`, apart from the report and the tiles.
-pub fn published_files(out: &Path) -> Result<Vec<String>> {
-    let path = out.join(PUBLISHED);
-    let Some(list) = if_present(fs::read_to_string(&path)).at(&path)? else { return Ok(Vec::new()) };
-    let files = list.strip_prefix(PUBLISHED_HEADER).map(|names| names.lines().map(String::from).collect::<Vec<_>>());
-    files.filter(|files| files.iter().all(|file| check_piece_name(file).is_ok())).ok_or_else(|| {
-        Error::damaged(&path, "it should list an earlier run's files. Empty the folder, or choose another")
-    })
-}
-
 impl Folder {
+    /// Makes the folder `out` if need be, and locks it against other runs.
+    pub fn hold(out: &Path) -> Result<Self> {
+        // The saves are deleted once the results are published, so a power loss must not unlink the folder itself.
+        let made = Made::durably(out).at(out)?;
+        let out = out.canonicalize().at(out)?;
+        let handle = File::open(&out).at(&out)?;
+        // Some network file systems can't lock a folder, which is no reason to refuse them.
+        if let Err(TryLockError::WouldBlock) = handle.try_lock() {
+            made.keep();
+            return Err(Error::Busy(out));
+        }
+        let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
+        earlier.undo_publication(&staging)?;
+        Ok(Self { out, staging, earlier, made: made.into(), begun: OnceLock::new(), handle })
+    }
+
+    /// Says why [`Folder::begin`] would refuse a run with these inputs.
+    pub fn admits(&self, start: &Start) -> Result<()> {
+        self.earlier.inputs_among(&start.inputs).and(crate::published_files(&self.out)).map(drop)
+    }
+
+    /// Starts the run. From here on the folder's earlier results can't pass for its own.
+    pub fn begin(&self, Start { provenance, inputs, reads_others }: Start) -> Result<()> {
+        let begun = Begun { provenance, inputs: self.earlier.inputs_among(&inputs)? };
+        if_present(fs::remove_dir_all(&self.staging)).at(&self.staging)?;
+        fs::create_dir(&self.staging).at(&self.staging)?;
+        self.earlier.set_aside()?;
+        self.earlier.arrange(|file| reads_others || begun.reads(file))?;
+        std::mem::take(&mut *self.made.lock()).keep();
+        self.begun.set(begun).expect("a folder is held for one run");
+        Ok(())
+    }
+
+    fn begun(&self) -> &Begun {
+        self.begun.get().expect("only a run that has begun can end")
+    }
+
     /// The absolute path of the staging folder, for [`PartWriter::create`](crate::PartWriter::create).
     pub fn staging(&self) -> &Path {
         &self.staging
@@ -67,74 +101,80 @@ impl Folder {
     /// this call took added to `total_seconds`. After an error it may be called again, or [`Folder::fail`].
     pub fn assemble(&self, parts: &[impl AsRef<Path> + Sync], report: &Report) -> Result<Report> {
         let began = Instant::now();
-        let Gathered { tiles, fields, files } = gather(parts, &self.staging, report)?;
+        let Gathered { tiles, fields, files, release } = gather(parts, &self.staging, report)?;
         let (shares, files): (Vec<_>, Vec<_>) =
             files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
-        let mut files: Vec<&str> = files.into_iter().map(|(file, _)| file.as_str()).collect();
+        let mut checksums: BTreeMap<_, _> =
+            files.into_iter().map(|(file, pieces)| (file.clone(), checksum(pieces))).collect();
         if !shares.is_empty() {
-            self.join_trace(&shares)?;
-            files.push(TRACE_FILE);
+            checksums.insert(TRACE_FILE.into(), self.join_trace(&shares)?);
         }
-        self.stage(TILES_FILE, |file| {
+        let files = Vec::from_iter(checksums.keys().cloned());
+        let of_tiles = self.stage(TILES_FILE, |file| {
             tiles.iter().try_for_each(|(_, line)| {
                 serde_json::to_writer(&mut *file, line)?;
                 file.write_all(b"\n")
             })
         })?;
-        in_parallel(&[&files[..], &[TILES_FILE]].concat(), |file| sync(&self.staging.join(file)))?;
-        self.publish_files(&files)?;
+        checksums.insert(TILES_FILE.into(), of_tiles);
+        in_parallel(&Vec::from_iter(checksums.keys()), |file| sync(&self.staging.join(file)))?;
 
-        let mut report = Report { status: Status::Complete, error: None, ..report.clone() };
+        let provenance =
+            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.begun().provenance.clone() };
+        let mut report = Report { status: Status::Complete, error: None, provenance, checksums, ..report.clone() };
         report.extra.extend(fields);
-        report.total_seconds += began.elapsed().as_secs_f64();
-        self.publish_text(REPORT_FILE, &report.to_json())?;
-        self.publish(TILES_FILE)?;
-        self.sync()?;
+        let published = self.publish_files(&files).and_then(|()| {
+            report.total_seconds += began.elapsed().as_secs_f64();
+            self.publish_text(REPORT_FILE, &report.to_json())?;
+            self.publish(TILES_FILE)?;
+            self.sync()
+        });
+        if let Err(error) = published {
+            return self.earlier.undo_publication(&self.staging).and(Err(error));
+        }
+        // What can't be deleted now is deleted by the next run.
+        let _ = self.earlier.delete();
         Ok(report)
     }
 
-    /// Publishes the report of a run that failed, and withdraws any result.
+    /// Publishes the report of a run that failed. Of the earlier results, only its inputs stay in place.
     pub fn fail(&self, report: &Report) -> Result<()> {
-        self.clear()?;
         // A full disk may be why the run failed, and the report needs a little room.
         let _ = fs::remove_dir_all(&self.staging);
         fs::create_dir_all(&self.staging).at(&self.staging)?;
-        self.publish_text(REPORT_FILE, &Report { status: Status::Failed, ..report.clone() }.to_json())
+        let begun = self.begun();
+        let report = Report { status: Status::Failed, provenance: begun.provenance.clone(), ..report.clone() };
+        self.earlier.set_aside()?;
+        self.publish_text(REPORT_FILE, &report.to_json())?;
+        self.earlier.arrange(|file| begun.reads(file))?;
+        self.earlier.link_stayers(|file| begun.reads(file))
     }
 
-    fn join_trace(&self, shares: &[(&String, &Vec<Span>)]) -> Result<()> {
+    fn join_trace(&self, shares: &[(&String, &Vec<Piece>)]) -> Result<Checksum> {
         self.stage(TRACE_FILE, |trace| {
             trace.write_all(br#"[{"ph":"M","pid":0,"name":"process_name","args":{"name":"node"}}"#)?;
             for (file, spans) in shares {
                 // A lost node may have left a longer share than its replacement wrote over it.
-                let length = spans.last().map_or(0, |span| span.end());
+                let length = spans.last().map_or(0, |(span, _)| span.end());
                 io::copy(&mut File::open(self.staging.join(file))?.take(length), trace)?;
             }
             trace.write_all(b"]\n")
         })
     }
 
-    fn clear(&self) -> Result<()> {
-        // The mark of a complete run goes first, so that no crash leaves it beside half of that run's files.
-        if self.remove(TILES_FILE)? {
-            self.sync()?;
-        }
-        self.remove(REPORT_FILE)?;
-        let files = published_files(&self.out)?;
-        in_parallel(&files, |file| self.remove(file))?;
-        for folder in folders_of(&files).into_iter().rev() {
-            // This fails, rightly, for a folder in which someone keeps files of their own.
-            let _ = fs::remove_dir(self.out.join(folder));
-        }
-        self.remove(PUBLISHED).map(drop)
-    }
-
-    fn publish_files(&self, files: &[&str]) -> Result<()> {
+    /// `files` are sorted.
+    fn publish_files(&self, files: &[String]) -> Result<()> {
+        let is_new = |name: &str| files.binary_search_by(|file| file.as_str().cmp(name)).is_ok();
+        self.earlier.arrange(|file| self.begun().reads(file) && !is_new(file))?;
         if files.is_empty() {
             return Ok(());
         }
+        for stale in files.iter().flat_map(|file| sidecars(file)) {
+            // Most are not there, and some can't be, as their names would be too long.
+            let _ = fs::remove_file(self.out.join(stale));
+        }
         // The list goes first, so that no crash leaves a file that the next run doesn't know to remove.
-        self.publish_text(PUBLISHED, &format!("{PUBLISHED_HEADER}{}\n", files.join("\n")))?;
+        self.publish_text(FILE_LIST, &file_list(files))?;
         let folders: Vec<PathBuf> = folders_of(files).into_iter().map(|folder| self.out.join(folder)).collect();
         folders.iter().try_for_each(|folder| fs::create_dir_all(folder).at(folder))?;
         files.iter().try_for_each(|file| self.publish(file))?;
@@ -148,21 +188,16 @@ impl Folder {
         self.sync()
     }
 
-    fn stage(&self, name: &str, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
+    fn stage(&self, name: &str, write: impl FnOnce(&mut BufWriter<Summed>) -> io::Result<()>) -> Result<Checksum> {
         let path = self.staging.join(name);
-        let mut file = BufWriter::with_capacity(256 << 10, File::create(&path).at(&path)?);
-        write(&mut file).and_then(|()| file.flush()).at(&path)
+        let mut file = BufWriter::with_capacity(256 << 10, Summed::new(File::create(&path).at(&path)?));
+        write(&mut file).and_then(|()| file.flush()).at(&path)?;
+        Ok(file.get_ref().checksum)
     }
 
     fn publish(&self, name: &str) -> Result<()> {
         let path = self.out.join(name);
         fs::rename(self.staging.join(name), &path).at(&path)
-    }
-
-    /// Returns whether the file was there.
-    fn remove(&self, name: &str) -> Result<bool> {
-        let path = self.out.join(name);
-        Ok(if_present(fs::remove_file(&path)).at(&path)?.is_some())
     }
 
     fn sync(&self) -> Result<()> {
@@ -175,13 +210,4 @@ impl Drop for Folder {
         // What can't be removed now is removed by the next run.
         let _ = fs::remove_dir_all(&self.staging);
     }
-}
-
-/// Every folder above the files, each before those inside it.
-fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
-    files.iter().map(AsRef::as_ref).flat_map(|file| file.match_indices('/').map(|(slash, _)| &file[..slash])).collect()
-}
-
-fn sync(path: &Path) -> Result<()> {
-    ledgerline_files::sync(path).at(path)
 }

@@ -8,14 +8,23 @@ use ledgerline_files::in_parallel;
 use serde_json::{Map, Value};
 
 use crate::part::{PartReader, Record, Span};
-use crate::{Error, Report, Result, TileLine, check_field_name};
+use crate::{Checksum, Error, Report, Result, TileLine, check_field_name};
 
 /// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
 #[derive(Default)]
 pub(crate) struct Gathered {
     pub tiles: Vec<(TileId, TileLine)>,
     pub fields: Map<String, Value>,
-    pub files: BTreeMap<String, Vec<Span>>,
+    pub files: BTreeMap<String, Vec<Piece>>,
+    pub release: Option<String>,
+}
+
+/// A span of a file, and the CRC of its bytes.
+pub(crate) type Piece = (Span, u32);
+
+/// The checksum of the file that these pieces, in order, make up.
+pub(crate) fn checksum(pieces: &[Piece]) -> Checksum {
+    Checksum::of_pieces(pieces.iter().map(|&(span, crc32)| (span.offset, Checksum { bytes: span.bytes.into(), crc32 })))
 }
 
 /// Reads one part for each of the report's nodes. The tiles and each file's spans come back in order.
@@ -29,6 +38,7 @@ pub(crate) fn gather(parts: &[impl AsRef<Path> + Sync], staging: &Path, report: 
     for (_, part) in parts.into_iter().rev() {
         all.tiles.extend(part.tiles);
         all.fields.extend(part.fields);
+        all.release = part.release;
         for (file, spans) in part.files {
             all.files.entry(file).or_default().extend(spans);
         }
@@ -53,9 +63,10 @@ fn read_part(path: &Path, staging: &Path) -> Result<(NodeId, Gathered)> {
                 part.fields.insert(key, serde_json::from_str(&json).map_err(|why| Error::damaged(path, why))?);
             }
             Record::Piece { file, span, staged } => {
-                reader.settle(staging, &file, span, staged)?;
-                part.files.entry(file).or_default().push(span);
+                let checksum = reader.settle(staging, &file, span, staged)?;
+                part.files.entry(file).or_default().push((span, checksum.crc32));
             }
+            Record::Release(release) => part.release = Some(release),
             Record::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
             Record::End => return Ok((node, part)),
         }
@@ -79,15 +90,15 @@ fn check_each_once(what: &str, numbers: impl Iterator<Item = u32>, count: u32) -
 }
 
 /// Overlapping pieces would make the file depend on which node wrote last.
-fn check_disjoint(file: &str, spans: &mut Vec<Span>) -> Result<()> {
-    spans.retain(|span| span.bytes > 0);
+fn check_disjoint(file: &str, spans: &mut Vec<Piece>) -> Result<()> {
+    spans.retain(|(span, _)| span.bytes > 0);
     spans.sort_unstable();
     spans.dedup();
-    match spans.windows(2).find(|pair| pair[0].end() > pair[1].offset) {
+    match spans.windows(2).find(|pair| pair[0].0.end() > pair[1].0.offset) {
         None => Ok(()),
         Some(pair) => Err(Error::Misfit(format!(
             "the program writes byte {} of {file} twice. Give each export its own range of the file",
-            pair[1].offset
+            pair[1].0.offset
         ))),
     }
 }

@@ -17,15 +17,27 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod checksum;
+mod earlier;
 mod error;
 mod folder;
 mod gather;
 mod names;
 mod part;
+mod provenance;
 mod report;
 
+pub use checksum::Checksum;
+pub use earlier::published_files;
 pub use error::{Error, Result};
-pub use folder::{Folder, prepare, published_files};
-pub use names::{READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file, trace_share};
+pub use folder::{Folder, prepare};
+pub use names::{
+    EARLIER_FOLDER, READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file, trace_share,
+};
 pub use part::{PartWriter, check_part};
+pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};
 pub use report::{Report, Status, TileLine, check_field_name, read_tiles};
+
+fn sync(path: &std::path::Path) -> Result<()> {
+    error::At::at(ledgerline_files::sync(path), path)
+}

@@ -1,5 +1,7 @@
 //! The names of the files in an output folder.
 
+use std::collections::BTreeSet;
+
 use ledgerline_core::{NodeId, TileId};
 
 use crate::{Error, Result};
@@ -14,6 +16,10 @@ pub const READS_FILE: &str = "reads.bin";
 pub const TRACE_FILE: &str = "trace.json";
 /// Holds the nodes' shares of the timeline until they are joined.
 pub(crate) const TRACE_SHARES: &str = "trace.shares";
+/// Holds an earlier run's results, from the start of the next run until one is complete.
+pub const EARLIER_FOLDER: &str = "ledgerline-previous";
+/// Lists the files that a run published, a name a line, so that the next run replaces those and no others.
+pub(crate) const FILE_LIST: &str = ".ledgerline-files";
 /// Begins the names of the folder's own bookkeeping.
 const PRIVATE_PREFIX: &str = ".ledgerline";
 
@@ -47,10 +53,25 @@ pub(crate) fn check_piece_name(name: &str) -> Result<()> {
     if name.len() > 1024 || name.split('/').any(|step| step.len() > 255) {
         return Err(refusal(name, "the limits are 1,024 bytes in all and 255 between slashes"));
     }
-    if matches!(top(name), TILES_FILE | REPORT_FILE) || name.starts_with(PRIVATE_PREFIX) {
+    if matches!(top(name), TILES_FILE | REPORT_FILE | EARLIER_FOLDER) || name.starts_with(PRIVATE_PREFIX) {
         return Err(refusal(name, TAKEN));
     }
     Ok(())
+}
+
+/// Every folder above the files, each before those inside it.
+pub(crate) fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
+    files.iter().map(AsRef::as_ref).flat_map(|file| file.match_indices('/').map(|(slash, _)| &file[..slash])).collect()
+}
+
+/// The files in which GIS programs cache a raster's overviews, mask and statistics. They would show them for any
+/// later raster of that name.
+pub(crate) fn sidecars(file: &str) -> impl Iterator<Item = String> {
+    let after_name = [".ovr", ".aux.xml", ".msk", ".msk.ovr", ".ovr.aux.xml", ".aux", ".vat.dbf", ".vat.cpg"];
+    let raster = file.rsplit_once('.').filter(|(_, kind)| matches!(*kind, "tif" | "tiff" | "png" | "asc" | "nc"));
+    raster.into_iter().flat_map(move |(stem, _)| {
+        after_name.map(|end| format!("{file}{end}")).into_iter().chain([format!("{stem}.aux"), format!("{stem}.rrd")])
+    })
 }
 
 const TAKEN: &str = "Ledgerline uses that name itself, so choose another";

@@ -16,10 +16,12 @@ use twox_hash::XxHash3_64;
 
 use crate::error::At;
 use crate::names::check_piece_name;
-use crate::{Error, Result, check_field_name};
+use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
 /// Its last byte is the format's version.
-const MAGIC: &[u8; 8] = b"LLPART\0\x01";
+const MAGIC: &[u8; 8] = b"LLPART\0\x02";
+/// The first format lacks only [`Record::Release`].
+const MAGIC_1: &[u8; 8] = b"LLPART\0\x01";
 /// Longer pieces are split, so that a reader holds no more than this at a time.
 const PIECE_BYTES_MAX: usize = 4 << 20;
 const RECORD_BYTES_MAX: usize = 64 << 20;
@@ -47,6 +49,8 @@ pub(crate) enum Record {
         staged: bool,
     },
     End,
+    /// The release that computed the part.
+    Release(String),
 }
 
 /// Where a piece lies in its file, and what it holds.
@@ -90,6 +94,7 @@ impl PartWriter {
         let output = Mutex::new(Output { file, records: 0 });
         let writer = Self { path: path.into(), staging: staging.map(Into::into), output };
         writer.append(&Record::Begin { node }, &[])?;
+        writer.append(&Record::Release(RELEASE.into()), &[])?;
         Ok(writer)
     }
 
@@ -186,7 +191,7 @@ impl<'a> PartReader<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
         let mut reader =
             Self { path, file: BufReader::new(File::open(path).at(path)?), records: 0, buffer: Vec::new() };
-        if reader.take(MAGIC.len())? != MAGIC {
+        if ![MAGIC, MAGIC_1].contains(&&reader.array()?) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
         Ok(reader)
@@ -205,17 +210,19 @@ impl<'a> PartReader<'a> {
     }
 
     /// Sees to it that the piece just read is in its file in `staging`, with the bytes that its node hashed.
-    pub fn settle(&mut self, staging: &Path, file: &str, span: Span, staged: bool) -> Result<()> {
+    /// Returns the checksum of those bytes.
+    pub fn settle(&mut self, staging: &Path, file: &str, span: Span, staged: bool) -> Result<Checksum> {
         check_piece_name(file)?;
         if !staged {
-            return place(staging, file, span.offset, self.payload(file, span)?);
+            let bytes = self.payload(file, span)?;
+            return place(staging, file, span.offset, bytes).map(|()| Checksum::of(bytes));
         }
         let (path, bytes) = (staging.join(file), self.room(span.bytes as usize)?);
         File::open(&path).and_then(|file| file.read_exact_at(bytes, span.offset)).at(&path)?;
         if XxHash3_64::oneshot(bytes) != span.checksum {
             return Err(Error::Misfit(format!("{span} of {file} changed once written. Do two exports overlap?")));
         }
-        Ok(())
+        Ok(Checksum::of(bytes))
     }
 
     /// The bytes that follow the record of a piece that is not staged.

@@ -1,5 +1,6 @@
 //! The forms of `report.json` and `tiles.jsonl`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::Path;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::error::At;
-use crate::{Error, REPORT_FILE, Result, TILES_FILE};
+use crate::{Checksum, Error, Provenance, REPORT_FILE, Result, TILES_FILE};
 
 /// The version of the output folder's format.
 const FORMAT: u32 = 1;
@@ -44,7 +45,7 @@ pub struct Report {
     /// How many tasks it has.
     pub tasks: u64,
     /// The hash of the whole walk, written as 16 hex digits.
-    #[serde(with = "hex64")]
+    #[serde(with = "hex")]
     pub list_hash: u64,
     /// Kernel runs, those redone after a fault included.
     pub tasks_executed: u64,
@@ -66,6 +67,10 @@ pub struct Report {
     pub run_seconds: f64,
     /// The whole command.
     pub total_seconds: f64,
+    /// What it was made from. [`Folder`](crate::Folder) sets it.
+    pub provenance: Provenance,
+    /// For each file that it published, but this one. [`Folder`](crate::Folder) sets them.
+    pub checksums: BTreeMap<String, Checksum>,
     /// Further fields, such as the program's own.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
@@ -120,7 +125,7 @@ pub struct TileLine {
     /// The number of the task that last wrote it, or 0.
     pub version: u64,
     /// That version's stamp, written as 16 hex digits.
-    #[serde(with = "hex64")]
+    #[serde(with = "hex")]
     pub stamp: u64,
     /// The XXH3-128 of its bytes, as 32 hex digits.
     pub xxh3: String,
@@ -136,14 +141,15 @@ pub fn read_tiles(out: &Path) -> Result<Vec<TileLine>> {
 }
 
 /// Many JSON readers round integers past 2^53, so hashes are written as text.
-mod hex64 {
+pub(crate) mod hex {
     use serde::{Deserialize, Deserializer, Serializer, de};
 
-    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&format_args!("{value:016x}"))
+    pub fn serialize<T: std::fmt::LowerHex, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{value:0digits$x}", digits = 2 * size_of::<T>()))
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(de::Error::custom)
+    pub fn deserialize<'de, T: TryFrom<u64>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
+        let value = u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(de::Error::custom)?;
+        value.try_into().map_err(|_| de::Error::custom("too many hex digits"))
     }
 }

@@ -32,6 +32,10 @@ impl Run {
         path
     }
 
+    fn publish(&self, pieces: &[(&str, u64, &[u8])]) -> Result<Report> {
+        prepare(&self.out)?.assemble(&[self.part(0, None, &[0], pieces)], &report(1, 1))
+    }
+
     fn listing(&self) -> Vec<String> {
         let entries = fs::read_dir(&self.out).unwrap();
         let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
@@ -117,17 +121,72 @@ fn a_staged_file_that_changed_is_caught() {
 }
 
 #[test]
-fn the_next_run_removes_our_files_and_no_others() {
+fn the_next_complete_run_removes_our_files_and_no_others_but_its_inputs() {
     let run = Run::new();
-    let part = run.part(0, None, &[0], &[(&dump_file(0), 0, b"a"), ("maps/deep/b", 0, b"b"), ("c", 0, b"c")]);
-    prepare(&run.out).unwrap().assemble(&[part], &report(1, 1)).unwrap();
+    run.publish(&[(&dump_file(0), 0, b"a"), ("maps/deep/b", 0, b"b"), ("c", 0, b"c"), ("input", 0, b"d")]).unwrap();
     fs::write(run.out.join("maps/mine"), "").unwrap();
     fs::write(run.out.join("notes"), "").unwrap();
 
     prepare(&run.out).unwrap().fail(&Report { error: Some("why".into()), ..report(1, 1) }).unwrap();
-    assert_eq!(run.listing(), ["maps", "notes", REPORT_FILE]);
-    assert!(run.out.join("maps/mine").exists() && !run.out.join("maps/deep").exists());
+    assert_eq!(run.listing(), [EARLIER_FOLDER, "maps", "notes", REPORT_FILE]);
     assert_eq!(Report::read(&run.out).unwrap().status, Status::Failed);
+    fs::write(run.out.join("c"), "mine, made since").unwrap();
+    drop(prepare(&run.out).unwrap());
+
+    let folder = Folder::hold(&run.out).unwrap();
+    folder.begin(Start { inputs: vec![run.out.join("input").into()], ..Start::default() }).unwrap();
+    folder.assemble(&[run.part(0, None, &[0], &[])], &report(1, 1)).unwrap();
+    drop(folder);
+    assert_eq!(run.listing(), ["c", "input", "maps", "notes", REPORT_FILE, TILES_FILE]);
+    assert!(run.out.join("maps/mine").exists() && !run.out.join("maps/deep").exists());
+}
+
+#[test]
+fn a_publication_that_is_cut_short_is_undone() {
+    let run = Run::new();
+    run.publish(&[("a", 0, b"old")]).unwrap();
+    // The second file can't be published, as the user has a folder of that name.
+    fs::create_dir_all(run.out.join("b/mine")).unwrap();
+    run.publish(&[("a", 0, b"new"), ("b", 0, b"new")]).unwrap_err();
+    assert_eq!(fs::read(run.out.join("a")).unwrap(), b"old");
+
+    // This is what a crash just before the tiles leaves.
+    fs::rename(run.out.join("a"), run.out.join(EARLIER_FOLDER).join("a")).unwrap();
+    fs::copy(run.out.join(EARLIER_FOLDER).join(".ledgerline-files"), run.out.join(".ledgerline-files")).unwrap();
+    fs::write(run.out.join("a"), "new").unwrap();
+    drop(Folder::hold(&run.out).unwrap());
+    assert_eq!(fs::read(run.out.join("a")).unwrap(), b"old");
+}
+
+#[test]
+fn a_checksum_is_the_whole_files_however_it_was_cut_up() {
+    let long: Vec<u8> = (0..20_000_001u32).map(|i| (i % 251) as u8).collect();
+    let run = Run::new();
+    let pieces: [(&str, u64, &[u8]); 6] = [
+        ("a", 5000, &long),
+        ("a", 3, b"xy"),
+        ("a", 5, b"z"),
+        ("a", 1 << 30, b""),
+        ("b", 0, b"123456789"),
+        ("c", 0, b""),
+    ];
+    let report = run.publish(&pieces).unwrap();
+    assert_eq!(report.checksums["b"], Checksum { bytes: 9, crc32: 0xCBF4_3926 });
+    let names = ["a", "b", "c", TILES_FILE];
+    assert!(report.checksums.keys().eq(names) && Report::read(&run.out).unwrap().checksums == report.checksums);
+    for (name, found) in names.into_iter().zip(Checksum::of_files(&run.out, &names)) {
+        let right = Checksum::of(&fs::read(run.out.join(name)).unwrap());
+        assert_eq!((report.checksums[name], found.unwrap()), (right, right));
+    }
+}
+
+#[test]
+fn a_checksum_comes_from_the_owners_pieces_and_not_from_the_file() {
+    let run = Run::new();
+    let folder = prepare(&run.out).unwrap();
+    let part = run.part(0, Some(folder.staging()), &[], &[("f", 2, b"right")]);
+    fs::write(folder.staging().join("f"), b"!!right").unwrap();
+    assert_eq!(folder.assemble(&[part], &report(1, 0)).unwrap().checksums["f"], Checksum::of(b"\0\0right"));
 }
 
 #[test]

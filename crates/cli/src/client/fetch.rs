@@ -1,7 +1,7 @@
 //! `ledgerline fetch`: copies a run's parts from the machines that hold them, and assembles the output folder.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -25,9 +25,9 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(crate) struct Args {
     /// The run's number
     run: RunId,
-    /// The folder for the results. An earlier run's results in it are removed
+    /// The folder for the results. An earlier run's results in it are replaced if this run is complete
     #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    pub out: PathBuf,
     /// Print the run as a JSON object
     #[arg(long)]
     json: bool,
@@ -42,8 +42,13 @@ pub(super) async fn run(args: Args) -> Result<()> {
         let (id, state, out) = (run.id, run.state(), args.out.display());
         bail!("run {id} is {state}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
-    let folder = ledgerline_results::prepare(&args.out)?;
+    let folder = begin(&args.out, &run)?;
     conclude(&mut client, &run, Some(folder), args.connect.patience, args.json).await
+}
+
+/// Takes the folder `out` for a run's results.
+pub(super) fn begin(out: &Path, _run: &RunView) -> Result<Folder> {
+    Ok(ledgerline_results::prepare(out)?)
 }
 
 /// Leaves an ended run's results or its report in `folder`, if there is one, and gives its outcome as the command's.

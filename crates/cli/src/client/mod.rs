@@ -14,6 +14,7 @@ use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{Reply, Request, RunView};
 
 use crate::connect::{call, unexpected};
+use crate::progress::say_where_earlier_results_are;
 use crate::signals::block_on;
 
 #[derive(clap::Subcommand)]
@@ -37,7 +38,13 @@ pub(crate) enum Command {
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
-    block_on(async {
+    let out = match &command {
+        Command::Submit(args) => args.out.clone(),
+        Command::Wait(args) => args.out.clone(),
+        Command::Fetch(args) => Some(args.out.clone()),
+        _ => None,
+    };
+    let result = block_on(async {
         match command {
             Command::Submit(args) => submit::run(*args).await,
             Command::Ps(args) => ps::run(args).await,
@@ -48,7 +55,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Command::Cancel(args) => end::cancel(args).await,
             Command::Rm(args) => end::remove(args).await,
         }
-    })
+    });
+    result.inspect_err(|_| out.iter().for_each(|out| say_where_earlier_results_are(out)))
 }
 
 /// Makes a request that is answered with one run.

@@ -1,7 +1,7 @@
 //! Turns a [`Job`] into a [`Package`]: which files go, which stay on shared storage, and their hashes.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
@@ -11,6 +11,7 @@ use ledgerline_cluster::host::settled_environment;
 use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
 use ledgerline_files::in_parallel;
 use ledgerline_flood::io::Scenario;
+use ledgerline_results::Start;
 use walkdir::WalkDir;
 
 use crate::exit::bad_input;
@@ -24,6 +25,8 @@ const MADE_FILES: &str = "/.ledgerline";
 pub(super) struct Packed {
     pub package: Package,
     pub files: HashMap<Blob, PathBuf>,
+    /// For the folder that gets its results.
+    pub start: Start,
 }
 
 /// Checks and hashes what `words` name, with the further files and folders `inputs` and `shared`. It blocks.
@@ -40,6 +43,10 @@ pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], s
     let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
     let paths = [&shipped[..], &shared].concat();
     let blobs = in_parallel(&paths, |path| Blob::of_file(path)).map_err(bad_input)?;
+    let mut described = HashSet::new();
+    let hashes = paths.iter().cloned().zip(blobs.iter().map(|blob| blob.hash));
+    let hashes = Vec::from_iter(hashes.filter(|(path, _)| described.insert(normalized(path).ok())));
+    let start = Start { reads_others: false, ..job.start(words, &hashes)? };
     for (index, (path, blob)) in paths.iter().zip(blobs).enumerate() {
         let input = Input { path: place(path)?, blob, shared: index >= shipped.len() };
         local.insert(input.blob, path.clone());
@@ -58,7 +65,7 @@ pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], s
     let args = arguments(&job, |path| numbers.get(&place(path).ok()?).copied());
     let package = Package { files, args, folder, env: settled_environment() };
     package.check().map_err(bad_input)?;
-    Ok(Packed { package, files: local })
+    Ok(Packed { package, files: local, start })
 }
 
 /// An argument that names an input is rewritten on each machine, unless it stays inside the working folder.

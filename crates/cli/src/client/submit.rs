@@ -13,6 +13,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_cluster::client::Client;
 use ledgerline_cluster::plan::random;
 use ledgerline_cluster::protocol::{Reply, Request, RunId, Submission};
+use ledgerline_results::Folder;
 use ledgerline_wire::link::Dialer;
 use serde_json::json;
 
@@ -46,9 +47,9 @@ pub(crate) struct Args {
     /// Wait until the run ends, and exit with its exit code
     #[arg(long)]
     wait: bool,
-    /// Wait, and fetch the results into this folder. An earlier run's results in it are removed
+    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
     #[arg(long, value_name = "DIR")]
-    out: Option<PathBuf>,
+    pub out: Option<PathBuf>,
     /// Print a JSON object instead of the bare number
     #[arg(long)]
     json: bool,
@@ -69,7 +70,8 @@ pub(super) async fn run(args: Args) -> Result<()> {
         packed = pack_aside(&args, scratch.path()) => packed?,
         signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),
     };
-    let folder = args.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+    let folder = args.out.as_deref().map(Folder::hold).transpose()?;
+    folder.iter().try_for_each(|folder| folder.admits(&packed.start)).map_err(exit::bad_input)?;
     let token = args.token.clone().unwrap_or_else(|| format!("{:032x}", u128::from_le_bytes(random())));
     let doubt =
         || format!("the run may be queued. To submit it at most once, repeat this command with --token {token}");
@@ -90,6 +92,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     if !args.wait && folder.is_none() {
         return Ok(());
     }
+    folder.iter().try_for_each(|folder| folder.begin(packed.start.clone()))?;
     tokio::select! {
         ended = wait::finish(&mut client, id, folder, args.connect.patience, args.json) => ended,
         signal = stop.heard() => bail!("stopped by {signal}. Run {id} stays on the cluster: see `ledgerline ps`"),

@@ -18,9 +18,9 @@ use crate::text::{printable, printable_entry};
 pub(crate) struct Args {
     /// The run's number
     run: RunId,
-    /// Then fetch the results into this folder. An earlier run's results in it are removed
+    /// Then fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
     #[arg(long, value_name = "DIR")]
-    out: Option<PathBuf>,
+    pub out: Option<PathBuf>,
     /// Print the run as a JSON object when it has ended
     #[arg(long)]
     json: bool,
@@ -30,9 +30,8 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
-    // A mistyped number must not cost the folder its results.
-    run_view(&mut client, Request::Run(args.run)).await?;
-    let folder = args.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+    let run = run_view(&mut client, Request::Run(args.run)).await?;
+    let folder = args.out.as_deref().map(|out| fetch::begin(out, &run)).transpose()?;
     finish(&mut client, args.run, folder, args.connect.patience, args.json).await
 }
 

@@ -67,6 +67,7 @@ pub struct Run<'a> {
     scene: &'a Scene,
     child: Child,
     output: File,
+    state: &'static str,
     tasks_saved: u64,
 }
 
@@ -75,7 +76,13 @@ impl<'a> Run<'a> {
         let file = tempfile::NamedTempFile::new().unwrap();
         let log = || File::options().append(true).open(&file).unwrap();
         let child = command.stdin(Stdio::null()).stdout(log()).stderr(log()).spawn().unwrap();
-        Self { scene, child, output: file.into_file(), tasks_saved: 0 }
+        Self { scene, child, output: file.into_file(), state: "state", tasks_saved: 0 }
+    }
+
+    /// For a run whose status is in another folder than `state`.
+    pub fn with_state_in(mut self, dir: &'static str) -> Self {
+        self.state = dir;
+        self
     }
 
     pub fn pid(&self) -> u32 {
@@ -84,7 +91,7 @@ impl<'a> Run<'a> {
 
     /// The run's status, once it has one. Every look also checks that `tasks_saved` never falls.
     pub fn status(&mut self) -> Option<Status> {
-        let output = self.scene.command("status --state state --json").output().unwrap();
+        let output = self.scene.command(&format!("status --state {} --json", self.state)).output().unwrap();
         let status: Status = output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())?;
         assert!(status.tasks_saved >= self.tasks_saved, "tasks_saved fell from {}: {status:?}", self.tasks_saved);
         self.tasks_saved = status.tasks_saved;
@@ -204,6 +211,13 @@ impl Ended {
         let error = self.report["error"].as_str().expect("a failed run's report has an error");
         assert!(words.iter().all(|word| error.contains(word)), "the report's error lacks some of {words:?}: {error}");
         self.says(code, words)
+    }
+
+    /// Checks that the command was refused with all of `words`, in a scene that has no report.
+    #[track_caller]
+    pub fn refused(self, words: &[&str]) -> Self {
+        assert_eq!((&self.report, &self.tiles), (&Value::Null, &None));
+        self.says(2, words)
     }
 
     /// Checks every tile against the list's oracle.

@@ -1,5 +1,6 @@
 //! A test's own folder, in which it runs the command.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -30,6 +31,22 @@ impl Scene {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
+    }
+
+    /// The names in a folder, sorted, without the hidden ones.
+    pub fn names(&self, dir: &str) -> Vec<String> {
+        let names = fs::read_dir(self.path(dir)).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        let mut names = Vec::from_iter(names.filter(|name| !name.starts_with('.')));
+        names.sort();
+        names
+    }
+
+    /// Every file below a folder with its bytes, and every folder there with none.
+    pub fn files(&self, dir: &str) -> BTreeMap<String, Vec<u8>> {
+        let dir = self.path(dir);
+        let paths = walkdir::WalkDir::new(&dir).min_depth(1).into_iter().map(|entry| entry.unwrap().into_path());
+        let name = |path: &Path| path.strip_prefix(&dir).unwrap().display().to_string();
+        paths.map(|path| (name(&path), fs::read(path).unwrap_or_default())).collect()
     }
 
     /// Writes an executable shell script.

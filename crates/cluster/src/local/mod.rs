@@ -1,6 +1,8 @@
 //! One run on this machine: its coordinator and the hosts of its stand-in machines, all in this process.
 
+mod identity;
 mod printed;
+mod saves;
 mod state;
 
 use std::path::{Path, PathBuf};
@@ -13,6 +15,7 @@ use futures_util::future::join_all;
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
+use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE};
 use ledgerline_files::{about, create_durably};
 use ledgerline_results::{self as results, Folder, Report};
@@ -21,8 +24,9 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
+pub use self::identity::Identity;
 pub use self::printed::Printed;
-use self::state::Identity;
+pub use self::saves::Saves;
 pub use self::state::{State, status};
 use crate::disk::{self, blocking};
 use crate::drive::{self, Once, Step};
@@ -38,10 +42,8 @@ const DESCRIPTORS_PER_NODE: u64 = 3;
 pub struct Request {
     /// The program.
     pub exec: Exec,
-    /// The file that the program is: its executable or its script.
-    pub program: PathBuf,
-    /// The files that it reads.
-    pub inputs: Vec<PathBuf>,
+    /// The program's file, and those that it reads.
+    pub pins: Vec<Pin>,
     /// How to run it.
     pub plan: Plan,
     /// How many stand-in machines to spread the nodes over.
@@ -75,13 +77,8 @@ pub async fn run(
     stop: impl Future,
 ) -> (Outcome, Report) {
     let nodes = request.plan.nodes.into();
-    tokio::pin!(stop);
-    let launcher = tokio::select! {
-        launcher = Launcher::new(request, state, out, notify) => launcher,
-        _ = &mut stop => Err(Ended(Outcome::Cancelled)),
-    };
-    match launcher {
-        Ok(launcher) => launcher.run(state, stop).await,
+    match Launcher::new(request, state, out, notify) {
+        Ok(launcher) => launcher.run(state, std::pin::pin!(stop)).await,
         Err(Ended(outcome)) => (outcome.clone(), drive::report(&View::default(), nodes, &outcome)),
     }
 }
@@ -90,14 +87,14 @@ pub async fn run(
 struct Ended(Outcome);
 
 impl Ended {
-    fn failed(cause: Cause, error: String) -> Self {
-        Self(Outcome::Failed { error, cause, missing_tiles: Vec::new() })
+    fn failed(error: impl ToString) -> Self {
+        Self(Outcome::Failed { error: error.to_string(), cause: Cause::Other, missing_tiles: Vec::new() })
     }
 }
 
 impl From<std::io::Error> for Ended {
     fn from(error: std::io::Error) -> Self {
-        Self::failed(Cause::Other, error.to_string())
+        Self::failed(error)
     }
 }
 
@@ -107,7 +104,7 @@ struct Launcher {
     crews: Vec<Crew>,
     events: mpsc::UnboundedReceiver<(MachineId, host::Event)>,
     persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
-    record: Option<PathBuf>,
+    record: PathBuf,
     disks: PathBuf,
     out: Arc<Folder>,
     /// The report as published, once the results are.
@@ -120,20 +117,19 @@ struct Launcher {
 }
 
 impl Launcher {
-    async fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
+    fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
         let (plan, size) = (&request.plan, Size::of_this_machine());
         let nodes = u32::from(plan.nodes);
-        reserve_descriptors(nodes)?;
-        let (pins, disks) = pin_and_claim(&request, state).await?;
+        let (record, disks) = state.record_and_disks();
         let settings = plan.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
-        let record = state.record().and_then(|path| load_record(&path, &notify)).map(Record::resumed);
+        let resumed = load_record(&record, &notify).map(Record::resumed);
         let began = Instant::from_std(request.began);
-        let mut coordinator = Coordinator::new(plan.config(&settings), record, began.elapsed());
+        let mut coordinator = Coordinator::new(plan.config(&settings), resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
             exec: request.exec,
-            pins,
+            pins: request.pins,
             logs: state.logs(),
             staging: Some(out.staging().into()),
             secret: random(),
@@ -146,14 +142,12 @@ impl Launcher {
         let setup = std::future::ready(Ok(Arc::new(setup))).boxed().shared();
         let (sender, events) = mpsc::unbounded_channel();
         // An earlier launcher may have had more machines, whose disks are still needed.
-        let machines = state::machines(&disks).last().map_or(0, |last| last + 1).max(request.machines);
+        let machines = saves::machines(&disks).last().map_or(0, |last| last + 1).max(request.machines);
         let mut crews = Vec::new();
         for index in 0..machines {
-            let (id, dir, sender) = (index.into(), state::machine_dir(&disks, index), sender.clone());
-            if state.is_lasting() {
-                create_durably(&dir).map_err(about(&dir))?;
-            }
-            let (name, share) = (state::machine_name(index), u32::from(index < request.machines));
+            let (id, dir, sender) = (index.into(), saves::machine_dir(&disks, index), sender.clone());
+            create_durably(&dir).map_err(about(&dir))?;
+            let (name, share) = (saves::machine_name(index), u32::from(index < request.machines));
             let folders = host::folders(&dir);
             let machine = coordinator::Machine { id, name, share, spare_workers, folders, processes: Vec::new() };
             coordinator.handle(began.elapsed(), Event::MachineUp(machine));
@@ -161,7 +155,6 @@ impl Launcher {
             let sink = Arc::new(move |event| drop(sender.send((id, event))));
             crews.push(Crew::new(Arc::new(machine), setup.clone(), dir, sink));
         }
-        let (record, once) = (state.record(), Once::default());
         Ok(Self {
             coordinator,
             crews,
@@ -172,7 +165,7 @@ impl Launcher {
             out,
             published: None,
             nodes,
-            once,
+            once: Once::default(),
             unshown,
             notify,
             began,
@@ -248,12 +241,10 @@ impl Launcher {
                 match action.into() {
                     Step::To(machine, command) => self.crews[machine as usize].obey(&command),
                     Step::ToAll(command) => self.crews.iter_mut().for_each(|crew| crew.obey(&command)),
-                    Step::Persist(record) => match self.record.clone() {
-                        Some(path) => {
-                            self.persisting = Some(tokio::task::spawn_blocking(move || disk::store(&path, &record)))
-                        }
-                        None => self.handle(Event::Persisted),
-                    },
+                    Step::Persist(record) => {
+                        let path = self.record.clone();
+                        self.persisting = Some(tokio::task::spawn_blocking(move || disk::store(&path, &record)));
+                    }
                     Step::Collect(parts) => self.collect(&parts).await?,
                     Step::Log(line) => self.log(line),
                     Step::End(outcome) => return Err(Ended(outcome)),
@@ -266,7 +257,7 @@ impl Launcher {
     /// node writes into a file that is being published.
     async fn collect(&mut self, parts: &[(MachineId, Instance)]) -> Result<(), Ended> {
         let path = |&(machine, instance): &(MachineId, Instance)| {
-            host::node_dir(&state::machine_dir(&self.disks, machine as u16), instance.node).join(PART_FILE)
+            host::node_dir(&saves::machine_dir(&self.disks, machine as u16), instance.node).join(PART_FILE)
         };
         let paths: Arc<[PathBuf]> = parts.iter().map(path).collect();
         let mut report = drive::report(&self.coordinator.view(self.began.elapsed()), self.nodes, &Outcome::Complete);
@@ -285,7 +276,7 @@ impl Launcher {
             }
             _ => None,
         };
-        let culprit = culprit.ok_or_else(|| Ended::failed(Cause::Other, error.to_string()))?;
+        let culprit = culprit.ok_or_else(|| Ended::failed(&error))?;
         self.handle(Event::CollectFailed(parts[culprit].1, error.to_string()));
         Ok(())
     }
@@ -306,31 +297,16 @@ impl Launcher {
     }
 }
 
-fn reserve_descriptors(nodes: u32) -> Result<(), Ended> {
+/// Raises the limit on open files for a run of this many nodes, or says that it is too low.
+pub fn reserve_descriptors(nodes: NodeId) -> std::io::Result<()> {
     let (limit, needed) = (host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 320);
     if limit < needed {
         let error = format!(
             "{nodes} nodes need {needed} open files, and the hard limit is {limit}: raise it (ulimit -Hn), or use fewer nodes"
         );
-        return Err(Ended::failed(Cause::BadInput, error));
+        return Err(std::io::Error::other(error));
     }
     Ok(())
-}
-
-/// Pins the run's files, and binds the state folder to them. Returns the pins and the folder of the disks.
-async fn pin_and_claim(request: &Request, state: &State) -> Result<(Vec<Pin>, PathBuf), Ended> {
-    let bad_input = |error: std::io::Error| Ended::failed(Cause::BadInput, error.to_string());
-    let program = Pin::program(&request.program).map_err(bad_input)?;
-    let inputs = request.inputs.iter().filter(|input| **input != request.program).map(|input| Pin::input(input));
-    let mut pins = inputs.collect::<Result<Vec<_>, _>>().map_err(bad_input)?;
-    let mut identity = None;
-    if state.is_lasting() {
-        let (nodes, exec, program, inputs) = (request.plan.nodes, request.exec.clone(), program.clone(), pins.clone());
-        identity = Some(blocking(move || Identity::of(nodes, &exec, &program, &inputs)).await.map_err(bad_input)?);
-    }
-    let disks = state.claim(identity.as_ref())?.map_err(|error| Ended::failed(Cause::BadInput, error))?;
-    pins.push(program);
-    Ok((pins, disks))
 }
 
 /// The disks are the truth about what is saved, so a damaged record costs nothing but a search.

@@ -1,0 +1,66 @@
+//! All that can refuse a run. Nothing here changes the output folder's results, or any saves that are still wanted.
+
+use std::path::Path;
+
+use anyhow::Result;
+use ledgerline_cluster::host::{Exec, Pin};
+use ledgerline_cluster::local::{self, Identity, Saves, State};
+use ledgerline_files::in_parallel;
+use ledgerline_results::{Folder, Start};
+
+use super::{Args, reads};
+use crate::exit::bad_input;
+use crate::job::{self, Job};
+
+/// A job whose files have been checked, pinned and hashed.
+pub(super) struct Checked {
+    pub job: Job,
+    pub pins: Vec<Pin>,
+    pub identity: Identity,
+    pub start: Start,
+}
+
+/// Checks the command's input. It blocks, for as long as it takes to read the files.
+pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
+    let mut job = job::prepare(&args.words, scratch)?;
+    job.check_syntax()?;
+    job.inputs.extend(args.input.iter().cloned());
+    let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
+    let pins: Vec<Pin> = inputs.chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
+    let hashes = in_parallel(&pins, |pin| pin.hash().map(|hash| (pin.path().to_owned(), hash))).map_err(bad_input)?;
+    let start = job.start(&args.words, &hashes)?;
+    folder.admits(&start).map_err(bad_input)?;
+
+    let nodes = args.options.plan().nodes;
+    if !args.sequential {
+        local::reserve_descriptors(nodes).map_err(bad_input)?;
+    }
+    let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
+    let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
+    Ok(Checked { job, pins, identity, start })
+}
+
+/// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.
+pub(super) fn choose_saves(args: &Args, state: &State, Checked { job, identity, .. }: &Checked) -> Result<Saves> {
+    let saves = state.saves(identity);
+    let conflict = saves.conflict(identity);
+    let changed = if args.resume || job.built_in.is_some() { None } else { reads::changed(&saves.reads(), job) };
+    let place = args.state.as_ref().unwrap_or(&args.out).display();
+    match (conflict, changed) {
+        _ if args.fresh => saves.forget(),
+        (Some(what), _) if saves.exist() || args.state.is_some() && saves.has_disks() => {
+            let option = if args.state.is_some() { "--state" } else { "--out" };
+            let or = format!("or choose another {option}, or give --fresh to delete it and start anew");
+            return Err(bad_input(format!("{place} holds {what}, {or}")));
+        }
+        (_, Some(what)) if saves.exist() => {
+            return Err(bad_input(format!(
+                "{place} holds this command's saves, but {what} has changed since, and the program may have read it. \
+                 Give --fresh to start anew, or --resume if the result does not depend on it"
+            )));
+        }
+        (None, None) => {}
+        _ => saves.forget(),
+    }
+    Ok(saves)
+}

@@ -1,0 +1,229 @@
+//! `ledgerline run`: one run on this machine.
+
+mod admit;
+mod reads;
+
+use std::ffi::OsString;
+use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytesize::ByteSize;
+use futures_util::FutureExt;
+use ledgerline_cluster::host::{Exec, Machine, Supervised};
+use ledgerline_cluster::local::{self, Notice, Request, Saves, State};
+use ledgerline_cluster::plan::Size;
+use ledgerline_coordinator::{Outcome, SaveEvery};
+use ledgerline_results::{Folder, Report, START_ENV, TILES_FILE};
+
+use self::admit::Checked;
+use crate::options::{self, Options};
+use crate::progress::{self, Progress};
+use crate::signals::Stop;
+use crate::{exit, job};
+
+#[derive(clap::Args)]
+#[command(after_help = this_machine())]
+pub struct Args {
+    /// The folder for the results. An earlier run's results in it are replaced once this run is complete
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// No cluster: one thread runs the tasks in order. This is the reference
+    #[arg(long)]
+    sequential: bool,
+    /// Spread the nodes over this many stand-in machines. An owner and its backup never share one
+    #[arg(long, value_name = "M", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    machines: u16,
+    /// Where nodes keep their disks, from which the same command resumes an interrupted run [default: a folder
+    /// inside --out, removed once a run is complete]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Delete the saves of an interrupted run, and start from the beginning
+    #[arg(long)]
+    fresh: bool,
+    /// Go on from the saves even if an undeclared file or variable that the program may have read has changed
+    #[arg(long, conflicts_with = "fresh")]
+    resume: bool,
+    /// A file that your program reads, other than those among its arguments. It must not change during the run
+    #[arg(long, value_name = "FILE")]
+    input: Vec<PathBuf>,
+    /// How long a node may stay paused before it is replaced
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = options::seconds)]
+    silence: Duration,
+    #[command(flatten)]
+    options: Options,
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true, help = job::HELP)]
+    words: Vec<OsString>,
+}
+
+fn this_machine() -> String {
+    let Size { cores, memory } = Size::of_this_machine();
+    format!("On this machine the nodes share {cores} cores and {} by default.\n{}", ByteSize(memory), exit::HELP)
+}
+
+/// A run that has been admitted, and what must be reported or tidied however it ends.
+struct Launch {
+    args: Arc<Args>,
+    checked: Checked,
+    began: Instant,
+    stop: Stop,
+    state: State,
+    /// A sequential run has none.
+    saves: Option<Saves>,
+    folder: Option<Arc<Folder>>,
+    report: Report,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (began, out) = (Instant::now(), args.out.clone());
+    let result = crate::signals::block_on(async {
+        let mut launch = Launch::admit(args.into(), began).await?;
+        let result = AssertUnwindSafe(launch.attempt()).catch_unwind().await;
+        let result = result.unwrap_or_else(|_| Err(anyhow!("the launcher crashed, which is a bug in Ledgerline")));
+        launch.finish(result)
+    });
+    result.inspect_err(|_| progress::say_where_earlier_results_are(&out))
+}
+
+impl Launch {
+    /// If this fails, the folders are as they were. Otherwise the run has started.
+    async fn admit(args: Arc<Args>, began: Instant) -> Result<Self> {
+        let mut stop = Stop::new()?;
+        let folder = Arc::new(Folder::hold(&args.out)?);
+        let named = args.state.as_ref().filter(|_| !args.sequential);
+        let state = State::open(named.unwrap_or(&args.out), named.is_some()).await.map_err(exit::bad_input)?;
+        let check = (args.clone(), folder.clone(), state.scratch());
+        let checked = tokio::select! {
+            checked = tokio::task::spawn_blocking(move || admit::check(&check.0, &check.1, &check.2)) => checked??,
+            signal = stop.heard() => bail!("stopped by {signal}, before the run started"),
+        };
+        let saves = (!args.sequential).then(|| admit::choose_saves(&args, &state, &checked)).transpose()?;
+        folder.begin(checked.start.clone())?;
+        let report =
+            Report { nodes: if args.sequential { 1 } else { args.options.plan().nodes.into() }, ..Report::default() };
+        Ok(Self { args, checked, began, stop, state, saves, folder: Some(folder), report })
+    }
+
+    async fn attempt(&mut self) -> Result<()> {
+        match self.saves.clone() {
+            Some(saves) => self.on_nodes(&saves).await,
+            None => self.sequentially().await,
+        }
+    }
+
+    async fn on_nodes(&mut self, saves: &Saves) -> Result<()> {
+        let (Checked { job, pins, identity, .. }, plan) = (&self.checked, self.args.options.plan());
+        let log = |line: &str| Progress::default().log(line);
+        if saves.exist() {
+            log("going on from the saves of an interrupted run. --fresh would start anew");
+        }
+        if self.state.begin(identity)? {
+            log("the saves of another command, or of other inputs, stay here until a run is complete");
+        }
+        if plan.nodes == 1 && plan.save_every != SaveEvery::Never {
+            log("one node has no backup: it saves to its own disk only");
+        }
+        if let Some(Err(error)) = job.built_in.is_none().then(|| reads::watch(&saves.reads(), job)) {
+            log(&format!("can't watch what the program reads ({error}): name its files with --input"));
+        }
+        let request = Request {
+            exec: Exec::of(&job.command()),
+            pins: pins.clone(),
+            machines: self.args.machines.min(plan.nodes),
+            plan,
+            silence: self.args.silence,
+            began: self.began,
+        };
+        // Printing has its own thread, so that a slow reader can't hold up a recovery.
+        let (notices, to_show) = mpsc::channel();
+        let printer = std::thread::spawn(move || show(to_show));
+        let notify = Box::new(move |notice| drop(notices.send(notice)));
+        let folder = self.folder.clone().expect("only a sequential run lets go of it");
+        let mut signal = "";
+        let (outcome, report) =
+            local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await }).await;
+        let _ = printer.join();
+        self.report = report;
+        let error = match &outcome {
+            Outcome::Complete => return Ok(()),
+            Outcome::Cancelled => &format!("stopped by {signal}"),
+            Outcome::Failed { error, .. } => error,
+        };
+        let note =
+            if saves.exist() { "\nnote: the same command resumes the run, and --fresh starts it anew" } else { "" };
+        Err(exit::with_code(outcome.exit_code(), format!("{error}{note}")))
+    }
+
+    async fn sequentially(&mut self) -> Result<()> {
+        let (job, start) = (&self.checked.job, self.state.scratch().join("start"));
+        self.checked.start.write(&start)?;
+        let (out, options) = (&self.args.out, &self.args.options);
+        let mut command = job.command();
+        command.env(ledgerline::OUT_ENV, std::path::absolute(out)?).env(START_ENV, start);
+        command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
+        command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
+        command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
+        // The program takes the output folder's lock itself.
+        self.folder = None;
+        let machine = Machine::on_loopback()?;
+        let name = job.program.display();
+        let child = Supervised::start(&machine, Exec::of(&command)).await;
+        let mut child = child.with_context(|| format!("can't start {name}"))?;
+        let signal = tokio::select! {
+            _ = child.wait() => None,
+            signal = self.stop.heard() => Some(signal),
+        };
+        child.kill();
+        let status = child.wait().await?;
+        if out.join(TILES_FILE).exists() {
+            self.report = Report::read(out)?;
+            return Ok(());
+        }
+        match (signal, Report::read(out)) {
+            (Some(signal), _) => bail!("stopped by {signal}"),
+            // The program has printed its own error.
+            (_, Ok(report)) => {
+                self.report = report;
+                Err(exit::like_program(status, ""))
+            }
+            _ if status.success() => {
+                Err(exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?")))
+            }
+            _ => Err(exit::like_program(status, format!("{name} ended with {status}"))),
+        }
+    }
+
+    fn finish(mut self, result: Result<()>) -> Result<()> {
+        // A terminal that has closed must not stop the tidying, so nothing here panics if it can't print.
+        let log = |line: String| Progress::default().log(&line);
+        let logs = self.state.close(result.is_ok());
+        let Err(error) = result else {
+            log(format!("{}\nresults: {}", progress::summary(&self.report), self.args.out.display()));
+            return Ok(());
+        };
+        self.report.error = Some(format!("{error:#}")).filter(|error| !error.is_empty()).or(self.report.error);
+        self.report.total_seconds = self.began.elapsed().as_secs_f64();
+        let hold_again = || {
+            let folder = Folder::hold(&self.args.out)?;
+            folder.begin(self.checked.start).map(|()| folder.into())
+        };
+        if let Err(error) = self.folder.map_or_else(hold_again, Ok).and_then(|folder| folder.fail(&self.report)) {
+            log(format!("could not write the report: {error}"));
+        }
+        logs.into_iter().for_each(|logs| log(format!("the nodes' logs are in {}", logs.display())));
+        Err(error)
+    }
+}
+
+fn show(notices: mpsc::Receiver<Notice>) {
+    let mut progress = Progress::default();
+    for notice in notices {
+        match notice {
+            Notice::View(view) => progress.view(&view),
+            Notice::Log(line) => progress.log(&line),
+            Notice::Output(line) => progress.output(line.bytes()),
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! `ledgerline verify`: compares a run's results with what its program gives on one thread.
+
+mod files;
+
+use std::ffi::OsString;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_blobs::Blob;
+use ledgerline_results::{FIRST_RELEASE, RELEASE, Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
+
+use crate::exit::bad_input;
+use crate::job::{self, Job};
+use crate::program::BuiltIn;
+use crate::scratch::Scratch;
+use crate::text::{count, say};
+
+/// How many differences are spelt out.
+const SHOWN_MAX: usize = 10;
+
+/// The arguments of `verify`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Also run the kernels sequentially, and compare every tile's digest and every result file.
+    #[arg(long)]
+    recompute: bool,
+    /// The run's output folder.
+    dir: PathBuf,
+    #[arg(help = job::HELP, value_name = "WHAT", required = true, trailing_var_arg = true)]
+    words: Vec<OsString>,
+}
+
+/// Verifies the run.
+pub fn run(args: Args) -> Result<()> {
+    let (dir, scratch) = (&args.dir, Scratch::new()?);
+    let found = Results::read(dir);
+    let is_flood = BuiltIn::named(&args.words[0]) == Some(BuiltIn::Flood);
+    let is_old_flood = is_flood && found.as_ref().is_ok_and(|found| found.report.provenance.release == FIRST_RELEASE);
+    // The files are read while the program is checked and its list is walked.
+    let (of_list, of_files) = std::thread::scope(|scope| {
+        let of_files = scope.spawn(|| found.as_ref().ok().map(|found| files::check_results(dir, found)));
+        let of_list = match is_old_flood {
+            true => old_flood(&args),
+            false => job::prepare(&args.words, scratch.path()).and_then(|job| match &found {
+                Ok(found) => check_job(&args, &job, found, &scratch.path().join("out")),
+                Err(_) => Ok(Findings::default()),
+            }),
+        };
+        (of_list, of_files.join().expect("checking files does not panic"))
+    });
+    let mut findings = of_files.transpose()?.unwrap_or_default();
+    match of_list {
+        Ok(of_list) => findings.extend(of_list),
+        // A damaged `reads.bin` can be why the program failed.
+        Err(error) if findings.count > 0 => findings.add(|| format!("{error:#}")),
+        Err(error) => return Err(error),
+    }
+    let Results { report, tiles } = found?;
+    findings.note("the number of tiles", tiles.len(), report.tiles as usize);
+    if findings.count > 0 {
+        let (count, shown) = (findings.count, findings.shown.join("\n  "));
+        let release = &report.provenance.release;
+        let other = format!("\nnote: release {release} made it, and a program's list may differ under {RELEASE}");
+        let note = if release == RELEASE || is_old_flood { "" } else { &other };
+        bail!("{} is not this program's result. Differences: {count}\n  {shown}{note}", dir.display());
+    }
+    let files = match report.checksums.len() as u64 {
+        0 => "its files are there".into(),
+        files => format!("checksums match for {}", count(files, "file")),
+    };
+    let size = format!("{} tiles after {} tasks", tiles.len(), report.tasks);
+    say(match (args.recompute, findings.is_partial) {
+        (_, true) => format!("partly verified: the run is complete, with {size}, and {files}"),
+        (true, _) => {
+            format!("verified {size}: the list hash, versions, stamps, digests and files are those of a sequential run")
+        }
+        _ => format!(
+            "verified {size}: the list hash, versions and stamps are right, and {files}. --recompute checks the kernels too"
+        ),
+    })?;
+    findings
+        .unchecked
+        .iter()
+        .filter(|_| !args.recompute)
+        .try_for_each(|what| say(format!("not checked: {what}")).map(drop))
+}
+
+/// The first release's solver is gone, and its list with it.
+fn old_flood(args: &Args) -> Result<Findings> {
+    let why = format!(
+        "release {FIRST_RELEASE} made this flood, and {RELEASE} solves other equations, the full shallow-water ones"
+    );
+    if args.recompute {
+        return Err(bad_input(format!("{why}, so it can't recompute it: verify it with {FIRST_RELEASE}")));
+    }
+    let mut findings = Findings::default();
+    findings.lacks_list(&why);
+    Ok(findings)
+}
+
+/// Holds the results against the job's inputs, and against a sequential run of it into `reference`.
+fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
+    let mut findings = files::check_inputs(&args.dir, &found.report, job)?;
+    let Some(input) = findings.replaced_input.take() else {
+        if args.recompute {
+            // Inputs that were saved again in another form are as good as the run's, if they give its bytes.
+            findings = Findings::default();
+        }
+        findings.extend(check_list(args, job, found, reference)?);
+        return Ok(findings);
+    };
+    let why = format!("the run read {input}, and replaced it with its own result");
+    if args.recompute {
+        return Err(bad_input(format!("{why}, so it can't be recomputed")));
+    }
+    let is_otherwise_the_same = findings.count == 0 && findings.unchecked.is_empty();
+    match check_list(args, job, found, reference) {
+        Ok(of_list) if of_list.count == 0 || !is_otherwise_the_same => findings.extend(of_list),
+        Err(error) if !is_otherwise_the_same => return Err(error),
+        _ => findings.lacks_list(&why),
+    }
+    findings.unchecked.push(format!("one input: {why}"));
+    Ok(findings)
+}
+
+fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
+    let (dir, mut findings) = (&args.dir, Findings::default());
+    run_reference(job, reference, (!args.recompute).then_some(dir))?;
+    let right = Results::read(reference).context("the program left no results. Is it built on Ledgerline?")?;
+    findings.lists(&found.report, &right.report);
+    for (found, right) in found.tiles.iter().zip(&right.tiles) {
+        findings.tiles(found, right, args.recompute);
+    }
+    if args.recompute {
+        published_files(reference)?.iter().try_for_each(|name| findings.files(name, dir, reference))?;
+    }
+    Ok(findings)
+}
+
+/// Runs the job alone. With `dry`, it runs no kernel, and takes the values that it reads from that folder.
+fn run_reference(job: &Job, out: &Path, dry: Option<&PathBuf>) -> Result<()> {
+    let mut command = job.command();
+    command.env(ledgerline::OUT_ENV, out).env(ledgerline::AUDIT_ENV, "0");
+    command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV);
+    if let Some(dir) = dry {
+        command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
+    }
+    job.run_alone(command.stdout(Stdio::null()), "nothing is verified")
+}
+
+struct Results {
+    report: Report,
+    tiles: Vec<TileLine>,
+}
+
+impl Results {
+    fn read(dir: &Path) -> Result<Self> {
+        let incomplete = || format!("{} holds no complete run", dir.display());
+        let report = Report::read(dir).with_context(incomplete)?;
+        if report.status != Status::Complete {
+            bail!("{}: it failed with: {}", incomplete(), report.error.as_deref().unwrap_or("no message"));
+        }
+        let tiles = read_tiles(dir).with_context(|| format!("{}, or its {TILES_FILE} is lost", incomplete()))?;
+        Ok(Self { report, tiles })
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    /// How many differences there are, and the first few.
+    count: usize,
+    shown: Vec<String>,
+    unchecked: Vec<String>,
+    /// Whether the list itself is among what could not be checked.
+    is_partial: bool,
+    /// An input that is gone, as the run wrote a result of the same name.
+    replaced_input: Option<String>,
+}
+
+impl Findings {
+    fn extend(&mut self, other: Self) {
+        self.count += other.count;
+        self.shown.extend(other.shown);
+        self.unchecked.extend(other.unchecked);
+        self.is_partial |= other.is_partial;
+    }
+
+    fn lacks_list(&mut self, why: &str) {
+        self.is_partial = true;
+        self.unchecked.push(format!("the list hash, versions and stamps: {why}"));
+    }
+
+    fn lists(&mut self, found: &Report, right: &Report) {
+        let what = "the list hash, which covers tiles, kernels, arguments and accesses,";
+        self.note(what, Hex(found.list_hash), Hex(right.list_hash));
+        self.note("the number of tiles", found.tiles, right.tiles);
+        self.note("the number of tasks", found.tasks, right.tasks);
+    }
+
+    fn tiles(&mut self, found: &TileLine, right: &TileLine, with_digest: bool) {
+        let name = &right.tile;
+        self.note(format_args!("tile {name:?}: the name"), &found.tile, name);
+        self.note(format_args!("tile {name:?}: the version"), found.version, right.version);
+        self.note(format_args!("tile {name:?}: the stamp"), Hex(found.stamp), Hex(right.stamp));
+        if with_digest {
+            self.note(format_args!("tile {name:?}: the digest"), &found.xxh3, &right.xxh3);
+        }
+    }
+
+    fn files(&mut self, name: &str, found: &Path, right: &Path) -> Result<()> {
+        let right = Blob::of_file(&right.join(name))?;
+        match Blob::of_file(&found.join(name)) {
+            Ok(found) if found == right => {}
+            Ok(_) => self.add(|| format!("{name} has other bytes than a sequential run gives")),
+            Err(error) => self.add(|| format!("{name} can't be read: {error}")),
+        }
+        Ok(())
+    }
+
+    fn note<T: PartialEq + Display>(&mut self, what: impl Display, found: T, right: T) {
+        if found != right {
+            self.add(|| format!("{what} is {found}, and should be {right}"));
+        }
+    }
+
+    fn add(&mut self, describe: impl FnOnce() -> String) {
+        self.count += 1;
+        if self.shown.len() < SHOWN_MAX {
+            self.shown.push(describe());
+        }
+    }
+}
+
+#[derive(PartialEq)]
+struct Hex(u64);
+
+impl Display for Hex {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}

@@ -1,0 +1,100 @@
+//! With no `--state`, the same command goes on from its saves, and nothing but a complete run or `--fresh` loses them.
+
+mod support;
+
+use std::fs;
+use std::process::Command;
+
+use support::{List, Run, Scene, signal};
+
+const OPTIONS: &str = "--nodes 3 --save-every 0.1";
+const FREE: u64 = 300;
+
+fn ring() -> List {
+    List::ring(3, 4096, 2000)
+}
+
+/// Runs `command` until it has saved, and ends it with a signal.
+fn interrupt(scene: &Scene, command: Command, number: i32) {
+    let mut run = Run::start(scene, command).with_state_in("out");
+    run.until_saved(FREE);
+    signal(run.pid(), number);
+    assert!(run.wait().tiles.is_none());
+}
+
+fn run_command(scene: &Scene, what: &str) -> Command {
+    scene.command(&format!("run --out out {OPTIONS} {what}"))
+}
+
+#[test]
+fn the_same_command_goes_on_after_a_hang_up_a_kill_or_an_interrupt_and_leaves_no_state() {
+    for number in [libc::SIGHUP, libc::SIGKILL, libc::SIGINT] {
+        let (scene, list) = (Scene::new(), ring());
+        let what = scene.braked(&list, FREE);
+        let mut command = run_command(&scene, &what);
+        // SAFETY: `signal` is safe to call between fork and exec. The tests may themselves run under `nohup`.
+        unsafe {
+            std::os::unix::process::CommandExt::pre_exec(&mut command, || {
+                libc::signal(libc::SIGHUP, libc::SIG_DFL);
+                Ok(())
+            })
+        };
+        interrupt(&scene, command, number);
+        scene.release();
+        let ended = scene.run(OPTIONS, &what).right(&list).says(0, &["going on"]);
+        assert!(ended.count("tasks_executed") <= list.tasks() - FREE);
+        assert!(!scene.path("out/.ledgerline-state").exists());
+        scene.run(OPTIONS, &what).exact(&list);
+    }
+}
+
+#[test]
+fn saves_outlast_refused_and_failed_commands() {
+    let (scene, list) = (Scene::new(), ring());
+    let what = scene.braked(&list, FREE);
+    interrupt(&scene, run_command(&scene, &what), libc::SIGKILL);
+    scene.release();
+    scene.run("", "flood absent.toml").says(2, &[]);
+    scene.run("--nodes 4", &what).says(2, &["--nodes 3"]);
+    for what in ["./program bad-task error", "./program bad-input", "--sequential ./program noisy"] {
+        assert!(scene.run("", what).tiles.is_none());
+    }
+    assert!(scene.run(OPTIONS, &what).right(&list).count("tasks_executed") <= list.tasks() - FREE);
+}
+
+#[test]
+fn only_two_commands_saves_are_kept_and_fresh_starts_anew() {
+    let (scene, list) = (Scene::new(), ring());
+    scene.braked(&list, FREE);
+    let what = |free| format!("./program braked list.compiled {free}");
+    (FREE..FREE + 4).for_each(|free| interrupt(&scene, run_command(&scene, &what(free)), libc::SIGKILL));
+    assert_eq!(scene.names("out/.ledgerline-state").iter().filter(|name| name.starts_with("run-")).count(), 2);
+    scene.release();
+    scene.run("--nodes 2 --fresh", &what(FREE + 3)).exact(&list);
+    assert!(!scene.path("out/.ledgerline-state").exists());
+}
+
+#[test]
+fn saves_are_not_mixed_with_a_file_or_variable_that_the_program_read_without_declaring_it() {
+    let (scene, list) = (Scene::new(), ring());
+    fs::create_dir(scene.path("data")).unwrap();
+    fs::write(scene.path("data/rain.csv"), "1\n").unwrap();
+    fs::write(scene.path("unread.txt"), "1").unwrap();
+    let body = "read rain <data/rain.csv\necho $STORM >>log\nread line <log";
+    scene.script("model", &format!("{body}\nexec {}", scene.braked(&list, FREE)));
+    let command = |options: &str, storm| {
+        let mut command = run_command(&scene, &format!("{options} ./model"));
+        command.env("STORM", storm).env("SOME_TERMINAL", options);
+        command
+    };
+    interrupt(&scene, command("", "a"), libc::SIGKILL);
+    fs::write(scene.path("unread.txt"), "22").unwrap();
+    interrupt(&scene, command("--audit 0", "a"), libc::SIGKILL);
+    scene.release();
+
+    Run::start(&scene, command("", "b")).wait().says(2, &["variable STORM has changed", "--fresh"]);
+    fs::write(scene.path("data/rain.csv"), "2\n").unwrap();
+    Run::start(&scene, command("", "a")).wait().says(2, &["data/rain.csv has changed", "--resume"]);
+    let ended = Run::start(&scene, command("--resume", "a")).wait().right(&list);
+    assert!(ended.count("tasks_executed") <= list.tasks() - FREE);
+}

@@ -1,0 +1,160 @@
+//! An earlier run's results, which must outlast a run that fails, and must not pass for that run's.
+//!
+//! When a run starts they move to [`EARLIER_FOLDER`], and they are deleted only once the new ones are published.
+//! Files that the run may read stay in place meanwhile. Every step is a rename, and any step may be the last before
+//! a crash, so what is where is always read from the folder itself.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use ledgerline_files::{if_present, in_parallel};
+
+use crate::error::At;
+use crate::names::{FILE_LIST, check_piece_name, folders_of, sidecars};
+use crate::{EARLIER_FOLDER, Error, REPORT_FILE, Report, Result, TILES_FILE, sync};
+
+const LIST_HEADER: &str = "ledgerline files, format 1\n";
+
+/// The files that the last run published in `out`, apart from the report and the tiles.
+pub fn published_files(out: &Path) -> Result<Vec<String>> {
+    let path = out.join(FILE_LIST);
+    let files = match if_present(fs::read_to_string(&path)).at(&path)? {
+        Some(list) => list.strip_prefix(LIST_HEADER).map(|names| names.lines().map(String::from).collect()),
+        // `cp out/* elsewhere` leaves the list behind.
+        None => {
+            let checked = Report::read(out).into_iter().flat_map(|report| report.checksums.into_keys());
+            Some(checked.filter(|file| file != TILES_FILE).collect::<Vec<_>>())
+        }
+    };
+    files.filter(|files| files.iter().all(|file| check_piece_name(file).is_ok())).ok_or_else(|| {
+        Error::damaged(&path, "it should list an earlier run's files. Empty the folder, or choose another")
+    })
+}
+
+/// The text of a [`FILE_LIST`].
+pub(crate) fn file_list(files: &[impl AsRef<str>]) -> String {
+    files.iter().fold(LIST_HEADER.into(), |list, file| list + file.as_ref() + "\n")
+}
+
+/// The earlier results of one output folder.
+#[derive(Debug)]
+pub(crate) struct Earlier {
+    out: PathBuf,
+    pub aside: PathBuf,
+}
+
+impl Earlier {
+    pub fn of(out: &Path) -> Self {
+        Self { out: out.into(), aside: out.join(EARLIER_FOLDER) }
+    }
+
+    /// Moves away what marks the folder as a run's: the tiles, the report and the list of files.
+    pub fn set_aside(&self) -> Result<()> {
+        let files = published_files(&self.out)?;
+        let has = |name| self.out.join(name).exists();
+        if has(TILES_FILE) && has(REPORT_FILE) {
+            // The run that published these was killed before it could delete the older ones.
+            self.delete()?;
+        }
+        if !has(TILES_FILE) && !has(FILE_LIST) && files.is_empty() {
+            let failed = self.out.join(REPORT_FILE);
+            return if_present(fs::remove_file(&failed)).map(drop).at(&failed);
+        }
+        fs::create_dir_all(&self.aside).at(&self.aside)?;
+        // The mark of a complete run goes first, so that no crash leaves it beside half of that run's files.
+        for name in [TILES_FILE, REPORT_FILE, FILE_LIST] {
+            if_present(fs::rename(self.out.join(name), self.aside.join(name))).at(&self.out.join(name))?;
+        }
+        sync(&self.aside)?;
+        sync(&self.out)
+    }
+
+    /// Puts the files that `stays` accepts in their places in the output folder, and the others aside.
+    pub fn arrange(&self, stays: impl Fn(&str) -> bool + Sync) -> Result<()> {
+        let files = published_files(&self.aside)?;
+        in_parallel(&files, |file| {
+            let stays = stays(file);
+            if self.place(file, stays)? {
+                sidecars(file).try_for_each(|sidecar| self.place(&sidecar, stays).map(drop))?;
+            }
+            Ok(())
+        })?;
+        for folder in folders_of(&files).into_iter().rev() {
+            // This fails, rightly, for a folder that still has files.
+            let _ = fs::remove_dir(self.out.join(folder));
+        }
+        Ok(())
+    }
+
+    /// Moves a file, unless it is gone or the user has put another in its way. Says whether its sidecars should follow.
+    fn place(&self, name: &str, stays: bool) -> Result<bool> {
+        let (in_place, aside) = (self.out.join(name), self.aside.join(name));
+        let (from, to) = if stays { (aside, in_place) } else { (in_place, aside) };
+        let inode = |path: &Path| path.symlink_metadata().ok().map(|file| file.ino());
+        match (inode(&from), inode(&to)) {
+            (Some(_), None) => {
+                make_parent(&to).and_then(|()| if_present(fs::rename(&from, &to)).map(drop).at(&from))?
+            }
+            // A file that stays keeps its second name: dropping that would look like a change to an input.
+            (Some(one), Some(same)) if one == same && !stays => fs::remove_file(&from).at(&from)?,
+            (from, to) => return Ok(from.is_none_or(|from| Some(from) == to)),
+        }
+        Ok(true)
+    }
+
+    /// Gives the files that have stayed in place a second name, so that `verify` finds the earlier results whole.
+    pub fn link_stayers(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
+        for file in published_files(&self.aside)?.iter().filter(|file| stays(file)) {
+            // Not every file system has links, and the file is safe where it is.
+            let _ =
+                make_parent(&self.aside.join(file)).map(|()| fs::hard_link(self.out.join(file), self.aside.join(file)));
+        }
+        Ok(())
+    }
+
+    /// Undoes a publication that was cut short. The files that are still in `staging` were never published.
+    pub fn undo_publication(&self, staging: &Path) -> Result<()> {
+        let is_newer = staging.join(TILES_FILE).exists() || self.aside.join(FILE_LIST).exists();
+        if self.out.join(TILES_FILE).exists() || !self.out.join(FILE_LIST).exists() || !is_newer {
+            return Ok(());
+        }
+        let mut files = published_files(&self.out)?;
+        files.retain(|file| !staging.join(file).exists());
+        for name in files.iter().map(String::as_str).chain([REPORT_FILE, FILE_LIST]) {
+            if_present(fs::remove_file(self.out.join(name))).at(&self.out.join(name))?;
+        }
+        sync(&self.out)?;
+        self.arrange(|_| true)
+    }
+
+    pub fn delete(&self) -> Result<()> {
+        if_present(fs::remove_file(self.aside.join(TILES_FILE))).at(&self.aside)?;
+        let files = published_files(&self.aside).unwrap_or_default();
+        in_parallel(&files, |file| if_present(fs::remove_file(self.aside.join(file))).at(&self.aside))?;
+        if_present(fs::remove_dir_all(&self.aside)).map(drop).at(&self.aside)
+    }
+
+    /// The names, within the output folder, of those of `inputs` that lie in it. It refuses those that can't stay.
+    pub fn inputs_among(&self, inputs: &[impl AsRef<Path>]) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for input in inputs.iter().map(AsRef::as_ref).filter(|input| input.is_file()) {
+            // Either a link or the file that it leads to may be a result.
+            let link =
+                || Some(std::path::absolute(input).ok()?.parent()?.canonicalize().ok()?.join(input.file_name()?));
+            for path in [input.canonicalize().ok(), link()].into_iter().flatten() {
+                let Some(name) = path.strip_prefix(&self.out).ok().and_then(Path::to_str) else { continue };
+                if matches!(name, TILES_FILE | REPORT_FILE) || path.starts_with(&self.aside) {
+                    return Err(Error::Displaced(input.into()));
+                }
+                names.insert(name.into());
+            }
+        }
+        Ok(names)
+    }
+}
+
+fn make_parent(path: &Path) -> Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all).at(path)
+}
