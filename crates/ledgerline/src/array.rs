@@ -100,6 +100,15 @@ impl Flow {
         self.attempt(|flow| flow.export_npy_raw(array.raw, T::DESCR, file));
     }
 
+    /// Moves some of an array's tiles between nodes, so that each node has one compact patch with about its share of
+    /// `costs`. That has one cost for each tile, row by row, in any unit. Tiles in the same groups move with them.
+    ///
+    /// It moves few tiles, and none unless the busiest node gains 5%. The costs must be the same on every node, as
+    /// for [`Flow::place`].
+    pub fn balance<T: Pod>(&mut self, array: Array<T>, costs: &[f64]) {
+        self.attempt(|flow| flow.balance_raw(array.raw, costs));
+    }
+
     /// The untyped form of [`Flow::array_with`]. `recipe` is asked for the kernels of this node's own tiles.
     pub fn array_raw(
         &mut self,
@@ -110,7 +119,7 @@ impl Flow {
         recipe: Option<&dyn Fn(Block) -> Kernel>,
     ) -> Result<RawArray> {
         let refused = || format!("the array {name:?} is refused");
-        let groups = tiling.check().and_then(|()| placement.groups(tiling.grid(), self.nodes()));
+        let groups = tiling.check().and_then(|()| placement.groups(tiling.grid(), self.shares()));
         let (first, fingerprint) = (self.walk.tiles(), (name, tiling, recipe.is_some()).fold(0));
         for (index, group) in groups.with_context(refused)?.into_iter().enumerate() {
             let (block, cols) = (tiling.block(index), tiling.grid()[1]);

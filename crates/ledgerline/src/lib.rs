@@ -36,6 +36,7 @@ pub mod plan;
 pub mod raw;
 mod reduce;
 mod sequential;
+mod shares;
 mod spool;
 mod tiling;
 
@@ -53,6 +54,7 @@ pub use ledgerline_core::walk::Group;
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use sequential::{AUDIT_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
+pub use shares::Shares;
 pub use tiling::{Block, Tiling};
 
 /// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.

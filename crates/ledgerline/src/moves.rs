@@ -1,6 +1,16 @@
 //! Moving groups to other nodes in the course of a list.
 
-use crate::{Flow, Group};
+use anyhow::Context;
+use foldhash::HashSet;
+
+use crate::grid::Layout;
+use crate::patches::Tiles;
+use crate::placement::{check_count, total_cost};
+use crate::raw::{RawArray, TileId};
+use crate::{Flow, Group, Result, Shares, bad_input};
+
+/// Every move costs a transfer, so none is made unless the busiest node's time falls to this part of what it was.
+const WORTHWHILE: f64 = 0.95;
 
 impl Flow {
     /// Moves `group` to `node`, modulo the number of nodes: later tasks whose first output is in the group run there,
@@ -10,5 +20,172 @@ impl Flow {
     /// node, so work it out from values that [`Flow::read`] returned, and never from a clock.
     pub fn place(&mut self, group: impl Into<Group>, node: usize) {
         self.walk.place(Group::on(group.into().id(), node));
+    }
+
+    /// The untyped form of [`Flow::balance`].
+    pub fn balance_raw(&mut self, array: RawArray, costs: &[f64]) -> Result<()> {
+        let tile = |index: usize| Some(array.first.saturating_add(index as TileId));
+        self.balance_tiles(array.tiling.grid(), &|_| (1, 1), &tile, costs)
+    }
+
+    /// The untyped form of [`Grid::balance`](crate::grid::Grid::balance). `tile` gives each block's tile, if it has one.
+    pub fn balance_blocks_raw(
+        &mut self,
+        layout: Layout,
+        tile: &dyn Fn(usize) -> Option<TileId>,
+        costs: &[f64],
+    ) -> Result<()> {
+        self.balance_tiles(layout.counts().into(), &|index| layout.shape(index), tile, costs)
+    }
+
+    fn balance_tiles(
+        &mut self,
+        grid: [usize; 2],
+        shape: &dyn Fn(usize) -> (usize, usize),
+        tile: &dyn Fn(usize) -> Option<TileId>,
+        costs: &[f64],
+    ) -> Result<()> {
+        let refused = "the tiles can't be balanced";
+        check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(refused)?;
+        let homes = self.homes((0..costs.len()).map(tile)).context(refused)?;
+        let cost = |index: usize| homes[index].map_or(0.0, |_| costs[index]);
+        let (shares, now) = (self.shares(), |index: usize| homes[index].map(|(_, node)| node));
+        let next = Tiles { grid, cost: &cost, shape }.owners_near(&shares, &now);
+        if longest(&shares, costs, |index| now(index).and(Some(next[index])))
+            < WORTHWHILE * longest(&shares, costs, now)
+        {
+            let moves = homes.iter().zip(next).filter_map(|(home, to)| Some((home.filter(|home| home.1 != to)?.0, to)));
+            moves.for_each(|(group, to)| self.walk.place(shares.group(group, to)));
+        }
+        Ok(())
+    }
+
+    /// The group and home of each tile. No two may share a group.
+    fn homes(&self, tiles: impl Iterator<Item = Option<TileId>>) -> Result<Vec<Option<(u64, usize)>>> {
+        let mut seen = HashSet::default();
+        let mut home = |tile: TileId| {
+            let group = self.group_raw(tile)?.id();
+            if !seen.insert(group) {
+                return Err(bad_input(format!("two of them are in group {group}; give each a group of its own")));
+            }
+            Ok((group, self.walk.home(tile).into()))
+        };
+        tiles.map(|tile| tile.map(&mut home).transpose()).collect()
+    }
+}
+
+/// The time of the node that takes longest, if it works at a speed in proportion to its share.
+fn longest(shares: &Shares, costs: &[f64], node: impl Fn(usize) -> Option<usize>) -> f64 {
+    let mut times = vec![0.0; shares.nodes()];
+    for (node, cost) in costs.iter().enumerate().filter_map(|(index, cost)| Some((node(index)?, cost))) {
+        times[node] += cost / shares.of_node(node);
+    }
+    times.into_iter().fold(0.0, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_core::control;
+    use ledgerline_core::walk::{Batch, Walk};
+
+    use super::*;
+    use crate::grid::Grid;
+    use crate::sequential::Sequential;
+    use crate::{Array, Placement, Tiling};
+
+    const SIDE: usize = 48;
+
+    /// A flow that only watches a run with these shares, and an array of 48 by 48 tiles.
+    fn watch(shares: &[f64], placement: &Placement) -> (Flow, Array<u8>) {
+        let layout = control::Layout::weighted(shares);
+        let walk = Walk::skipping_nothing(layout.nodes()).in_layout(&layout);
+        let mut flow = Flow::with(walk, 0, layout.nodes(), Box::new(Sequential::without_kernels()));
+        let array = flow.array("a", Tiling::matrix([SIDE; 2], [1; 2]), placement);
+        (flow, array)
+    }
+
+    fn homes(flow: &Flow) -> Vec<usize> {
+        (0..SIDE * SIDE).map(|tile| flow.walk.home(tile as TileId).into()).collect()
+    }
+
+    /// A wet disc, which costs ten times as much as dry land, and crosses the array as `time` goes from 0 to 1.
+    fn costs(time: f64) -> Vec<f64> {
+        let cost = |(i, j): (f64, f64)| if (i - 10.0 - 20.0 * time).hypot(j - 48.0 * time) < 12.0 { 10.0 } else { 1.0 };
+        (0..SIDE * SIDE).map(|tile| cost(((tile / SIDE) as f64, (tile % SIDE) as f64))).collect()
+    }
+
+    fn differences(a: &[usize], b: &[usize]) -> usize {
+        a.iter().zip(b).filter(|(a, b)| a != b).count()
+    }
+
+    fn rim(homes: &[usize]) -> usize {
+        differences(homes, &homes[SIDE..]) + homes.chunks(SIDE).map(|row| differences(row, &row[1..])).sum::<usize>()
+    }
+
+    #[test]
+    fn a_moving_load_stays_even_and_compact_with_fewer_moves_than_fresh_cuts() {
+        for shares in [&[1.0; 16][..], &[1.0; 7], &[1.0, 0.33, 1.0, 1.0, 0.6, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0]] {
+            let (mut flow, array) = watch(shares, &Placement::blocks());
+            let (mut moves, mut fresh_moves, mut fresh) = (0, 0, homes(&flow));
+            for costs in (0..=100).map(|step| costs(f64::from(step) / 100.0)) {
+                let (before, shares) = (homes(&flow), flow.shares());
+                flow.balance(array, &costs);
+                let after = homes(&flow);
+                let cut = Tiles { grid: [SIDE; 2], cost: &|tile| costs[tile], shape: &|_| (1, 1) }.owners(&shares);
+                let ratio = longest(&shares, &costs, |tile| Some(after[tile])) / costs.iter().sum::<f64>();
+                assert!(ratio < 1.15, "the busiest node has {ratio} times its share");
+                assert!(rim(&after) * 4 <= rim(&cut) * 5, "{} edges are cut, and not {}", rim(&after), rim(&cut));
+                (moves, fresh_moves) = (moves + differences(&before, &after), fresh_moves + differences(&fresh, &cut));
+                fresh = cut;
+            }
+            println!("{} nodes: {moves} moves, and {fresh_moves} with fresh cuts", shares.len());
+            assert!(moves > 0 && 4 * moves < 3 * fresh_moves);
+        }
+    }
+
+    #[test]
+    fn an_even_load_and_no_load_move_nothing() {
+        let (mut flow, array) = watch(&[1.0; 6], &Placement::block_cyclic(1));
+        let before = flow.walk.end(&mut Batch::<()>::default());
+        [1.0, 0.0].into_iter().for_each(|cost| flow.balance(array, &[cost; SIDE * SIDE]));
+        flow.check().unwrap();
+        assert_eq!(flow.walk.end(&mut Batch::<()>::default()), before);
+    }
+
+    #[test]
+    fn a_move_changes_the_walks_hash_and_later_tiles_but_not_the_lists_hash_or_any_owner() {
+        let (mut flow, array) = watch(&[1.0; 4], &Placement::by_hand(|_, j| j as u64));
+        let before = flow.walk.end(&mut Batch::<()>::default()).unwrap();
+        flow.place(1, 7);
+        let after = flow.walk.end(&mut Batch::<()>::default()).unwrap();
+        assert!(after.list_hash == before.list_hash && after.walk_hash != before.walk_hash);
+        let (moved, late) = (array.at(5, 1), flow.tile::<u8>("late", 1, 1));
+        assert_eq!([flow.walk.owner(moved.id()), flow.walk.home(moved.id()), flow.walk.owner(late.id())], [1, 3, 3]);
+        flow.task("both", (moved.update(), array.at(0, 2).write()), |_| ());
+        assert_eq!([flow.walk.owner(moved.id()), flow.walk.owner(2), flow.walk.home(2)], [3, 3, 2]);
+    }
+
+    #[test]
+    fn a_grid_balances_the_blocks_that_it_has() {
+        let (mut flow, _) = watch(&[1.0; 2], &Placement::blocks());
+        let layout = Layout::new(8, 64).block(8, 8);
+        let mut grid = Grid::<f32>::empty(&mut flow, "g", layout);
+        layout.blocks().take(4).for_each(|block| grid.add(&mut flow, block, Group::on(block.index as u64, 0), |_| ()));
+        grid.balance(&mut flow, &[1.0; 8]);
+        let tiles = layout.blocks().filter_map(|block| grid.tile(&block));
+        assert_eq!(tiles.map(|(tile, _)| flow.walk.home(tile.id())).collect::<Vec<_>>(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn bad_costs_and_shared_groups_are_refused() {
+        for (placement, costs, why) in [
+            (Placement::blocks(), vec![1.0], "1 costs for 2304 tiles"),
+            (Placement::blocks(), vec![-1.0; SIDE * SIDE], "cost 0"),
+            (Placement::by_hand(|i, _| i as u64), vec![1.0; SIDE * SIDE], "a group of its own"),
+        ] {
+            let (mut flow, array) = watch(&[1.0], &placement);
+            flow.balance(array, &costs);
+            assert!(flow.check().unwrap_err().to_string().contains(why));
+        }
     }
 }

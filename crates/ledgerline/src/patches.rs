@@ -2,34 +2,61 @@
 //!
 //! The tiles are halved again and again, each time along the shorter cut. Nodes with neighbouring numbers share a
 //! machine, and they come from the same half, so a machine's patches are compact together too.
+//!
+//! To balance anew, the same halving is done with the present owners in mind: each cut keeps its direction unless the
+//! other is much shorter, and moves no further than it must.
 
 use std::ops::Range;
+
+use crate::Shares;
 
 /// Halves start at multiples of this many nodes where they can, and so seldom in the middle of a machine.
 const NODES_A_MACHINE: usize = 8;
 
-/// The node of each tile, row by row. Every node gets the same total `cost`, give or take one tile's. `shape` gives a
-/// tile's height and width.
-pub(crate) fn owners(
-    grid: [usize; 2],
-    nodes: usize,
-    cost: &dyn Fn(usize) -> f64,
-    shape: &dyn Fn(usize) -> (usize, usize),
-) -> Vec<usize> {
-    let [rows, cols] = grid;
-    let by_rows = Vec::from_iter(0..rows * cols);
-    let by_cols = (0..cols).flat_map(|j| (0..rows).map(move |i| i * cols + j)).collect();
-    let total = by_rows.iter().map(|&tile| cost(tile)).sum();
-    let mut cutter = Cutter { grid, nodes, cost, shape, total, owners: vec![0; rows * cols] };
-    cutter.share([by_rows, by_cols], 0..nodes, 0.0);
-    cutter.owners
+/// A cut stays where it is while it is off by less than this part of the smallest share.
+const SLACK: f64 = 0.02;
+/// A cut that moves all of its tiles counts as this many times longer, and one that moves fewer in proportion.
+const MOVE_PENALTY: f64 = 2.0;
+
+/// Tiles to share out, numbered row by row.
+#[derive(Clone, Copy)]
+pub(crate) struct Tiles<'a> {
+    /// How many there are down and across.
+    pub grid: [usize; 2],
+    pub cost: &'a dyn Fn(usize) -> f64,
+    /// A tile's height and width.
+    pub shape: &'a dyn Fn(usize) -> (usize, usize),
+}
+
+impl Tiles<'_> {
+    /// The node of each tile. Every node gets its share of the cost, give or take one tile's.
+    pub fn owners(self, shares: &Shares) -> Vec<usize> {
+        self.cut(shares, &|_| None, 0.0)
+    }
+
+    /// Like [`Tiles::owners`], leaving many tiles with the node that has them `now`.
+    pub fn owners_near(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>) -> Vec<usize> {
+        let smallest = (0..shares.nodes()).map(|node| shares.of_node(node)).fold(1.0, f64::min);
+        self.cut(shares, now, SLACK * smallest)
+    }
+
+    fn cut(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>, slack: f64) -> Vec<usize> {
+        let [rows, cols] = self.grid;
+        let by_rows = Vec::from_iter(0..rows * cols);
+        let by_cols = (0..cols).flat_map(|j| (0..rows).map(move |i| i * cols + j)).collect();
+        let total = by_rows.iter().map(|&tile| (self.cost)(tile)).sum();
+        let mut cutter = Cutter { tiles: self, shares, now, slack, total, owners: vec![0; rows * cols] };
+        cutter.share([by_rows, by_cols], 0..shares.nodes(), 0.0);
+        cutter.owners
+    }
 }
 
 struct Cutter<'a> {
-    grid: [usize; 2],
-    nodes: usize,
-    cost: &'a dyn Fn(usize) -> f64,
-    shape: &'a dyn Fn(usize) -> (usize, usize),
+    tiles: Tiles<'a>,
+    shares: &'a Shares,
+    now: &'a dyn Fn(usize) -> Option<usize>,
+    /// How far off a cut may be, as a part of the total cost.
+    slack: f64,
     total: f64,
     /// For each tile, the first of the nodes that it may still go to.
     owners: Vec<usize>,
@@ -43,28 +70,37 @@ impl Cutter<'_> {
         }
         let step = (nodes.len().next_power_of_two() / 2).min(NODES_A_MACHINE);
         let middle = nodes.start + (nodes.len() + step) / (2 * step) * step;
-        let cuts = orders.each_ref().map(|order| order.split_at(self.count_before(middle, order, before)));
+        let cuts = orders.each_ref().map(|order| {
+            let due = |off: f64| self.count_within(self.shares.before(middle) + off, order, before);
+            order.split_at(self.count_on(order, 0..middle).clamp(due(-self.slack), due(self.slack)))
+        });
         let mut try_cut = |cut: (&[usize], &[usize])| {
             self.assign(cut, nodes.start, middle);
-            self.length(cut.0, middle)
+            let moved = self.count_on(cut.0, middle..nodes.end) + self.count_on(cut.1, nodes.start..middle);
+            self.length(cut.0, middle) as f64 * (1.0 + MOVE_PENALTY * moved as f64 / orders[0].len() as f64)
         };
         let shorter = cuts[usize::from(try_cut(cuts[1]) < try_cut(cuts[0]))];
         self.assign(shorter, nodes.start, middle);
-        let between = before + shorter.0.iter().map(|&tile| (self.cost)(tile)).sum::<f64>();
+        let between = before + shorter.0.iter().map(|&tile| (self.tiles.cost)(tile)).sum::<f64>();
         let [(a, b), (c, d)] = orders.map(|order| order.into_iter().partition(|&tile| self.owners[tile] < middle));
         self.share([a, c], nodes.start..middle, before);
         self.share([b, d], middle..nodes.end, between);
     }
 
-    /// How many of `order` go to the nodes before `node`. Each cut is measured from the very start, so that rounding
+    /// How many of `order` lie within the first `part` of the total cost. Each cut is measured from the very start, so that rounding
     /// errors don't add up.
-    fn count_before(&self, node: usize, order: &[usize], mut passed: f64) -> usize {
+    fn count_within(&self, part: f64, order: &[usize], mut passed: f64) -> usize {
         let fits = |tile: &&usize| {
-            let cost = (self.cost)(**tile);
+            let cost = (self.tiles.cost)(**tile);
             passed += cost;
-            (passed - cost / 2.0) / self.total <= node as f64 / self.nodes as f64
+            (passed - cost / 2.0) / self.total <= part
         };
         order.iter().take_while(fits).count()
+    }
+
+    /// How many of `tiles` are on `nodes` now.
+    fn count_on(&self, tiles: &[usize], nodes: Range<usize>) -> usize {
+        tiles.iter().filter_map(|&tile| (self.now)(tile)).filter(|node| nodes.contains(node)).count()
     }
 
     fn assign(&mut self, (first, second): (&[usize], &[usize]), start: usize, middle: usize) {
@@ -74,7 +110,7 @@ impl Cutter<'_> {
 
     /// The length of the rim between `first` and the tiles of `middle`.
     fn length(&self, first: &[usize], middle: usize) -> usize {
-        let sides = first.iter().flat_map(|&tile| later_sides(self.grid, tile, (self.shape)(tile)));
+        let sides = first.iter().flat_map(|&tile| later_sides(self.tiles.grid, tile, (self.tiles.shape)(tile)));
         sides.filter(|&(neighbour, _)| self.owners[neighbour] == middle).map(|(_, length)| length).sum()
     }
 }
@@ -107,6 +143,16 @@ mod tests {
                 let share = (down * across) as f64 / nodes as f64;
                 assert!(loads.iter().all(|&load| (f64::from(load) - share).abs() < 1.0), "{loads:?}");
             }
+        }
+    }
+
+    #[test]
+    fn uneven_shares_are_met_too() {
+        let shares = Shares::of(&[1.0, 0.3, 1.0, 1.0, 0.55, 1.0, 0.05]);
+        let owners = layout(30, 20).patches(shares.clone());
+        for node in 0..7 {
+            let tiles = owners.iter().filter(|&&owner| owner == node).count();
+            assert!((tiles as f64 - 600.0 * shares.of_node(node)).abs() < 1.0, "node {node} has {tiles}");
         }
     }
 

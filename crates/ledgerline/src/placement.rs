@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::{Arg, Group, Result, bad_input, patches};
+use crate::patches::Tiles;
+use crate::{Arg, Group, Result, Shares, bad_input};
 
 /// How an array's tiles are spread over the nodes. It changes speed and never results.
 ///
-/// Arrays with the same number of tiles each way and equal placements put matching tiles in one group, so one task
-/// may write both.
+/// Arrays with the same number of tiles each way and equal placements put matching tiles in one group, so a task that
+/// writes both needs no transfer.
 #[derive(Clone)]
 pub struct Placement(Rule);
 
@@ -48,14 +49,16 @@ impl Placement {
         Self(Rule::Listed(groups.into_iter().collect()))
     }
 
-    /// The group of each tile of a `grid` of tiles, row by row. Only the groups' nodes depend on `nodes`.
-    pub fn groups(&self, grid: [usize; 2], nodes: usize) -> Result<Vec<Group>> {
+    /// The group of each tile of a `grid` of tiles, row by row. Only the groups' nodes depend on `shares`, which
+    /// is [`Flow::shares`](crate::Flow::shares) or a number of nodes.
+    pub fn groups(&self, grid: [usize; 2], shares: impl Into<Shares>) -> Result<Vec<Group>> {
+        let mut shares = shares.into();
         if grid.contains(&0) {
             return Ok(Vec::new());
         }
         let places = (0..grid[0]).flat_map(|i| (0..grid[1]).map(move |j| (i, j)));
         // Tiles count as square, since arrays with tiles of any shape must match.
-        let patches = |cost: &dyn Fn(usize) -> f64| patches::owners(grid, nodes, cost, &|_| (1, 1));
+        let patches = |cost: &dyn Fn(usize) -> f64| Tiles { grid, cost, shape: &|_| (1, 1) }.owners(&shares);
         let (kind, owners) = match &self.0 {
             Rule::ByHand(group) => return Ok(places.map(|(i, j)| group(i, j)).collect()),
             Rule::Listed(groups) => return check_count(groups.len(), "groups", grid).map(|()| groups.to_vec()),
@@ -67,28 +70,35 @@ impl Placement {
             }
             Rule::BlockCyclic(0) => return Err(bad_input("a block-cyclic placement needs a side of at least 1 tile")),
             &Rule::BlockCyclic(side) => {
-                let [down, across] = node_grid(grid.map(|tiles| tiles.div_ceil(side)), nodes);
+                // The deal takes no notice of uneven shares, which leaves them to the walk.
+                shares = shares.nodes().into();
+                let [down, across] = node_grid(grid.map(|tiles| tiles.div_ceil(side)), shares.nodes());
                 let owners = places.map(|(i, j)| i / side % down * across + j / side % across);
                 (("block-cyclic", side).fold(0), owners.collect())
             }
         };
         let family = grid.fold(kind);
-        Ok(owners.into_iter().enumerate().map(|(tile, node)| Group::on(tile.fold(family), node)).collect())
+        Ok(owners.into_iter().enumerate().map(|(tile, node)| shares.group(tile.fold(family), node)).collect())
     }
 }
 
-fn check_count(count: usize, what: &str, [rows, cols]: [usize; 2]) -> Result<()> {
+pub(crate) fn check_count(count: usize, what: &str, [rows, cols]: [usize; 2]) -> Result<()> {
     if count == rows * cols {
         return Ok(());
     }
     Err(bad_input(format!("the placement has {count} {what} for {} tiles; give one each", rows * cols)))
 }
 
-fn check_costs(costs: &[f64]) -> Result<()> {
+/// Checks each cost, and returns their total.
+pub(crate) fn total_cost(costs: &[f64]) -> Result<f64> {
     if let Some(tile) = costs.iter().position(|cost| !(cost.is_finite() && *cost >= 0.0)) {
         return Err(bad_input(format!("cost {tile} of the placement is {}; costs are 0 or more", costs[tile])));
     }
-    let total: f64 = costs.iter().sum();
+    Ok(costs.iter().sum())
+}
+
+fn check_costs(costs: &[f64]) -> Result<()> {
+    let total = total_cost(costs)?;
     if total > 0.0 && total.is_finite() {
         return Ok(());
     }

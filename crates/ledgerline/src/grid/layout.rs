@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::{Group, Placement, Result, patches};
+use crate::patches::Tiles;
+use crate::{Group, Placement, Result, Shares};
 
 /// The directions of a block's eight neighbours, in rows and columns. Direction `7 - d` is opposite to `d`.
 pub(super) const DIRECTIONS: [(isize, isize); 8] =
@@ -68,18 +69,20 @@ impl Layout {
     }
 
     /// Each block's group under a placement.
-    pub fn groups(&self, placement: &Placement, nodes: usize) -> Result<Vec<Group>> {
-        placement.groups(self.counts().into(), nodes)
+    pub fn groups(&self, placement: &Placement, shares: impl Into<Shares>) -> Result<Vec<Group>> {
+        placement.groups(self.counts().into(), shares)
     }
 
-    /// Each block's node, for [`Group::on`]. Unlike [`Placement::blocks`], this allows for the blocks' shape, so it cuts
+    /// Each block's node, for [`Shares::group`]. Unlike [`Placement::blocks`], this allows for the blocks' shape, so it cuts
     /// less rim where they are not square.
-    pub fn patches(&self, nodes: usize) -> Vec<usize> {
-        let shape = |index: usize| {
-            let block = self.nth(index);
-            (block.rows, block.cols)
-        };
-        patches::owners(self.counts().into(), nodes, &|_| 1.0, &shape)
+    pub fn patches(&self, shares: impl Into<Shares>) -> Vec<usize> {
+        Tiles { grid: self.counts().into(), cost: &|_| 1.0, shape: &|index| self.shape(index) }.owners(&shares.into())
+    }
+
+    /// The height and width of the block with this number.
+    pub(crate) fn shape(&self, index: usize) -> (usize, usize) {
+        let block = self.nth(index);
+        (block.rows, block.cols)
     }
 
     /// What is wrong with it, if anything.

@@ -70,7 +70,7 @@ impl<T: Pod> Grid<T> {
         let mut grid = Self::empty(flow, name, layout);
         // A layout that is refused leaves an empty one in its place.
         let layout = grid.layout;
-        let groups = layout.groups(&Placement::blocks(), flow.nodes()).expect("this placement suits every grid");
+        let groups = layout.groups(&Placement::blocks(), flow.shares()).expect("this placement suits every grid");
         for (block, group) in layout.blocks().zip(groups) {
             let (value, halo) = (value.clone(), block.halo as isize);
             grid.add(flow, block, group, move |cells: &mut [T]| {
@@ -147,9 +147,17 @@ impl<T: Pod> Grid<T> {
         self.places[block.index].map(|place| (self.members[place].tile, self.members[place].group))
     }
 
+    /// Moves blocks between nodes to even out `costs`, which has one for each block of the layout. Blocks that have not
+    /// been added are left out. See [`Flow::balance`].
+    pub fn balance(&self, flow: &mut Flow, costs: &[f64]) {
+        let tile = |index: usize| self.places[index].map(|place| self.members[place].tile.id());
+        flow.attempt(|flow| flow.balance_blocks_raw(self.layout, &tile, costs));
+    }
+
     /// Adds one task for each block. `kernel` gets `arg`, the block, its tile with the halo as the neighbours were
     /// before this sweep, and slices for whatever else `with(block)` declares. With a halo of n cells, it can take n
-    /// steps of a stencil that reaches one.
+    /// steps of a stencil that reaches one. Outputs in `with` should be in the block's group: the task runs at the home of
+    /// the first.
     #[inline]
     pub fn sweep<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
         &mut self,

@@ -1,0 +1,53 @@
+//! How much of the work each node should get.
+
+use crate::{Flow, Group};
+
+/// A share of the work for each node. A number of nodes converts to equal shares.
+#[derive(Clone, Debug)]
+pub struct Shares {
+    /// For each node, the sum of the shares before it. The total comes last.
+    before: Vec<f64>,
+    is_equal: bool,
+}
+
+impl From<usize> for Shares {
+    fn from(nodes: usize) -> Self {
+        Self::of(&vec![1.0; nodes.max(1)])
+    }
+}
+
+impl Shares {
+    pub(crate) fn of(shares: &[f64]) -> Self {
+        let mut before = vec![0.0];
+        shares.iter().for_each(|share| before.push(before[before.len() - 1] + share));
+        Self { before, is_equal: shares.iter().all(|share| *share == shares[0]) }
+    }
+
+    /// How many nodes there are.
+    pub fn nodes(&self) -> usize {
+        self.before.len() - 1
+    }
+
+    /// A node's part of all the work, from 0 to 1.
+    pub fn of_node(&self, node: usize) -> f64 {
+        self.before(node + 1) - self.before(node)
+    }
+
+    /// Group `id` on a `node` that was chosen by these shares.
+    pub fn group(&self, id: u64, node: usize) -> Group {
+        if self.is_equal { Group::on(id, node) } else { Group::exactly_on(id, node) }
+    }
+
+    /// The part of all the work that goes to the nodes before `node`.
+    pub(crate) fn before(&self, node: usize) -> f64 {
+        self.before[node] / self.before[self.nodes()]
+    }
+}
+
+impl Flow {
+    /// The nodes' shares of the work. They are equal, unless some machines have turned out slow. Use them for
+    /// placement only: the list must not depend on them.
+    pub fn shares(&self) -> Shares {
+        Shares::of(&self.walk.layout().shares())
+    }
+}
