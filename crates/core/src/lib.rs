@@ -6,7 +6,6 @@ pub mod buffer;
 pub mod control;
 pub mod engine;
 pub mod job;
-pub mod link;
 pub mod manifest;
 pub mod names;
 mod pool;

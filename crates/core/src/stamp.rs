@@ -1,6 +1,7 @@
 //! Stamps: 64-bit hashes of which versions went into a version, all the way back.
 
 use crate::TileId;
+use crate::walk::absorb;
 
 /// The increment of SplitMix64.
 pub const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
@@ -27,4 +28,12 @@ pub fn outputs(task: u64, before: impl IntoIterator<Item = u64>) -> impl FnMut()
         stamp = scramble(stamp);
         stamp
     }
+}
+
+/// Folds bytes into `hash`, a word at a time.
+#[inline(always)]
+pub fn fold_bytes(hash: u64, bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks::<8>();
+    let last = rest.iter().fold(rest.len() as u64, |word, &byte| word << 8 | u64::from(byte));
+    absorb(words.iter().fold(hash, |hash, word| absorb(hash, u64::from_le_bytes(*word))), last)
 }

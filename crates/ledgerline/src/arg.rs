@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+pub use ledgerline_core::stamp::fold_bytes;
 use ledgerline_core::walk::absorb;
 
 /// A value that can be hashed the same way on every node. Floats count by their bits.
@@ -62,14 +63,6 @@ impl Arg for str {
     fn fold(&self, hash: u64) -> u64 {
         fold_bytes(hash, self.as_bytes())
     }
-}
-
-/// Folds bytes into `hash`, a word at a time.
-#[inline(always)]
-pub fn fold_bytes(hash: u64, bytes: &[u8]) -> u64 {
-    let (words, rest) = bytes.as_chunks::<8>();
-    let last = rest.iter().fold(rest.len() as u64, |word, &byte| word << 8 | u64::from(byte));
-    absorb(words.iter().fold(hash, |hash, word| absorb(hash, u64::from_le_bytes(*word))), last)
 }
 
 macro_rules! tuples {

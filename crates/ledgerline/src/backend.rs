@@ -2,6 +2,7 @@
 
 use ledgerline_core::TileId;
 use ledgerline_core::walk::{Group, Step, Walk};
+pub use ledgerline_node_io::WaitWrapper;
 
 use crate::exports::Exports;
 use crate::kernel::Kernel;
@@ -17,9 +18,6 @@ pub struct Shape {
     /// A hash of its name, and of whatever its first value depends on.
     pub fingerprint: u64,
 }
-
-/// Calls the function that it is given, in which the program's thread sleeps or runs kernels.
-pub type WaitWrapper = fn(&mut (dyn FnMut() + Send));
 
 /// One way to carry out a list. Each method moves `walk` past its call.
 pub(crate) trait Backend: Send {

@@ -7,10 +7,10 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_store::MemFs;
 
+use crate::conditions::SILENCE;
 use crate::dice::Micros;
+use crate::driver::{Driver, Input};
 use crate::faults::Moment;
-use crate::node::{Input, Node};
-use crate::plan::SILENCE;
 use crate::world::{Event, Pid, World};
 
 /// A node's disk.
@@ -39,8 +39,8 @@ pub struct Machine {
     /// Until when it is off, or can't reach the leader.
     pub away_until: Micros,
     /// Until when orders to it, and reports from it, are held up without a break.
-    pub lagging_until: Micros,
-    pub muffled_until: Micros,
+    pub orders_held_until: Micros,
+    pub reports_held_until: Micros,
     pub full_until: Micros,
     pub draining: bool,
     pub last_up: Micros,
@@ -64,7 +64,7 @@ impl World {
         coordinator::Machine {
             id: index as u64,
             name: format!("m{index}"),
-            share: u32::from(index < self.plan.machines),
+            share: u32::from(index < self.conditions.machines),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.sticky.clone())).collect(),
@@ -100,7 +100,7 @@ impl World {
     }
 
     fn pass_on(&mut self, machine: usize, pid: Pid, order: Order) {
-        let delay = self.dice.delay(self.plan.control);
+        let delay = self.dice.delay(self.conditions.control);
         if let Some(child) = self.machines[machine].children.get_mut(&pid) {
             self.clock.in_order(&mut child.last_order, delay, Event::Node(pid, Input::Order(order)));
         }
@@ -120,7 +120,7 @@ impl World {
         fs.set_full(machine.full_until > self.clock.now);
         self.net.homes.push(index);
         self.nodes.push(None);
-        match Node::new(self, pid, index, instance, fs, borrowed_workers) {
+        match Driver::new(self, pid, index, instance, fs, borrowed_workers) {
             Ok(node) => self.nodes[pid] = Some(Box::new(node)),
             Err(error) => self.violation(format!("a disk can't be opened: {error}")),
         }
@@ -138,7 +138,7 @@ impl World {
     pub fn kill(&mut self, machine: usize, pid: Pid) {
         if let Some(instance) = self.remove_process(machine, pid) {
             for conn in self.net.open(Some(pid)) {
-                if self.dice.one_in(2) { self.close(conn, pid) } else { self.reset(conn, 4 * self.plan.network) }
+                if self.dice.one_in(2) { self.close(conn, pid) } else { self.reset(conn, 4 * self.conditions.network) }
             }
             let exit = coordinator::Event::Exited { instance, signalled: true, how: "killed".into(), crash: None };
             self.tell_leader(machine, exit);

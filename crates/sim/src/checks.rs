@@ -1,24 +1,25 @@
-//! The judges. They know the sequential run, and can look at every disk.
+//! The checks. They know the sequential run, and can look at every disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_coordinator::{Cause, Outcome, Record};
+use ledgerline_core::control::Counters;
 use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Digest, Name, NodeId, Position, Rules, SaveId};
 use ledgerline_store::{Caller, MemFs, Store};
 
 use crate::agent::Folder;
+use crate::conditions::AMPLE;
 use crate::dice::Micros;
 use crate::faults::Moment;
-use crate::plan::AMPLE;
 use crate::program::{Program, Step};
 use crate::world::{Pid, World};
 
-/// What the judges remember.
+/// What the checks remember.
 #[derive(Default)]
-pub struct Ledger {
+pub struct History {
     pub faults: u32,
     /// For each node, the last time at which a fault destroyed part of one of its folders.
     harmed: BTreeMap<NodeId, Micros>,
@@ -26,7 +27,7 @@ pub struct Ledger {
     pub registry_lied: bool,
     /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
     /// had to do without.
-    pub amnesia: Option<BTreeSet<NodeId>>,
+    pub unseen_without_record: Option<BTreeSet<NodeId>>,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
@@ -43,7 +44,7 @@ pub struct Ledger {
     copies: BTreeMap<(u64, u64, NodeId), Vec<NodeId>>,
 }
 
-impl Ledger {
+impl History {
     pub fn harm(&mut self, node: NodeId, until: Micros) {
         let latest = self.harmed.entry(node).or_default();
         *latest = until.max(*latest);
@@ -71,7 +72,9 @@ impl Ledger {
     /// The fewest tasks that the run may go on from. A registry that has lost its true record must still find what it
     /// once called saved, unless an owner and all its backups have failed together.
     fn floor(&self) -> u64 {
-        let Some(unseen) = &self.amnesia else { return self.last_committed.map_or(0, |(_, tasks)| tasks) };
+        let Some(unseen) = &self.unseen_without_record else {
+            return self.last_committed.map_or(0, |(_, tasks)| tasks);
+        };
         let mut saved = self.manifests.values().filter(|manifest| self.stands_for_confirmed(manifest.save));
         if saved.any(|manifest| self.is_struck(manifest, unseen)) { 0 } else { self.confirmed }
     }
@@ -83,7 +86,7 @@ impl Ledger {
     }
 }
 
-fn includes(cut: &Cut, position: Position) -> bool {
+pub fn includes(cut: &Cut, position: Position) -> bool {
     position <= cut.walked && cut.pending.binary_search(&position).is_err()
 }
 
@@ -188,13 +191,39 @@ impl World {
         }
     }
 
+    /// `held` is the size of a node's buffers that are really alive.
+    pub fn check_bounds(&mut self, held: u64, counters: &Counters, receive_bound: u64) {
+        let (peak, asked, bound) =
+            (counters.peak_memory_bytes, counters.peak_receive_bytes, self.conditions.engine.memory);
+        if peak > bound || held > peak {
+            self.violation(format!("{held} bytes are in memory, with a peak of {peak} and a bound of {bound}"));
+        }
+        if asked > receive_bound {
+            self.violation(format!("{asked} bytes were asked for, with a bound of {receive_bound}"));
+        }
+    }
+
+    /// An owner has tried to seal its part of a save on its own disk.
+    pub fn filed(&mut self, disk: &Store, owner: NodeId, save: SaveId) {
+        let manifest = disk.manifest(owner, save);
+        self.history.manifests.extend(manifest.map(|manifest| ((save.epoch, save.number, owner), manifest)));
+        self.check_room(disk, owner);
+    }
+
+    /// Only a verdict that a fault holds up may leave a third save on a disk.
+    pub fn check_room(&mut self, disk: &Store, owner: NodeId) {
+        if self.history.faults == 0 && disk.acks().iter().filter(|ack| ack.node == owner).count() > 2 {
+            self.violation(format!("a disk holds three saves of node {owner}"));
+        }
+    }
+
     pub fn announced(&mut self, epoch: u64, number: u64) {
-        if self.ledger.announced.insert((epoch, number), self.clock.now).is_some() {
+        if self.history.announced.insert((epoch, number), self.clock.now).is_some() {
             self.violation(format!("save number {number} is used twice"));
         }
         // The floor under a lost record is what the product has called saved, so it must not be slow to say that.
-        let committed = self.ledger.last_committed.map_or(0, |(_, tasks)| tasks);
-        if self.ledger.faults == 0 && self.ledger.confirmed < committed {
+        let committed = self.history.last_committed.map_or(0, |(_, tasks)| tasks);
+        if self.history.faults == 0 && self.history.confirmed < committed {
             self.violation(format!("save {number} begins before the last one's {committed} tasks are called saved"));
         }
         self.moment(Moment::Announce);
@@ -214,20 +243,20 @@ impl World {
         if record.tasks_saved() > before {
             self.check_confirmation(record);
         }
-        self.ledger.confirmed = self.ledger.confirmed.max(record.tasks_saved());
+        self.history.confirmed = self.history.confirmed.max(record.tasks_saved());
         let Some(save) = record.save().filter(|_| new_save) else { return };
         if committed {
-            let tasks = self.ledger.tasks_of(save);
+            let tasks = self.history.tasks_of(save);
             self.check_nothing_redone(tasks);
-            (self.ledger.last_committed, self.ledger.amnesia) = (Some((save, tasks)), None);
-            self.ledger.destroyed_at_last_search = false;
+            (self.history.last_committed, self.history.unseen_without_record) = (Some((save, tasks)), None);
+            self.history.destroyed_at_last_search = false;
         }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
-        let sealed = |node| self.ledger.manifests.get(&(save.epoch, save.number, node)).cloned();
+        let sealed = |node| self.history.manifests.get(&(save.epoch, save.number, node)).cloned();
         let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
             return self.violation(format!("save {} committed before every node had sealed it", save.number));
         };
-        let verdict = check_save(&self.program, &manifests, self.plan.engine.read_fanout);
+        let verdict = check_save(&self.program, &manifests, self.conditions.engine.read_fanout);
         let verdict =
             verdict.and_then(|()| if committed { self.check_copies(record, save, Record::holders) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
@@ -237,11 +266,11 @@ impl World {
     /// made, under the record before.
     fn check_confirmation(&mut self, record: &Record) {
         let last = self.registry.records.last().cloned().unwrap_or_default();
-        let Some(save) = last.save().filter(|&save| self.ledger.tasks_of(save) == record.tasks_saved()) else {
+        let Some(save) = last.save().filter(|&save| self.history.tasks_of(save) == record.tasks_saved()) else {
             return self.violation(format!("no save has the {} tasks that are called saved", record.tasks_saved()));
         };
         for owner in 0..self.program.nodes {
-            self.ledger.copies.insert((save.epoch, save.number, owner), [&[owner], last.backups(owner)].concat());
+            self.history.copies.insert((save.epoch, save.number, owner), [&[owner], last.backups(owner)].concat());
         }
         let verdict = self.check_copies(&last, save, Record::backups);
         verdict.unwrap_or_else(|what| self.violation(format!("save {} is called saved, and {what}", save.number)));
@@ -249,31 +278,31 @@ impl World {
 
     /// A node is started from this save.
     pub fn check_start(&mut self, save: Option<SaveId>) {
-        self.check_nothing_redone(save.map_or(0, |save| self.ledger.tasks_of(save)));
+        self.check_nothing_redone(save.map_or(0, |save| self.history.tasks_of(save)));
     }
 
     /// A node begins from this manifest, or from none. It must be its part of the save that it was started from.
     pub fn check_restored(&mut self, node: NodeId, save: SaveId, restored: Option<&Manifest>) {
-        let filed = self.ledger.manifests.get(&(save.epoch, save.number, node));
+        let filed = self.history.manifests.get(&(save.epoch, save.number, node));
         if !filed.is_some_and(|filed| restored.map_or(filed.cut.tasks == 0, |restored| *restored == **filed)) {
             self.violation(format!("node {node} begins from something other than its part of save {}", save.number));
         }
     }
 
     fn check_nothing_redone(&mut self, tasks: u64) {
-        let saved = self.ledger.floor();
+        let saved = self.history.floor();
         if tasks < saved {
             self.violation(format!("{saved} tasks were saved, and the run goes on from {tasks}"));
-        } else if tasks < self.ledger.confirmed {
+        } else if tasks < self.history.confirmed {
             self.tally.note("saves lost with the record and all their copies");
-            self.ledger.confirmed = 0;
+            self.history.confirmed = 0;
         }
     }
 
     /// The leader may now have to choose a save without the folders of the machines that it is not connected to.
     pub fn note_folders_out_of_reach(&mut self) {
         let away = self.machines.iter().filter(|machine| !machine.connected);
-        if let Some(unseen) = &mut self.ledger.amnesia {
+        if let Some(unseen) = &mut self.history.unseen_without_record {
             unseen.extend(away.flat_map(|machine| machine.folders.keys()));
         }
     }
@@ -285,7 +314,7 @@ impl World {
         save: SaveId,
         holders: fn(&Record, NodeId) -> &[NodeId],
     ) -> Result<(), String> {
-        let announced = self.ledger.announced[&(save.epoch, save.number)];
+        let announced = self.history.announced[&(save.epoch, save.number)];
         let disks: Vec<Option<Store>> = (0..self.program.nodes)
             .map(|node| {
                 let folders = &self.machines[record.machine(node)? as usize].folders;
@@ -316,7 +345,7 @@ impl World {
         if line.starts_with("all nodes are idle") {
             self.violation(format!("deadlock: {line}"));
         } else if line.starts_with("searching all folders once more") {
-            self.ledger.destroyed_at_last_search = self.is_destroyed();
+            self.history.destroyed_at_last_search = self.is_destroyed();
         }
     }
 
@@ -336,29 +365,29 @@ impl World {
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),
             Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }
-                if !missing_tiles.is_empty() && (self.ledger.destroyed_at_last_search || self.is_destroyed()) =>
+                if !missing_tiles.is_empty() && (self.history.destroyed_at_last_search || self.is_destroyed()) =>
             {
                 return self.tally.note("runs stopped with every copy destroyed");
             }
             _ => return self.violation(format!("the run ended with {outcome:?}")),
         }
-        let engine = &self.plan.engine;
+        let engine = &self.conditions.engine;
         let must_replay =
-            engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.plan.coordinator.force_roll_back;
-        if must_replay && view.roll_backs > 0 && !self.ledger.registry_lied {
+            engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.conditions.coordinator.force_roll_back;
+        if must_replay && view.roll_backs > 0 && !self.history.registry_lied {
             self.violation("the run rolled back although nothing limited replay".into());
         }
         if view.tasks_done != self.program.tasks {
             self.violation(format!("{} of {} tasks are said to be done", view.tasks_done, self.program.tasks));
         }
-        if self.ledger.faults == 0 {
+        if self.history.faults == 0 {
             self.tally.note("runs without a fault");
-            self.ledger.transfers.sort_unstable();
-            if !self.ledger.transfers.iter().eq(&self.program.transfers()) {
+            self.history.transfers.sort_unstable();
+            if !self.history.transfers.iter().eq(&self.program.transfers()) {
                 self.violation("the transfers are not one for each version and reading node".into());
             }
             // A run that could lose saves to mere timing might never commit one.
-            if self.ledger.announced.len() as u64 > view.saves + 1 {
+            if self.history.announced.len() as u64 > view.saves + 1 {
                 self.violation("a save was abandoned without a fault".into());
             }
             if view.recoveries > 0 || view.counters.tasks_executed != self.program.tasks {
@@ -370,19 +399,20 @@ impl World {
     /// Whether the newest save to count as saved has lost all copies of some node's part. An older one's loss
     /// excuses nothing.
     fn is_destroyed(&self) -> bool {
-        let (ledger, disks) = (&self.ledger, self.all_disks());
+        let (history, disks) = (&self.history, self.all_disks());
         let reported = self.registry.records.last().map_or(0, Record::floor);
-        let counts = |save: SaveId| match ledger.last_committed {
-            _ if ledger.amnesia.is_some() && ledger.stands_for_confirmed(save) => true,
+        let counts = |save: SaveId| match history.last_committed {
+            _ if history.unseen_without_record.is_some() && history.stands_for_confirmed(save) => true,
             Some((committed, tasks)) if tasks >= reported => save == committed,
-            _ => ledger.tasks_of(save) == reported,
+            _ => history.tasks_of(save) == reported,
         };
         // A part without tasks can be done without, but only the record can tell that a lost part had none.
         let on_record = self.registry.records.last().and_then(Record::save);
         let is_needed = |manifest: &Manifest| manifest.cut.tasks > 0 || Some(manifest.save) != on_record;
-        let mut manifests = ledger.manifests.values().filter(|manifest| is_needed(manifest) && counts(manifest.save));
-        manifests
-            .any(|manifest| ledger.is_struck(manifest, &BTreeSet::new()) && !hold(&disks, manifest.node, manifest.save))
+        let mut manifests = history.manifests.values().filter(|manifest| is_needed(manifest) && counts(manifest.save));
+        manifests.any(|manifest| {
+            history.is_struck(manifest, &BTreeSet::new()) && !hold(&disks, manifest.node, manifest.save)
+        })
     }
 
     /// The disks as a node would find them now. A power loss could bring deleted files back, which no node can.

@@ -7,8 +7,8 @@ use ledgerline_core::NodeId;
 use ledgerline_store::MemFs;
 
 use crate::agent::Folder;
+use crate::conditions::SILENCE;
 use crate::dice::{Dice, MS, Micros, SECOND};
-use crate::plan::SILENCE;
 use crate::program::Program;
 use crate::world::{Event, Pid, World};
 
@@ -154,7 +154,7 @@ impl World {
         self.say(|| format!("{name}: node {node}, process {pid}, machine {machine}, until {until}"));
         self.faults.pop_front();
         self.tally.note(name);
-        self.ledger.faults += 1;
+        self.history.faults += 1;
         inject(self, Target { machine, pid, node, until });
     }
 
@@ -174,7 +174,7 @@ impl World {
     }
 
     fn harm(&mut self, target: Target, until: Micros) -> &mut Folder {
-        self.ledger.harm(target.node, until);
+        self.history.harm(target.node, until);
         let folder = self.folder(target);
         folder.harmed_until = folder.harmed_until.max(Some(until));
         folder
@@ -271,7 +271,7 @@ impl World {
         if self.machines.iter().filter(|machine| machine.away_until < Micros::MAX).count() > 1 {
             self.cut_power(target.machine, Micros::MAX);
             let folders = std::mem::take(&mut self.machines[target.machine].folders);
-            folders.into_keys().for_each(|node| self.ledger.harm(node, self.clock.now));
+            folders.into_keys().for_each(|node| self.history.harm(node, self.clock.now));
         }
     }
 
@@ -301,7 +301,7 @@ impl World {
 
     fn lag(&mut self, target: Target) {
         let machine = &mut self.machines[target.machine];
-        let held = if self.dice.one_in(2) { &mut machine.lagging_until } else { &mut machine.muffled_until };
+        let held = if self.dice.one_in(2) { &mut machine.orders_held_until } else { &mut machine.reports_held_until };
         *held = target.until.max(*held);
     }
 
@@ -321,7 +321,7 @@ impl World {
         } else {
             self.depose(target.until - self.clock.now)
         }
-        self.ledger.amnesia.get_or_insert_default();
+        self.history.unseen_without_record.get_or_insert_default();
     }
 
     fn lose_registry(&mut self, target: Target) {
@@ -331,7 +331,7 @@ impl World {
 
     fn put_old_registry_back(&mut self, target: Target) {
         self.restart_registry(target);
-        self.ledger.registry_lied = true;
+        self.history.registry_lied = true;
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
     }

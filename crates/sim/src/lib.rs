@@ -1,4 +1,4 @@
-//! A deterministic simulator around the real walk, engine, store logic and coordinator.
+//! A deterministic simulator around the real node and coordinator.
 //!
 //! A seed gives a program, a cluster, a schedule and a list of faults. Every fault ends by itself, and the run must
 //! then complete. `docs/simulator.md` lists the faults and the checks.
@@ -13,11 +13,11 @@
 mod agent;
 mod checks;
 mod clock;
+mod conditions;
 mod dice;
+mod driver;
 mod faults;
 mod net;
-mod node;
-mod plan;
 mod program;
 mod registry;
 mod tally;

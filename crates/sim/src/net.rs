@@ -5,9 +5,9 @@ use ledgerline_core::control::Peer;
 use ledgerline_core::engine::Message;
 use ledgerline_store::{Caller, Request, Response};
 
+use crate::conditions::SILENCE;
 use crate::dice::Micros;
-use crate::node::Input;
-use crate::plan::SILENCE;
+use crate::driver::Input;
 use crate::world::{Event, Pid, World};
 
 /// A connection's number.
@@ -86,7 +86,7 @@ impl World {
     }
 
     pub fn send(&mut self, conn: Conn, from: Pid, packet: Packet) {
-        let delay = self.dice.delay(self.plan.network);
+        let delay = self.dice.delay(self.conditions.network);
         let connection = &mut self.net.connections[conn];
         let end = usize::from(connection.ends[0] == from);
         if !connection.reset {

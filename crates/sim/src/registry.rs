@@ -3,13 +3,13 @@
 use ledgerline_coordinator::{self as coordinator, Action, Config, Coordinator, Instance, MachineId, Record, Time};
 use ledgerline_core::control::{Order, Report, Start};
 
+use crate::conditions::SILENCE;
 use crate::dice::{MS, Micros};
 use crate::faults::Moment;
-use crate::plan::SILENCE;
 use crate::world::{Event, World};
 
 #[derive(Debug)]
-pub enum Chore {
+pub enum LeaderEvent {
     Elect,
     Poll,
     Persist(Box<Record>),
@@ -33,13 +33,13 @@ impl World {
         Time::from_micros(self.clock.now)
     }
 
-    fn chore(&mut self, delay: Micros, chore: Chore) {
-        self.clock.after(delay, Event::Leader { term: self.registry.term, chore });
+    fn schedule(&mut self, delay: Micros, event: LeaderEvent) {
+        self.clock.after(delay, Event::Leader { term: self.registry.term, event });
     }
 
     /// A new leader takes over, with the machines that it can reach.
     pub fn elect(&mut self) {
-        let config = Config { seed: self.dice.any(), ..self.plan.coordinator.clone() };
+        let config = Config { seed: self.dice.any(), ..self.conditions.coordinator.clone() };
         let record = self.registry.records.last().cloned();
         // With a record, the leader need not wait for the agents before it decides anything.
         let patient = record.is_none() || self.dice.one_in(2);
@@ -52,14 +52,14 @@ impl World {
     }
 
     /// The leader dies, along with whatever it had not sent or persisted. There is none for a while.
-    pub fn depose(&mut self, interregnum: Micros) {
+    pub fn depose(&mut self, leaderless_for: Micros) {
         self.registry = Registry {
             term: self.registry.term + 1,
             records: std::mem::take(&mut self.registry.records),
             ..Registry::default()
         };
         self.machines.iter_mut().for_each(|machine| machine.connected = false);
-        self.chore(interregnum, Chore::Elect);
+        self.schedule(leaderless_for, LeaderEvent::Elect);
     }
 
     pub fn connect(&mut self, index: usize) {
@@ -97,7 +97,7 @@ impl World {
     pub fn tell_leader(&mut self, index: usize, event: coordinator::Event) {
         let machine = &mut self.machines[index];
         if machine.connected {
-            let (delay, session) = (self.dice.delay(self.plan.control), machine.session);
+            let (delay, session) = (self.dice.delay(self.conditions.control), machine.session);
             self.clock.in_order(&mut machine.last_up, delay, Event::ToLeader { machine: index, session, event });
         }
     }
@@ -105,7 +105,7 @@ impl World {
     fn tell_agent(&mut self, index: usize, action: Action) {
         let machine = &mut self.machines[index];
         if machine.connected {
-            let (delay, session) = (self.dice.delay(self.plan.control), machine.session);
+            let (delay, session) = (self.dice.delay(self.conditions.control), machine.session);
             self.clock.in_order(&mut machine.last_down, delay, Event::ToAgent { machine: index, session, action });
         }
     }
@@ -128,30 +128,30 @@ impl World {
     }
 
     fn poll_soon(&mut self) {
-        let delay = self.dice.between(0, self.plan.control);
+        let delay = self.dice.between(0, self.conditions.control);
         self.poll_by(self.clock.now + delay);
     }
 
     fn poll_by(&mut self, time: Micros) {
         if self.registry.poll_at.is_none_or(|at| time < at) {
             self.registry.poll_at = Some(time);
-            self.chore(time.saturating_sub(self.clock.now), Chore::Poll);
+            self.schedule(time.saturating_sub(self.clock.now), LeaderEvent::Poll);
         }
     }
 
-    pub fn do_chore(&mut self, term: u64, chore: Chore) {
-        match chore {
+    pub fn lead(&mut self, term: u64, event: LeaderEvent) {
+        match event {
             _ if term != self.registry.term => {}
-            Chore::Elect => self.elect(),
-            Chore::Poll if self.registry.poll_at.is_some_and(|at| at <= self.clock.now) => self.poll(),
-            Chore::Poll => {}
-            Chore::Persist(record) => {
+            LeaderEvent::Elect => self.elect(),
+            LeaderEvent::Poll if self.registry.poll_at.is_some_and(|at| at <= self.clock.now) => self.poll(),
+            LeaderEvent::Poll => {}
+            LeaderEvent::Persist(record) => {
                 self.check_record(&record);
                 self.registry.records.push(*record);
                 self.inform(coordinator::Event::Persisted);
             }
-            Chore::Collect(parts) if parts == self.registry.collecting => self.collect(&parts),
-            Chore::Collect(_) => {}
+            LeaderEvent::Collect(parts) if parts == self.registry.collecting => self.collect(&parts),
+            LeaderEvent::Collect(_) => {}
         }
     }
 
@@ -175,8 +175,8 @@ impl World {
         }
         match action {
             Action::Persist(record) => {
-                let delay = self.dice.delay(self.plan.control);
-                self.chore(delay, Chore::Persist(Box::new(record)));
+                let delay = self.dice.delay(self.conditions.control);
+                self.schedule(delay, LeaderEvent::Persist(Box::new(record)));
             }
             Action::Spawn { machine, .. }
             | Action::Kill(machine, _)
@@ -196,7 +196,7 @@ impl World {
                 self.moment(Moment::Collect);
                 self.registry.collecting.clone_from(&parts);
                 let delay = self.dice.delay(10 * MS);
-                self.chore(delay, Chore::Collect(parts));
+                self.schedule(delay, LeaderEvent::Collect(parts));
             }
             Action::Log(line) => {
                 self.say(|| format!("LOG {line}"));
@@ -217,7 +217,7 @@ impl World {
                 self.check_results(&pids);
                 self.inform(coordinator::Event::Collected);
             }
-            None => self.chore(SILENCE / 4, Chore::Collect(parts.to_vec())),
+            None => self.schedule(SILENCE / 4, LeaderEvent::Collect(parts.to_vec())),
         }
     }
 

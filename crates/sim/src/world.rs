@@ -8,13 +8,13 @@ use ledgerline_core::Rules;
 use ledgerline_core::stamp::scramble;
 
 use crate::agent::Machine;
-use crate::checks::Ledger;
+use crate::checks::History;
 use crate::clock::{Clock, Due};
+use crate::conditions::{self, Conditions};
 use crate::dice::{Dice, Micros, SECOND};
+use crate::driver::{Driver, Input, Script};
 use crate::faults::{Cure, Planned};
 use crate::net::Net;
-use crate::node::{Input, Node};
-use crate::plan::{self, Plan};
 use crate::program::Program;
 use crate::registry::Registry;
 use crate::{Setup, Tally};
@@ -50,7 +50,7 @@ pub enum Event {
     /// The leader's own business, unless its term is over.
     Leader {
         term: u64,
-        chore: crate::registry::Chore,
+        event: crate::registry::LeaderEvent,
     },
     Cure(Cure),
 }
@@ -59,15 +59,16 @@ pub struct World {
     pub dice: Dice,
     pub clock: Clock<Event>,
     pub program: Rc<Program>,
-    pub plan: Plan,
+    pub script: Script,
+    pub conditions: Conditions,
     pub rules: Rules,
     pub net: Net,
     pub machines: Vec<Machine>,
     /// A process is absent once it is dead, and while it handles an input.
-    pub nodes: Vec<Option<Box<Node>>>,
+    pub nodes: Vec<Option<Box<Driver>>>,
     pub registry: Registry,
     pub faults: VecDeque<Planned>,
-    pub ledger: Ledger,
+    pub history: History,
     pub tally: Tally,
     pub outcome: Option<Outcome>,
     failure: Option<String>,
@@ -77,26 +78,27 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, Setup { rules, focus, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
-        let program = Program::new(dice.any(), plan::node_count(&mut dice));
-        let plan = Plan::new(&mut dice, &program, rules);
+        let program = Program::new(dice.any(), conditions::node_count(&mut dice));
+        let conditions = Conditions::new(&mut dice, &program, rules);
         let faults = crate::faults::plan(&mut dice, &program, focus);
         if trace {
-            println!("{plan:?}\n{program}");
+            println!("{conditions:?}\n{program}");
         }
-        let machines = plan.machines + plan.spares;
+        let machines = conditions.machines + conditions.spares;
         Self {
             clock: Clock::new(),
             net: Net::new(machines),
             machines: (0..machines).map(|_| Machine::default()).collect(),
             nodes: Vec::new(),
             registry: Registry::default(),
-            ledger: Ledger::default(),
+            history: History::default(),
             tally: Tally::default(),
             outcome: None,
             failure: None,
+            script: Script::new(&mut dice, &program),
             program: Rc::new(program),
             dice,
-            plan,
+            conditions,
             rules,
             faults,
             trace,
@@ -112,8 +114,10 @@ impl World {
             };
             steps += 1;
             history = scramble(history ^ self.clock.now);
+            // Faults are spaced by steps, and are wasted on a run in which nothing is going on.
+            let is_idle = matches!(&due.event, Event::Node(_, input) if input.is_idle());
             self.step(due);
-            if self.outcome.is_none() {
+            if self.outcome.is_none() && !is_idle {
                 self.inject_due_fault();
             }
         }
@@ -131,8 +135,8 @@ impl World {
                 Some(node) => node.paused_until.max(self.net.blocked_until(*pid, input)),
                 None => 0,
             },
-            Event::ToAgent { machine, .. } => self.machines[*machine].lagging_until,
-            Event::ToLeader { machine, .. } => self.machines[*machine].muffled_until,
+            Event::ToAgent { machine, .. } => self.machines[*machine].orders_held_until,
+            Event::ToLeader { machine, .. } => self.machines[*machine].reports_held_until,
             _ => 0,
         };
         if held_until > self.clock.now {
@@ -148,7 +152,7 @@ impl World {
             Event::ToLeader { machine, session, event } => self.hear(machine, session, event),
             Event::Connect(machine) => self.connect(machine),
             Event::Silent { machine, session } => self.give_up_if_silent(machine, session),
-            Event::Leader { term, chore } => self.do_chore(term, chore),
+            Event::Leader { term, event } => self.lead(term, event),
             Event::Cure(cure) => self.cure(cure),
         }
     }

@@ -1,4 +1,6 @@
-//! Borrowing the log of `flow.read` values, which is the same on every node, from other nodes' saves.
+//! Borrowing from other nodes' own saves: their manifests, and bytes that those name.
+//!
+//! A node without its save gets the log of `flow.read` values this way, since that is the same on every node.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +26,8 @@ pub struct BorrowedLog {
 }
 
 impl BorrowedLog {
-    fn of(manifest: Arc<Manifest>) -> Self {
+    /// The log in this manifest.
+    pub fn of(manifest: Arc<Manifest>) -> Self {
         let mut end = 0;
         let segments = manifest.log_segments().filter_map(Key::of).map(|key| {
             end += key.bytes as usize;
@@ -33,41 +36,53 @@ impl BorrowedLog {
         Self { segments: segments.collect(), manifest, fetched: None }
     }
 
-    fn len(&self) -> usize {
-        self.start_of(self.segments.len()) + self.manifest.cut.log_tail.len()
-    }
-
     fn start_of(&self, segment: usize) -> usize {
         segment.checked_sub(1).map_or(0, |before| self.segments[before].0)
     }
 
-    /// The bytes at `place`, if the log has them and `fetch` can get their segment.
-    pub(crate) fn get(
-        &mut self,
-        place: Range<usize>,
-        fetch: impl FnOnce(Fetching) -> Option<Vec<u8>>,
-    ) -> Option<&[u8]> {
-        let index = self.segments.partition_point(|&(end, _)| end <= place.start);
+    /// The segment with this offset, or the number after the last if it is in the tail or beyond.
+    fn segment_at(&self, offset: usize) -> usize {
+        self.segments.partition_point(|&(end, _)| end <= offset)
+    }
+
+    /// The bytes at `place`, if they are in the tail or in the segment that was fetched last.
+    pub fn get(&self, place: Range<usize>) -> Option<&[u8]> {
+        let index = self.segment_at(place.start);
         let within = place.start - self.start_of(index)..place.end - self.start_of(index);
-        let Some(&(_, key)) = self.segments.get(index) else { return self.manifest.cut.log_tail.get(within) };
-        if self.fetched.as_ref().is_none_or(|(fetched, _)| *fetched != index) {
-            let chunks = Chunks::new(vec![key]);
-            self.fetched = Some((
-                index,
-                fetch(Fetching { from: self.manifest.node, key, chunks, asked: false, bytes: Vec::new() })?,
-            ));
+        match &self.fetched {
+            _ if index == self.segments.len() => self.manifest.cut.log_tail.get(within),
+            Some((fetched, bytes)) if *fetched == index => bytes.get(within),
+            _ => None,
         }
-        self.fetched.as_ref()?.1.get(within)
+    }
+
+    /// How to get the segment with this offset, if the log has one that is not at hand.
+    pub fn fetch(&self, offset: usize) -> Option<Fetching> {
+        let index = self.segment_at(offset);
+        let is_at_hand = self.fetched.as_ref().is_some_and(|(fetched, _)| *fetched == index);
+        self.segments.get(index).filter(|_| !is_at_hand).map(|&(_, key)| Fetching::new(self.manifest.node, key))
+    }
+
+    /// Takes the segment with this offset, in place of the last one.
+    pub fn keep(&mut self, offset: usize, segment: Vec<u8>) {
+        self.fetched = Some((self.segment_at(offset), segment));
     }
 }
 
-/// Fetches and checks one segment from the node whose log it is.
-pub(crate) struct Fetching {
+/// Fetches and checks the bytes of one entry of another node's own save.
+pub struct Fetching {
     from: NodeId,
     key: Key,
     chunks: Chunks,
     asked: bool,
     bytes: Vec<u8>,
+}
+
+impl Fetching {
+    /// Asks `from` for the bytes of `key`.
+    pub fn new(from: NodeId, key: Key) -> Self {
+        Self { from, key, chunks: Chunks::new(vec![key]), asked: false, bytes: Vec::new() }
+    }
 }
 
 impl Exchange for Fetching {
@@ -94,42 +109,44 @@ impl Exchange for Fetching {
     }
 }
 
-/// Asks nodes that are spread over the run, since neighbours are lost together, and ends with the longest log.
-pub(crate) struct Borrowing {
+/// Asks some nodes in turn for their own manifests of a save, and ends with those that they have lent.
+pub struct Borrowing {
     save: SaveId,
     to_ask: Vec<NodeId>,
     asked: bool,
     silences: usize,
-    longest: Option<BorrowedLog>,
+    lent: Vec<Arc<Manifest>>,
 }
 
 impl Borrowing {
+    /// Asks a few of `others` that are spread over the run, since neighbours are lost together.
     pub fn new(save: SaveId, mut others: Vec<NodeId>) -> Self {
         others.sort_unstable();
         let to_ask = others.iter().copied().step_by(others.len().div_ceil(ASKED).max(1)).collect();
-        Self { save, to_ask, asked: false, silences: 0, longest: None }
+        Self { save, to_ask, asked: false, silences: 0, lent: Vec::new() }
+    }
+
+    fn has_enough(&self) -> bool {
+        let has_log =
+            |manifest: &Arc<Manifest>| !manifest.cut.log_tail.is_empty() || manifest.log_segments().count() > 0;
+        self.silences >= SILENCES && self.lent.iter().any(has_log)
     }
 }
 
 impl Exchange for Borrowing {
-    type Outcome = Option<BorrowedLog>;
+    type Outcome = Vec<Arc<Manifest>>;
 
     fn poll(&mut self, _: &Store) -> Step<Self::Outcome> {
-        match self.to_ask.last().filter(|_| self.silences < SILENCES || self.longest.is_none()) {
+        match self.to_ask.last().filter(|_| !self.has_enough()) {
             Some(&node) if std::mem::replace(&mut self.asked, true) => Step::Wait(node),
             Some(&node) => Step::Send(node, Request::OwnManifest(self.save)),
-            None => Step::Done(self.longest.take()),
+            None => Step::Done(std::mem::take(&mut self.lent)),
         }
     }
 
     fn answer(&mut self, _: &Store, response: Option<Response>) {
         match response {
-            Some(Response::Manifest(Some(manifest))) => {
-                let log = BorrowedLog::of(manifest);
-                if log.len() > self.longest.as_ref().map_or(0, BorrowedLog::len) {
-                    self.longest = Some(log);
-                }
-            }
+            Some(Response::Manifest(manifest)) => self.lent.extend(manifest),
             Some(_) => {}
             None => self.silences += 1,
         }
@@ -153,15 +170,15 @@ mod tests {
         let cut = Cut { log_tail: vec![7], ..Cut::default() };
         let lent = Arc::new(Manifest { save, node: 2, disks: Vec::new(), cut, entries: Vec::new() });
         let (mut borrowing, mut asked) = (Borrowing::new(save, (1..=6).collect()), Vec::new());
-        let mut log = loop {
+        let log = loop {
             match borrowing.poll(&store) {
                 Step::Send(node, _) => asked.push(node),
                 Step::Wait(node) => {
                     borrowing.answer(&store, (node == 2).then(|| Response::Manifest(Some(lent.clone()))))
                 }
-                Step::Done(log) => break log.unwrap(),
+                Step::Done(lent) => break BorrowedLog::of(lent[0].clone()),
             }
         };
-        assert_eq!((asked, log.get(0..1, |_| None)), (vec![6, 5, 4, 3, 2], Some(&[7][..])));
+        assert_eq!((asked, log.get(0..1)), (vec![6, 5, 4, 3, 2], Some(&[7][..])));
     }
 }

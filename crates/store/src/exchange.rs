@@ -71,6 +71,13 @@ pub enum Request {
     OwnRead(Vec<Piece>),
 }
 
+impl Request {
+    /// The save that it offers, which may have to wait for room on the disk.
+    pub fn offered_save(&self) -> Option<SaveId> {
+        if let Request::Offer(manifest) = self { Some(manifest.save) } else { None }
+    }
+}
+
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
@@ -96,6 +103,17 @@ pub enum Step<T> {
     Wait(NodeId),
     /// It is over. Close its connection, since responses may still be on their way.
     Done(T),
+}
+
+impl<T> Step<T> {
+    /// The same step, with the outcome changed by `wrap` if it is the last.
+    pub fn map<U>(self, wrap: impl FnOnce(T) -> U) -> Step<U> {
+        match self {
+            Step::Send(node, request) => Step::Send(node, request),
+            Step::Wait(node) => Step::Wait(node),
+            Step::Done(outcome) => Step::Done(wrap(outcome)),
+        }
+    }
 }
 
 /// A conversation with other disks, one node at a time, on a connection of its own.
@@ -145,7 +163,7 @@ impl Iterator for Chunks {
 }
 
 /// The length of a chunk's bytes, or `None` if it breaks the limits.
-pub(crate) fn chunk_len(pieces: &[Piece]) -> Option<usize> {
+pub fn chunk_len(pieces: &[Piece]) -> Option<usize> {
     let len = pieces.iter().map(|piece| piece.len as usize).sum();
     (len <= CHUNK && pieces.iter().all(Piece::is_sound)).then_some(len)
 }

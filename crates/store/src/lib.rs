@@ -5,21 +5,19 @@
 //!
 //! - a [`Store`] is one node's disk. It holds the node's own saves and those of the nodes that it backs up;
 //! - [`Writing`] puts a save on the own disk, in a [`Draft`], and [`Store::handle`] answers other nodes' [`Request`]s;
-//! - [`Copying`] and [`Restoring`] are the two conversations that a node has with other disks;
-//! - [`Duties`] says which copies to run, and what to report when they end.
+//! - [`Copying`], [`Restoring`] and [`Borrowing`] are the conversations that a node has with other disks;
+//! - [`Spill`] holds versions that don't fit in memory.
 //!
-//! The [`Keeper`] adds threads and connections to those, and [`Spill`] holds versions that don't fit in memory.
-//! `docs/storage.md` describes the files.
+//! `ledgerline-node` decides when each of those runs. `docs/storage.md` describes the files.
 
 mod borrowing;
 mod copying;
 mod draft;
-mod duties;
 mod error;
 mod exchange;
+mod file_chunk;
 mod fs;
 mod heap;
-mod keeper;
 mod record;
 mod restoring;
 mod session;
@@ -30,15 +28,14 @@ mod store;
 mod writer;
 mod writing;
 
-pub use borrowing::BorrowedLog;
+pub use borrowing::{BorrowedLog, Borrowing, Fetching};
 pub use copying::Copying;
 pub use draft::{Draft, Item};
-pub use duties::{Action, Duties, Job};
 pub use error::{RestoreError, StoreError};
-pub use exchange::{Caller, Exchange, Piece, Request, Response, Step};
+pub use exchange::{Caller, Exchange, Piece, Request, Response, Step, chunk_len};
+pub use file_chunk::FileChunk;
 pub use fs::{Fs, MemFs, RealFs};
 pub use heap::Key;
-pub use keeper::Keeper;
 pub use restoring::Restoring;
 pub use session::Session;
 pub use spill::{Spill, Spilled};

@@ -50,7 +50,7 @@ pub(crate) fn is_plausible(manifest: &Manifest) -> bool {
 
 /// What a manifest file holds.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct ManifestFile {
     /// Rises with each of the owner's manifests that this disk writes, across epochs.
     pub serial: u64,
     pub manifest: Arc<Manifest>,
@@ -58,7 +58,7 @@ pub(crate) struct Record {
     pub places: Vec<(Key, Extents)>,
 }
 
-/// Why a file is not a record.
+/// Why a file is not a manifest file.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Unreadable {
     Damaged,
@@ -71,7 +71,7 @@ fn checksummed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-impl Record {
+impl ManifestFile {
     pub fn encode(&self) -> Vec<u8> {
         let header = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
         checksummed(postcard::to_extend(self, header).expect("a record is plain data"))
@@ -112,7 +112,7 @@ mod tests {
 
     const SAVE: SaveId = SaveId { epoch: 7, number: 3 };
 
-    fn record() -> impl Strategy<Value = Record> {
+    fn record() -> impl Strategy<Value = ManifestFile> {
         prop::collection::vec((any::<u64>(), 1..5000u32, 0..1u64 << 40), 0..20).prop_map(|tiles| {
             let (mut entries, mut places) = (Vec::new(), Vec::new());
             for (tile, (stamp, bytes, offset)) in (0..).zip(tiles) {
@@ -121,7 +121,7 @@ mod tests {
                 places.push((Key { digest, bytes }, Extents::from([Extent { offset, len: bytes }])));
             }
             let cut = Cut { walked: 9, pending: vec![1, 4], ..Cut::default() };
-            Record {
+            ManifestFile {
                 serial: 1,
                 manifest: Arc::new(Manifest { save: SAVE, node: 0, disks: vec![0], cut, entries }),
                 places,
@@ -130,7 +130,7 @@ mod tests {
     }
 
     /// Edits a file and gives it the right checksum, so that the parser behind the checksum is reached.
-    fn forge(record: &Record, edit: impl FnOnce(&mut [u8])) -> Vec<u8> {
+    fn forge(record: &ManifestFile, edit: impl FnOnce(&mut [u8])) -> Vec<u8> {
         let mut file = record.encode();
         file.truncate(file.len() - 16);
         edit(&mut file);
@@ -142,15 +142,15 @@ mod tests {
         fn a_record_survives_and_any_damage_is_seen(record in record(), at: Index, bit in 0..8u8) {
             let mut file = record.encode();
             let at = at.index(file.len());
-            prop_assert_eq!(Record::decode(&file), Ok(record));
-            prop_assert_eq!(Record::decode(&file[..at]), Err(Unreadable::Damaged));
+            prop_assert_eq!(ManifestFile::decode(&file), Ok(record));
+            prop_assert_eq!(ManifestFile::decode(&file[..at]), Err(Unreadable::Damaged));
             file[at] ^= 1u8 << bit;
-            prop_assert_eq!(Record::decode(&file), Err(Unreadable::Damaged));
+            prop_assert_eq!(ManifestFile::decode(&file), Err(Unreadable::Damaged));
         }
 
         #[test]
         fn another_version_is_not_taken_for_damage(record in record()) {
-            prop_assert_eq!(Record::decode(&forge(&record, |file| file[8] = 3)), Err(Unreadable::Version(3)));
+            prop_assert_eq!(ManifestFile::decode(&forge(&record, |file| file[8] = 3)), Err(Unreadable::Version(3)));
         }
 
         #[test]

@@ -11,7 +11,7 @@ use ledgerline_core::{NodeId, SaveId};
 use parking_lot::Mutex;
 
 use crate::heap::{Blob, Heap};
-use crate::record::{self, Record, Unreadable};
+use crate::record::{self, ManifestFile, Unreadable};
 use crate::{Fs, Key, StoreError};
 
 /// The hasher is fixed, so that the simulator writes the same files every time.
@@ -70,7 +70,7 @@ impl Shelf {
         let mut filing = self.filing.lock();
         let mut records = Vec::new();
         for name in files {
-            match self.heap.fs.read(&name).map_or(Err(Unreadable::Damaged), |file| Record::decode(&file)) {
+            match self.heap.fs.read(&name).map_or(Err(Unreadable::Damaged), |file| ManifestFile::decode(&file)) {
                 Ok(found) if record::manifest_name(found.manifest.node, found.manifest.save) == name => {
                     records.push(found);
                 }
@@ -86,7 +86,7 @@ impl Shelf {
         // A deleted manifest can come back after its room was reused, so the newest claims its room first.
         records.sort_by_key(|record| std::cmp::Reverse(record.serial));
         filing.serial = records.first().map_or(0, |newest| newest.serial);
-        for Record { manifest, places, .. } in records {
+        for ManifestFile { manifest, places, .. } in records {
             let blobs = places.into_iter().filter_map(|(key, extents)| {
                 let shared = self.copies(key).into_iter().find(|blob| blob.extents == extents);
                 Some((key, shared.or_else(|| self.heap.claim(key, &extents).map(Arc::new))?))
@@ -158,7 +158,7 @@ impl Shelf {
         filing.serial += 1;
         self.filed.fetch_add(1, Ordering::Relaxed);
         let places = kept.blobs.values().map(|blob| (blob.key, blob.extents.clone())).collect();
-        let file = Record { serial: filing.serial, manifest: kept.manifest.clone(), places }.encode();
+        let file = ManifestFile { serial: filing.serial, manifest: kept.manifest.clone(), places }.encode();
         let (fs, save) = (&self.heap.fs, kept.manifest.save);
         let (unfinished, name) = (record::unfinished_name(self.owner), record::manifest_name(self.owner, save));
         fs.remove(&unfinished)?;

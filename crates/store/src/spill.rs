@@ -1,14 +1,13 @@
 //! Versions that don't fit in memory.
 
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use ledgerline_core::control::SPILL_FILE;
 use ledgerline_core::{Buffer, Digest};
 
 use crate::heap::{Blob, Heap};
-use crate::{Fs, Key, RealFs};
+use crate::{Fs, Key};
 
 /// A scratch file in a node's folder. It is checksummed and never synced: it means nothing to a later process.
 pub struct Spill(Arc<Heap>);
@@ -20,12 +19,11 @@ pub struct Spilled {
 }
 
 impl Spill {
-    /// Deletes what an earlier process spilled in `dir`. The file is made on first use.
-    pub fn create(dir: &Path) -> Self {
-        let fs = RealFs::new(dir.to_owned());
+    /// Deletes what an earlier process spilled in this folder. The file is made on first use.
+    pub fn create(fs: Arc<dyn Fs>) -> Self {
         // A file that can't be deleted is overwritten instead.
         let _ = fs.remove(SPILL_FILE);
-        Self(Heap::new(Arc::new(fs), SPILL_FILE.to_owned()))
+        Self(Heap::new(fs, SPILL_FILE.to_owned()))
     }
 
     /// Writes a version out.
@@ -49,5 +47,11 @@ impl Spilled {
 
     pub(crate) fn blob(&self) -> &Blob {
         &self.blob
+    }
+}
+
+impl fmt::Debug for Spilled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Spilled({} bytes, stamp {:016x})", self.blob.key.bytes, self.stamp)
     }
 }

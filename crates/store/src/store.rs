@@ -112,7 +112,7 @@ impl Store {
     }
 
     /// Whether the disk has two other saves of `owner`'s, of which a verdict in this epoch will delete one.
-    pub(crate) fn would_be_third(&self, owner: NodeId, save: SaveId) -> bool {
+    pub fn would_be_third(&self, owner: NodeId, save: SaveId) -> bool {
         let saves: Vec<_> = self.shelf(owner).all().iter().map(|kept| kept.manifest.save).collect();
         let awaits_verdict = |other: &SaveId| other.epoch == self.me.epoch && other.number < save.number;
         saves.len() >= 2 && !saves.contains(&save) && saves.iter().any(awaits_verdict)

@@ -1,14 +1,14 @@
 //! Writing one of a node's own saves to its own disk, an item at a time.
 
+use std::fmt;
 use std::sync::Arc;
 
+use ledgerline_core::SaveId;
 use ledgerline_core::manifest::Manifest;
 
 use crate::{Draft, Item, Store, StoreError};
 
-/// A save on its way to the own disk, from [`Duties::begin`](crate::Duties::begin) to
-/// [`Duties::written`](crate::Duties::written). Each step is told whether the save
-/// [is still wanted](crate::Duties::is_writing).
+/// A save on its way to the own disk. Each step is told whether the save is still wanted.
 pub struct Writing {
     manifest: Manifest,
     /// A save that has failed gives up its room at once, before the next one takes any.
@@ -21,9 +21,9 @@ impl Writing {
         Self { manifest, draft: Ok(store.draft()) }
     }
 
-    /// The manifest so far.
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
+    /// Which save it is.
+    pub fn save(&self) -> SaveId {
+        self.manifest.save
     }
 
     /// Writes an item, unless the save has failed. Either way the item is dropped, and its pin may be released.
@@ -39,5 +39,11 @@ impl Writing {
     pub fn seal(self, store: &Store, wanted: bool) -> Result<Arc<Manifest>, StoreError> {
         let (draft, manifest) = (self.draft?, Arc::new(self.manifest));
         if wanted { store.seal(draft, manifest.clone()).map(|()| manifest) } else { Err(StoreError::Obsolete) }
+    }
+}
+
+impl fmt::Debug for Writing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Writing({:?})", self.save())
     }
 }

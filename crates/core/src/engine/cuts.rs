@@ -67,22 +67,24 @@ fn bytes_are_needed<K, S>(version: &Version<K, S>) -> bool {
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
-    /// An engine that begins where `start` says, from the `manifest` that has been restored for it, if any.
+    /// An engine that begins without a save, because `start` names none or one with none of this node's tasks.
+    pub fn afresh(config: Config, start: &Start) -> Self {
+        let mut engine = Self::new(config, start.announced);
+        engine.reads.forgotten = start.walked;
+        engine
+    }
+
+    /// An engine that begins where `start` says, from the `manifest` that has been restored for it.
     ///
     /// It takes in the whole save now, because a later commit deletes it. `load` reads a version, and `spill` puts one
     /// that doesn't fit in memory into the spill file.
     pub fn resume<E>(
         config: Config,
         start: &Start,
-        manifest: Option<&Manifest>,
+        manifest: &Manifest,
         mut load: impl FnMut(&Entry) -> Result<Arc<Buffer>, E>,
         mut spill: impl FnMut(&Buffer) -> Result<S, E>,
     ) -> Result<Self, E> {
-        let Some(manifest) = manifest else {
-            let mut engine = Self::new(config, start.announced);
-            engine.reads.forgotten = start.walked;
-            return Ok(engine);
-        };
         let mut engine = Self::after(config, &manifest.cut, start.announced);
         for segment in manifest.log_segments() {
             engine.reads.log.restore(segment.bytes as usize, spill(&*load(segment)?)?);

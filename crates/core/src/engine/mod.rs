@@ -212,7 +212,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         !working && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
     }
 
-    /// What the engine knows of the node's status. The driver adds its walker's and [its links'](crate::link::Link::report)
+    /// What the engine knows of the node's status. The node adds its walker's and its links'
     /// part. A node is `starved` if it has a worker with nothing to do.
     pub fn status(&self, starved: bool) -> Status {
         Status {

@@ -6,7 +6,7 @@ use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{NodeId, Position, SaveId};
 use serde::Deserialize;
 
-use super::Record;
+use super::ManifestFile;
 use crate::Key;
 use crate::space::Extents;
 
@@ -27,9 +27,9 @@ struct Stored {
     places: Vec<(Key, Extents)>,
 }
 
-pub(super) fn decode(body: &[u8]) -> Option<Record> {
+pub(super) fn decode(body: &[u8]) -> Option<ManifestFile> {
     let Stored { serial, save, node, disks, walked, walk_hash, pending, tasks, heard, log, entries, places } =
         postcard::from_bytes(body).ok()?;
     let cut = Cut { walked, walk_hash, list_hash: None, pending, tasks, heard, log_tail: log };
-    Some(Record { serial, manifest: Arc::new(Manifest { save, node, disks, cut, entries }), places })
+    Some(ManifestFile { serial, manifest: Arc::new(Manifest { save, node, disks, cut, entries }), places })
 }

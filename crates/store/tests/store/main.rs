@@ -1,7 +1,6 @@
-//! The store's tests: its logic on in-memory disks, and the keeper on real disks and sockets.
+//! The store's tests: its logic on in-memory disks, and the spill file on a real one.
 
 mod crashes;
 mod disks;
-mod duties;
-mod keeper;
 mod pair;
+mod spill;

@@ -1,0 +1,321 @@
+//! Kernels, and how a thread runs them: with a known floating-point environment, a catch for panics, and the audit.
+
+use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use bytemuck::Pod;
+use foldhash::HashMap;
+use ledgerline_core::Digest;
+use ledgerline_core::job::{Job, Outputs, View, Writer};
+use ledgerline_node::Named;
+
+/// What a kernel may return: nothing, or a `Result` whose error fails the run, naming the task.
+pub trait Outcome {
+    /// The error's message, if there is one.
+    fn into_result(self) -> Result<(), String>;
+}
+
+impl Outcome for () {
+    fn into_result(self) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+impl<E: Display> Outcome for Result<(), E> {
+    fn into_result(self) -> Result<(), String> {
+        self.map_err(|error| format!("{error:#}"))
+    }
+}
+
+type Function = dyn Fn(&mut [View]) -> Result<(), String> + Send + Sync;
+
+/// A function in another language, whose compiler doesn't keep it from reading or changing the program's variables.
+#[derive(Clone, Copy, Debug)]
+pub struct Foreign {
+    /// Tells it from the program's other functions, so that the first call of each is audited.
+    pub id: usize,
+    /// Whether the program declares it to be a function of its tiles and arguments alone, and safe on any thread.
+    pub pure: bool,
+}
+
+/// A named function over a task's buffers, with its arguments bound.
+#[derive(Clone)]
+pub struct Kernel {
+    /// Its name, for messages and traces.
+    pub name: &'static str,
+    function: Arc<Function>,
+    foreign: Option<Foreign>,
+}
+
+impl Kernel {
+    /// The name of every kernel that makes a tile's first value.
+    pub const RECIPE: &str = "first value";
+
+    /// A kernel that gets one view for each access, in declared order. The audit may call it twice.
+    pub fn new(name: &'static str, run: impl Fn(&mut [View]) -> Result<(), String> + Send + Sync + 'static) -> Self {
+        Self { name, function: Arc::new(run), foreign: None }
+    }
+
+    /// The kernel that has `recipe` write a tile's first value into zeros.
+    pub fn recipe<T: Pod, R: Outcome>(recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static) -> Self {
+        Self::new(Self::RECIPE, move |views| match views {
+            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
+            _ => unreachable!("a recipe is handed one output"),
+        })
+    }
+
+    /// The same kernel, marked as code in another language if it is.
+    pub fn of(self, foreign: Option<Foreign>) -> Self {
+        Self { foreign, ..self }
+    }
+
+    /// What tells it from other kernels.
+    fn key(&self) -> (&'static str, usize) {
+        (self.name, self.foreign.map_or(0, |code| code.id))
+    }
+
+    /// The job and its kernel, for people.
+    fn describe(&self, writer: Writer) -> String {
+        match writer {
+            Writer::Task(number) => format!("task {number} ({})", self.name),
+            Writer::Recipe(tile) => format!("the first value of tile {tile}"),
+        }
+    }
+}
+
+impl Named for Kernel {
+    fn name(&self) -> &str {
+        self.name
+    }
+}
+
+/// Why a job has no outputs. Each message names the task.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The kernel returned an error, or failed the audit. Another try would do the same.
+    #[error("{0}")]
+    Final(String),
+    /// The kernel panicked.
+    #[error("{0}")]
+    Panic(String),
+}
+
+/// The share of kernel time that the audit takes, unless the run says otherwise.
+pub const DEFAULT_AUDIT: f64 = 0.005;
+
+/// The audit's head start, so that short runs of quick kernels are checked too.
+const FIRST_CREDIT: Duration = Duration::from_micros(100);
+
+/// The same for a kernel in another language. It is the likelier to change outer state, and one that draws a rare event
+/// from a shared generator shows that only after many calls.
+const FIRST_FOREIGN_CREDIT: Duration = Duration::from_millis(2);
+
+/// A rerun also allocates, copies and compares the outputs: about this many nanoseconds a byte.
+const AUDIT_NANOS_PER_BYTE: f64 = 0.3;
+
+/// The audit of a task this long holds up the nodes that wait for it.
+const NOTICED: Duration = Duration::from_micros(200);
+
+/// What a thread knows of one kernel.
+#[derive(Default)]
+struct Timing {
+    /// A slowly falling maximum of its recent times.
+    recent: Duration,
+    /// Seconds that its audits may still take. Each kernel earns its own, so a rare one is not crowded out.
+    credit: f64,
+    /// What it has earned since `paid_in`.
+    unpaid: f64,
+    /// The clock's second when it was last paid, once it has been audited.
+    paid_in: Option<u64>,
+}
+
+impl Timing {
+    /// Takes in a task that was not audited.
+    ///
+    /// Long tasks are paid when the clock's second turns, so all nodes audit at the same moment. Nodes that wait for
+    /// each other then lose the audit's share once, and not once for each node.
+    fn earn(&mut self, took: Duration, share: f64) {
+        self.recent = took.max(self.recent - self.recent / 4);
+        self.unpaid += took.as_secs_f64() * share;
+        let is_due = |paid_in: &mut u64| std::mem::replace(paid_in, clock_second()) != *paid_in;
+        if took < NOTICED || self.paid_in.as_mut().is_none_or(is_due) {
+            self.credit += std::mem::take(&mut self.unpaid);
+        }
+    }
+}
+
+fn clock_second() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+}
+
+/// Runs kernels on the thread that made it.
+pub struct Runner {
+    audit: f64,
+    timings: HashMap<(&'static str, usize), Timing>,
+}
+
+impl Runner {
+    /// A runner that spends this share of the kernels' time on audits.
+    pub fn new(audit: f64) -> Self {
+        Self { audit, timings: HashMap::default() }
+    }
+
+    /// About how long `kernel` takes, if this thread has run it.
+    pub fn estimate(&self, kernel: &Kernel) -> Option<Duration> {
+        self.timings.get(&kernel.key()).map(|timing| timing.recent)
+    }
+
+    /// Whether the audit can afford to rerun this job.
+    pub fn audit_is_due(&self, kernel: &Kernel, job: &Job) -> bool {
+        let affordable = |timing: &Timing| {
+            timing.credit >= timing.recent.as_secs_f64() + job.output_bytes() as f64 * AUDIT_NANOS_PER_BYTE * 1e-9
+        };
+        let is_due = || self.timings.get(&kernel.key()).map_or(kernel.foreign.is_some(), affordable);
+        self.audit >= 1.0 || (self.audit > 0.0 && is_due())
+    }
+
+    /// Whether this is the first call of a kernel in another language, which is audited whatever that costs.
+    pub fn is_first_call(&self, kernel: &Kernel) -> bool {
+        kernel.foreign.is_some() && !self.timings.contains_key(&kernel.key())
+    }
+
+    /// Runs a job, twice if an audit is `due` and the first run shows that it is affordable, and says how long it took.
+    pub fn run(&mut self, kernel: &Kernel, job: Job, due: bool) -> Result<(Outputs, Duration), Failure> {
+        let (writer, began, mut audited) = (job.writer, Instant::now(), false);
+        let function = |views: &mut [View]| {
+            let _environment = FloatingPoint::enter(kernel.foreign.is_some_and(|code| !code.pure));
+            let before = (due && kernel.foreign.is_some()).then(|| digests_of_inputs(views));
+            (kernel.function)(views)?;
+            match before.is_none_or(|before| before == digests_of_inputs(views)) {
+                true => Ok(()),
+                false => Err("it changed a tile that it may only read. Declare that access as an update".to_owned()),
+            }
+        };
+        let affordable = || {
+            // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
+            let credit = self.timings.get(&kernel.key()).map_or(0.0, |timing| timing.credit);
+            audited = self.audit >= 1.0 || self.is_first_call(kernel) || began.elapsed().as_secs_f64() <= 2.0 * credit;
+            audited
+        };
+        let run = || if due { job.audit(function, affordable) } else { job.run(function).map(Some) };
+        let what = || kernel.describe(writer);
+        let outputs = match catch_unwind(AssertUnwindSafe(run)) {
+            Ok(Ok(Some(outputs))) => outputs,
+            Ok(Ok(None)) => {
+                return Err(Failure::Final(format!(
+                    "{} is not deterministic: two runs on the same inputs gave different bytes. A kernel must not \
+                     depend on clocks, threads, addresses or state that it changes, such as a shared random generator \
+                     or an open file's position, and must set all of a `fill` output",
+                    what()
+                )));
+            }
+            Ok(Err(message)) => return Err(Failure::Final(format!("{} failed: {message}", what()))),
+            Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
+        };
+        let took = began.elapsed();
+        if audited && self.is_first_call(kernel) {
+            let (recent, credit) = (took / 2, FIRST_FOREIGN_CREDIT.as_secs_f64());
+            self.timings.insert(kernel.key(), Timing { recent, credit, ..Timing::default() });
+            return Ok((outputs, took));
+        }
+        let first = || Timing { credit: FIRST_CREDIT.as_secs_f64(), ..Timing::default() };
+        let timing = self.timings.entry(kernel.key()).or_insert_with(first);
+        if due && !audited {
+            // Without this charge a kernel whose copies cost more than foreseen would be copied at every task.
+            timing.credit = 0.0;
+        }
+        if audited {
+            timing.credit -= took.saturating_sub(timing.recent).max(took / 2).as_secs_f64();
+            timing.paid_in.get_or_insert_with(clock_second);
+        } else {
+            timing.earn(took, self.audit);
+        }
+        Ok((outputs, took))
+    }
+}
+
+fn digests_of_inputs(views: &[View]) -> Vec<Digest> {
+    views.iter().filter(|view| matches!(view, View::Input(_))).map(|view| Digest::of(view.bytes())).collect()
+}
+
+/// What a panic says.
+pub fn panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message")
+}
+
+/// The floating-point environment that a thread had before a kernel. It gets that back afterwards, or the program would
+/// round differently on the node that ran the kernel.
+struct FloatingPoint(u64);
+
+impl FloatingPoint {
+    /// Unless the kernel is to have the program's own environment, rounds to nearest and keeps subnormals, whatever a
+    /// library has set.
+    #[inline]
+    fn enter(programs_own: bool) -> Self {
+        let before = control::get();
+        if !programs_own && before != control::DEFAULT {
+            control::set(control::DEFAULT);
+        }
+        Self(before)
+    }
+}
+
+impl Drop for FloatingPoint {
+    #[inline]
+    fn drop(&mut self) {
+        if control::get() != self.0 {
+            control::set(self.0);
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod control {
+    pub const DEFAULT: u64 = 0x1F80;
+
+    /// The low six bits are flags, which don't affect results.
+    #[inline]
+    pub fn get() -> u64 {
+        let mut control = 0u32;
+        // SAFETY: it only stores the register in `control`.
+        unsafe { std::arch::asm!("stmxcsr [{}]", in(reg) &raw mut control, options(nostack)) };
+        (control & !0x3F).into()
+    }
+
+    pub fn set(control: u64) {
+        // SAFETY: this is the environment that Rust assumes, or the one that the thread came with.
+        unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &(control as u32), options(nostack, readonly)) };
+    }
+}
+
+#[cfg(target_arch = "aarch64")]
+mod control {
+    pub const DEFAULT: u64 = 0;
+
+    #[inline]
+    pub fn get() -> u64 {
+        let control;
+        // SAFETY: it only reads the register.
+        unsafe { std::arch::asm!("mrs {}, fpcr", out(reg) control, options(nostack, nomem)) };
+        control
+    }
+
+    pub fn set(control: u64) {
+        // SAFETY: this is the environment that Rust assumes, or the one that the thread came with.
+        unsafe { std::arch::asm!("msr fpcr, {}", in(reg) control, options(nostack, nomem)) };
+    }
+}
+
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+mod control {
+    pub const DEFAULT: u64 = 0;
+
+    pub fn get() -> u64 {
+        DEFAULT
+    }
+
+    pub fn set(_control: u64) {}
+}

@@ -1,0 +1,26 @@
+//! A real node's process: the threads, sockets and files around one [`ledgerline_node::Node`], which decides.
+//!
+//! The program's own thread walks ([`Program`]), and runs the kernels that must run when they are called. Workers run
+//! the other kernels. One thread waits on the sockets for tiles, and one on the agent and the timers. Threads for the
+//! disk and for saves start when there is work for them. They all work on the node under one lock, and whoever has
+//! changed it does what has become due, so a task or a message seldom passes between threads.
+//!
+//! Locks are taken in this order: the sockets, the walk's findings, the state.
+
+mod codec;
+mod control;
+mod crash;
+mod disk;
+pub mod kernel;
+mod process;
+mod program;
+mod pump;
+mod saves;
+mod sockets;
+mod start;
+mod trace;
+mod window;
+mod worker;
+
+pub use program::{Program, WaitWrapper};
+pub use start::{join, start};

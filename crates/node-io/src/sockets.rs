@@ -1,0 +1,130 @@
+//! This node's sockets for tiles. The node says when each is opened, written to and closed.
+
+use std::io::{self, ErrorKind};
+use std::net::Shutdown;
+use std::os::fd::BorrowedFd;
+
+use ledgerline_core::NodeId;
+use ledgerline_core::engine::{Message, Pin};
+use ledgerline_node::{LinkEvent, Token};
+use ledgerline_wire::node::Stream;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use slab::Slab;
+
+use crate::codec::{Inbox, Outbox};
+
+const SCRATCH_BYTES: usize = 128 << 10;
+/// How many reads one connection gets before the node hears of what has arrived.
+const READS_A_TURN: usize = 4;
+
+struct Connection {
+    peer: NodeId,
+    stream: Stream,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Whether epoll is watching for room to write.
+    backed_up: bool,
+}
+
+pub struct Sockets {
+    epoll: BorrowedFd<'static>,
+    connections: Slab<Connection>,
+    scratch: Vec<u8>,
+    /// Connections whose outboxes have gained something since they were last written.
+    unwritten: Vec<Token>,
+    /// What the node has to hear, in order.
+    pub events: Vec<LinkEvent>,
+    /// Pins of versions that have been written, or dropped.
+    pub done: Vec<Pin>,
+}
+
+impl Sockets {
+    pub fn new(epoll: BorrowedFd<'static>) -> Self {
+        let (connections, unwritten, events, done) = Default::default();
+        Self { epoll, connections, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
+    }
+
+    /// Takes on a connection to `peer`. `opened` makes the event that tells the node of it.
+    pub fn add(&mut self, peer: NodeId, stream: Stream, opened: impl FnOnce(Token) -> LinkEvent) {
+        let (inbox, outbox) = Default::default();
+        let token = self.connections.insert(Connection { peer, stream, inbox, outbox, backed_up: false });
+        self.events.push(opened(token));
+        let socket = self.connections[token].stream.socket();
+        let watch = || Ok(epoll::add(self.epoll, socket, EventData::new_u64(token as u64), EventFlags::IN)?);
+        match socket.set_nonblocking(true).and_then(|()| watch()) {
+            // TLS may already have read past the handshake, and epoll can't see that.
+            Ok(()) => self.ready(token, EventFlags::IN | EventFlags::OUT),
+            Err(_) => self.broke(token),
+        }
+    }
+
+    /// Queues a message. [`Sockets::write_queued`] sends it.
+    pub fn queue(&mut self, token: Token, message: Message, pin: Option<Pin>) {
+        let outbox = &mut self.connections[token].outbox;
+        if outbox.is_empty() {
+            self.unwritten.push(token);
+        }
+        outbox.push(message, pin, &mut self.done);
+    }
+
+    pub fn write_queued(&mut self) {
+        let mut tokens = std::mem::take(&mut self.unwritten);
+        tokens.drain(..).for_each(|token| self.write(token));
+        self.unwritten = tokens;
+    }
+
+    /// Serves a connection that epoll has named. The event may be stale, which is harmless.
+    pub fn ready(&mut self, token: Token, flags: EventFlags) {
+        if !self.connections.contains(token) {
+            return;
+        }
+        if flags != EventFlags::OUT && self.read(token).is_err_and(|error| !is_transient(&error)) {
+            return self.broke(token);
+        }
+        if flags.contains(EventFlags::OUT) {
+            self.write(token);
+        }
+    }
+
+    pub fn close(&mut self, token: Token) {
+        let Connection { stream, mut outbox, .. } = self.connections.remove(token);
+        // A kernel may have forked a child that shares the socket, so closing it would not be enough.
+        _ = epoll::delete(self.epoll, stream.socket());
+        _ = stream.socket().shutdown(Shutdown::Both);
+        outbox.clear(&mut self.done);
+    }
+
+    fn read(&mut self, token: Token) -> io::Result<()> {
+        let Connection { peer, stream, inbox, .. } = &mut self.connections[token];
+        let mut deliver = |message| self.events.push(LinkEvent::Received(*peer, token, message));
+        // Epoll will name a plain socket again while it has more. What TLS has buffered must be drained now.
+        let encrypted = stream.is_encrypted();
+        let mut reads = 1;
+        while (inbox.read_from(stream, &mut self.scratch, &mut deliver)? && reads < READS_A_TURN) || encrypted {
+            reads += 1;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(token) else { return };
+        let backed_up = match connection.outbox.write_to(&mut connection.stream, &mut self.done) {
+            Err(error) if !is_transient(&error) => return self.broke(token),
+            written => written.is_err(),
+        };
+        if std::mem::replace(&mut connection.backed_up, backed_up) != backed_up {
+            let flags = if backed_up { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+            if epoll::modify(self.epoll, connection.stream.socket(), EventData::new_u64(token as u64), flags).is_err() {
+                self.broke(token);
+            }
+        }
+    }
+
+    fn broke(&mut self, token: Token) {
+        self.events.push(LinkEvent::Broken(self.connections[token].peer, token));
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}

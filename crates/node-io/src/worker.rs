@@ -1,0 +1,254 @@
+//! The threads that run kernels: the workers, and the program's own.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use ledgerline_core::control::{Cores, Report};
+use ledgerline_core::engine::Work;
+use ledgerline_core::job::{Job, Outputs, Writer};
+use ledgerline_core::{Buffer, Name};
+use ledgerline_node::{Input, Turn};
+
+use crate::kernel::{Failure, Kernel, Runner};
+use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
+use crate::pump::GATHER;
+use crate::{crash, trace};
+
+/// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
+pub const STACK: usize = 64 << 20;
+
+/// An idle worker with a core of its own polls for as long as this many of its tasks take, and then sleeps. What it
+/// waits for is most often a task like them, and a late start delays all the nodes that wait for it in turn.
+const POLL_FOR_TASKS: u32 = 8;
+const SHORTEST_POLL: Duration = Duration::from_millis(1);
+const LONGEST_POLL: Duration = Duration::from_millis(10);
+
+/// With this much to send, a worker that has more to do leaves the copying to the pump's thread.
+const SEND_HERE_UP_TO: u64 = 256 << 10;
+
+/// What a thread that runs kernels keeps between them.
+pub struct Hand {
+    /// Its row in a trace.
+    row: u32,
+    runner: Runner,
+    /// About how long its tasks take. A few short ones between long ones don't hide those.
+    pace: Duration,
+}
+
+impl Hand {
+    pub fn new(process: &Process, row: u32) -> Self {
+        Self { row, runner: Runner::new(process.launch.settings.audit), pace: Duration::ZERO }
+    }
+
+    fn patience(&self) -> Duration {
+        (self.pace * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
+    }
+}
+
+impl Process {
+    /// Runs tasks for as long as the process lives or, if this worker is borrowed, until the node has caught up.
+    pub fn work(&'static self, worker: u32) {
+        let mut hand = Hand::new(self, worker);
+        let mut state = self.lock();
+        state.awake_workers += 1;
+        while worker < state.node.workers() {
+            if state.awake_workers > state.useful_workers() && state.polling_workers == 0 {
+                self.dispatch(&mut state);
+                self.pump.remind();
+                self.sleep(&mut state, worker);
+                continue;
+            }
+            if state.findings_offered
+                && !state.has_short_tasks(2 * PLENTY_READY)
+                && let Some(mut found) = self.found.try_lock()
+            {
+                state.take_in(&mut found);
+            }
+            let Some(work) = state.node.next_work() else {
+                self.dispatch(&mut state);
+                state = self.idle(state, worker, &hand);
+                continue;
+            };
+            let took;
+            (state, took) = self.perform(state, &mut hand, work);
+            state.task_time = (state.task_time * 7 + took.min(UNKNOWN_TASK_TIME)) / 8;
+        }
+        drop(state);
+        self.update(|state| state.awake_workers -= 1);
+    }
+
+    /// Has the program's thread run its call's tasks, as their inputs arrive, until the node lets it go on.
+    pub fn take_turns(&'static self, hand: &mut Option<Hand>) {
+        let mut state = self.lock();
+        loop {
+            state = match state.node.turn() {
+                Turn::Go => break,
+                Turn::Run(work) => {
+                    self.perform(state, hand.get_or_insert_with(|| Hand::new(self, trace::PROGRAM)), work).0
+                }
+                Turn::Sleep => self.idle_program(state, hand.as_ref()),
+            };
+        }
+        self.dispatch(&mut state);
+        if hand.is_some() && state.node.has_link_actions() {
+            drop(state);
+            self.flush();
+        }
+    }
+
+    /// Waits until the program's thread is woken. One that runs kernels sends what is due, and polls as a worker would.
+    fn idle_program(&'static self, mut state: Locked, hand: Option<&Hand>) -> Locked {
+        self.walker_woken.store(false, Relaxed);
+        self.dispatch(&mut state);
+        if let Some(hand) = hand {
+            let poll = self.launch.cores != Cores::Shared && state.awake_workers == 0;
+            drop(state);
+            self.flush();
+            if poll {
+                self.poll(&self.walker_woken, hand.patience(), Duration::ZERO);
+            }
+            state = self.lock();
+        } else if state.node.has_link_actions() {
+            self.pump.wake();
+        }
+        while !self.walker_woken.load(Relaxed) {
+            if hand.is_some() {
+                self.pump.end_lease();
+            }
+            self.wake_walker.wait(&mut state);
+        }
+        state
+    }
+
+    /// Sends what is due, and waits until there may be work.
+    fn idle(&'static self, mut state: Locked, worker: u32, hand: &Hand) -> Locked {
+        let patience = hand.patience();
+        // Several workers that all polled for short tasks would fight over each one.
+        let poll = self.launch.cores != Cores::Shared && (state.polling_workers == 0 || patience > SHORTEST_POLL);
+        // Without a core of its own, the pump's thread could serve the sockets only by interrupting a kernel.
+        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.pace };
+        let (to_send, mut work_came) = (state.node.has_link_actions(), false);
+        state.polling_workers += usize::from(poll);
+        if to_send || poll {
+            drop(state);
+            if to_send {
+                self.flush();
+            }
+            work_came = poll && self.poll(&self.has_work, patience, away_for);
+            state = self.lock();
+            state.polling_workers -= usize::from(poll);
+        }
+        // A worker that another has beaten to a task will poll again.
+        if !work_came && !state.node.engine().has_work() {
+            if poll && state.polling_workers == 0 {
+                self.pump.end_lease();
+            }
+            self.sleep(&mut state, worker);
+        }
+        state
+    }
+
+    /// Serves the sockets until `has_work` is set, or for at most `patience`. Says whether work came.
+    fn poll(&'static self, has_work: &AtomicBool, patience: Duration, away_for: Duration) -> bool {
+        let began = Instant::now();
+        let work_came = loop {
+            let (has_work, now) = (has_work.load(Relaxed), Instant::now());
+            if has_work || now - began >= patience {
+                break has_work;
+            }
+            self.poll_sockets(now, away_for);
+            // The machine may be busier than its agent knows, and the awaited thread may need this very core.
+            std::thread::yield_now();
+        };
+        self.pump.pass_on_reminder();
+        work_came
+    }
+
+    /// Sleeps until [`Process::dispatch`] counts this worker as awake again.
+    fn sleep(&self, state: &mut Locked, worker: u32) {
+        state.awake_workers -= 1;
+        state.sleeping_workers.push(worker);
+        self.wake_workers[worker as usize].wait(state);
+    }
+
+    /// Whether the pump's thread can run beside the kernels.
+    fn pump_has_core(&self, state: &State) -> bool {
+        match self.launch.cores {
+            Cores::Shared => false,
+            Cores::Spare => true,
+            Cores::Taken => !state.sleeping_workers.is_empty(),
+        }
+    }
+
+    /// Sends what is due, does work that has started, and tells the node. Says how long the work took.
+    fn perform(&'static self, mut state: Locked, hand: &mut Hand, work: Work<Kernel>) -> (Locked, Duration) {
+        let (mut audited, mut audit_bytes) = (false, 0);
+        if let Work::Run(_, Some(kernel), job) = &work
+            && hand.runner.audit_is_due(kernel, job)
+        {
+            let bytes = job.output_bytes() as u64;
+            audit_bytes = if state.node.borrow_memory(bytes) { bytes } else { 0 };
+            audited = audit_bytes > 0 || hand.runner.is_first_call(kernel);
+        }
+        let is_kernel = matches!(work, Work::Run(_, Some(_), _));
+        let label =
+            if let Work::Collect(_, name, _) = &work { state.node.name_of(name.tile).map(str::to_owned) } else { None };
+        self.dispatch(&mut state);
+        let to_send = state.node.has_link_actions().then(|| state.node.engine().bytes_to_send());
+        let backlog = state.task_time * state.node.engine().ready_tasks().min(1000) as u32;
+        let leave_to_pump = backlog > GATHER && self.pump_has_core(&state);
+        drop(state);
+        match (to_send, &work) {
+            (None, _) => {}
+            (Some(SEND_HERE_UP_TO..), _) => self.pump.wake(),
+            (Some(_), Work::Run(_, Some(kernel), _)) => {
+                self.flush_within(hand.runner.estimate(kernel).unwrap_or(Duration::MAX), leave_to_pump);
+            }
+            (Some(_), _) => self.flush(),
+        }
+        let (ticket, (outputs, took)) = match work {
+            Work::Run(ticket, Some(kernel), job) => (ticket, self.run(hand, &kernel, job, audited)),
+            Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
+            Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, label, &buffer))),
+        };
+        hand.pace = took.max(hand.pace / 2);
+        let mut state = self.lock();
+        if audit_bytes > 0 {
+            state.node.return_memory(audit_bytes);
+        }
+        state.node.finish(ticket, outputs, if is_kernel { took } else { Duration::ZERO });
+        (state, took)
+    }
+
+    fn run(&'static self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
+        let task = if let Writer::Task(number) = job.writer { number } else { 0 };
+        match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
+            Ok((outputs, took)) => {
+                if let Some(trace) = &self.trace {
+                    trace.task(kernel.name, task, hand.row, took);
+                }
+                (outputs, took)
+            }
+            Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
+            Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
+        }
+    }
+
+    fn kernel_failed(&'static self, report: Report) -> ! {
+        self.tell(Input::KernelFailed(report));
+        unreachable!("the node exits when a kernel fails")
+    }
+
+    fn deliver(&self, name: Name, label: Option<String>, buffer: &Buffer) -> Outputs {
+        let deliver = self.deliver.get().expect("tiles are collected once the program has said how");
+        let label = label.expect("a node knows its own tiles' names");
+        deliver(name, &label, buffer).unwrap_or_else(|error| self.results_failed(error));
+        Outputs::new()
+    }
+}
+
+fn timed(work: impl FnOnce() -> Outputs) -> (Outputs, Duration) {
+    let began = Instant::now();
+    (work(), began.elapsed())
+}

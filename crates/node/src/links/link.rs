@@ -1,0 +1,163 @@
+//! When a node opens, uses and closes its connections to one peer.
+//!
+//! A pair of nodes has one connection, opened on first use, or two if both dialled at once. A node writes to the
+//! first that it has and reads from all. When any of them breaks it closes them all, so the peer notices too, and
+//! both engines repeat whatever is still open.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ledgerline_core::control::{Peer, Status};
+use ledgerline_core::engine::Message;
+use ledgerline_core::stamp::scramble;
+use ledgerline_core::{Incarnation, NodeId};
+use smallvec::SmallVec;
+
+/// A peer is reported as unreachable after this many failed dials in a row.
+const UNREACHABLE_AFTER: u32 = 2;
+
+/// The driver's number for a connection.
+pub type Token = usize;
+
+/// A connection to open. Its outcome is a [`LinkEvent::Dialled`](crate::LinkEvent::Dialled).
+#[derive(Clone, Copy, Debug)]
+pub struct Dial {
+    /// To whom.
+    pub peer: Peer,
+    /// How long to wait first.
+    pub after: Duration,
+    generation: u64,
+}
+
+/// How an incarnation of the peer compares with the newest that is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It has been replaced. Refuse it.
+    Older,
+    /// It is that one, or the first heard of.
+    Current,
+    /// It replaces that one. [`Link::reset`] before anything else.
+    Newer,
+}
+
+/// What to do when a dial has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialled {
+    /// Use the connection: see [`Link::connected`].
+    Use,
+    /// Close it, if there is one. The link has been reset since, or is served by the peer's own dial.
+    Ignore,
+    /// See [`Link::reset`].
+    Reset,
+}
+
+/// A node's link to one peer.
+#[derive(Default)]
+pub struct Link {
+    /// The newest incarnation heard of, from the coordinator or from the peer itself.
+    incarnation: Option<Incarnation>,
+    address: Option<SocketAddr>,
+    connections: SmallVec<[Token; 2]>,
+    /// Messages that wait for a connection.
+    pub queued: Vec<Message>,
+    /// Counts resets, so that a dial from before one is ignored.
+    generation: u64,
+    dialling: bool,
+    failed_dials: u32,
+    sent: u64,
+    received: u64,
+}
+
+impl Link {
+    /// An incarnation of the peer has called, or the coordinator has given its `address`.
+    pub fn admit(&mut self, incarnation: Incarnation, address: Option<SocketAddr>) -> Admission {
+        let known = *self.incarnation.get_or_insert(incarnation);
+        if incarnation < known {
+            return Admission::Older;
+        }
+        if incarnation == known {
+            self.address = address.or(self.address);
+            return Admission::Current;
+        }
+        (self.incarnation, self.address, self.failed_dials) = (Some(incarnation), address, 0);
+        Admission::Newer
+    }
+
+    /// Says whether to queue a message, and if so counts it. An answer belongs to the connection that its want came on,
+    /// and the reader will ask again on the next.
+    #[inline]
+    pub fn takes(&mut self, message: &Message) -> bool {
+        let taken = !self.connections.is_empty() || matches!(message, Message::Want(..) | Message::Progress { .. });
+        self.sent += u64::from(taken);
+        taken
+    }
+
+    /// Counts a message from the peer.
+    #[inline]
+    pub fn received(&mut self) {
+        self.received += 1;
+    }
+
+    /// The connections to read from. The first is the one to write to.
+    #[inline]
+    pub fn connections(&self) -> &[Token] {
+        &self.connections
+    }
+
+    /// Returns a connection to open, if messages for `node` wait for one and it can be tried now.
+    pub fn dial(&mut self, node: NodeId) -> Option<Dial> {
+        self.queued.first()?;
+        let peer = Peer { node, incarnation: self.incarnation?, address: self.address? };
+        // After a reset, a short pause lets the peer finish closing its side.
+        let pause = if self.generation == 0 { 0 } else { 4 << self.failed_dials.min(7) };
+        let dial = Dial { peer, after: Duration::from_millis(pause), generation: self.generation };
+        (!std::mem::replace(&mut self.dialling, true)).then_some(dial)
+    }
+
+    /// A dial has ended.
+    pub fn dialled(&mut self, dial: Dial, succeeded: bool) -> Dialled {
+        if dial.generation != self.generation {
+            return Dialled::Ignore;
+        }
+        self.dialling = false;
+        if succeeded {
+            Dialled::Use
+        } else if self.connections.is_empty() {
+            self.failed_dials += 1;
+            Dialled::Reset
+        } else {
+            Dialled::Ignore
+        }
+    }
+
+    /// Takes on a connection that either end has opened.
+    pub fn connected(&mut self, token: Token) {
+        self.connections.push(token);
+        self.failed_dials = 0;
+    }
+
+    /// Starts afresh, and drops what is queued. Close the connections that it returns, and tell the engine.
+    pub fn reset(&mut self) -> impl Iterator<Item = Token> + use<> {
+        self.generation += 1;
+        self.queued.clear();
+        (self.dialling, self.sent, self.received) = (false, 0, 0);
+        std::mem::take(&mut self.connections).into_iter()
+    }
+
+    /// Adds the link from `me` to `peer` to a node's status.
+    pub fn report(&self, me: NodeId, peer: NodeId, status: &mut Status) {
+        let queued = !self.queued.is_empty();
+        status.sent = status.sent.wrapping_add(weigh(me, peer, self.sent));
+        status.received = status.received.wrapping_add(weigh(peer, me, self.received));
+        status.idle &= !queued;
+        if queued && self.failed_dials >= UNREACHABLE_AFTER {
+            status.unreachable.push(peer);
+        }
+    }
+}
+
+/// What `messages` from one node to another add to [`Status::sent`] and [`Status::received`]. Each direction of each
+/// link has its own weight, so that the counts of a link that is broken at one end only can't cancel out.
+fn weigh(from: NodeId, to: NodeId, messages: u64) -> u64 {
+    messages.wrapping_mul(scramble(u64::from(from) << 16 | u64::from(to)) | 1)
+}

@@ -1,0 +1,217 @@
+//! The node, which passes each input to the part that it concerns.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_core::control::{Order, Peer, Report, Start};
+use ledgerline_core::engine::{self, Ticket, Work};
+use ledgerline_core::job::Outputs;
+use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
+use ledgerline_store::Store;
+
+use crate::links::Links;
+use crate::outbox::Outbox;
+use crate::phases::Phase;
+use crate::program::Program;
+use crate::saves::Saves;
+use crate::status::Reporting;
+use crate::{Action, ChannelId, Config, DiskDone, DiskJob, Engine, Gauges, Input, Named, Outcome, Timer, faults};
+
+/// One start of one node. `K` is a kernel, which the node only stores and hands back.
+pub struct Node<K> {
+    pub(crate) config: Config,
+    /// Until the save is restored, it is an empty one that takes no cuts.
+    pub(crate) engine: Engine<K>,
+    pub(crate) links: Links,
+    pub(crate) saves: Saves,
+    pub(crate) phase: Phase,
+    pub(crate) start: Option<Start>,
+    /// Whether [`Order::Go`] has come.
+    pub(crate) go: bool,
+    pub(crate) program: Program,
+    /// The names of this node's tiles, ascending by number.
+    pub(crate) names: Vec<(TileId, String)>,
+    workers: u32,
+    /// Pieces of work that have started and not finished.
+    pub(crate) running: u32,
+    pub(crate) reporting: Reporting,
+    pub(crate) out: Outbox,
+}
+
+impl<K: Named> Node<K> {
+    /// A node on this disk. It reports [`Report::Up`], and its walker waits for [`Order::Start`].
+    ///
+    /// The node itself calls only those of the store's methods that do no I/O. The others run in [`DiskJob`]s.
+    pub fn new(config: Config, store: Arc<Store>, gauges: Arc<Gauges>) -> Self {
+        let mut out = Outbox::default();
+        out.report(Report::Up(store.acks()));
+        Self {
+            engine: Engine::new(config.engine.clone(), u64::MAX),
+            links: Links::new(&config.engine),
+            saves: Saves::new(&config, store),
+            phase: Phase::Unstarted,
+            start: None,
+            go: false,
+            program: Program::new(),
+            names: Vec::new(),
+            workers: config.workers + config.borrowed_workers,
+            running: 0,
+            reporting: Reporting::new(gauges, &mut out),
+            out,
+            config,
+        }
+    }
+
+    /// Takes in something that has happened.
+    pub fn handle(&mut self, input: Input<K>) {
+        match input {
+            Input::Order(order) => self.obey(order),
+            Input::Timer(Timer::Status) => self.look_at_status(),
+            Input::Timer(Timer::Restore) => self.restore(),
+            Input::Timer(Timer::Copy(job)) => self.saves.copy_is_due(job),
+            Input::Timer(Timer::Room(wait)) => self.saves.stop_waiting_for_room(wait, &mut self.out),
+            Input::Disk(done) => self.disk_done(done),
+            Input::Conversed(channel, outcome) => {
+                self.saves.channels.close(channel);
+                self.conversed(outcome);
+            }
+            Input::Offered(session, save) => self.saves.offered(session, save, &mut self.out),
+            Input::SessionEnded(session) => self.saves.channels.close(session),
+            Input::KernelFailed(report) => self.out.exit_with(report),
+        }
+        self.saves.advance(&mut self.out);
+    }
+
+    /// The next thing for the driver to do. Call it after every other call, until it returns nothing.
+    #[inline]
+    pub fn poll(&mut self) -> Option<Action> {
+        while let Some(action) = self.engine.poll_action() {
+            self.serve_engine(action);
+        }
+        self.wake_walker_if_due();
+        self.out.pop()
+    }
+
+    /// How many tasks may run at once. It falls when the borrowed workers are due back.
+    #[inline]
+    pub fn workers(&self) -> u32 {
+        self.workers
+    }
+
+    /// Starts a worker's next piece of work, if any can start. Even when none can, actions and messages may be due.
+    #[inline]
+    pub fn next_work(&mut self) -> Option<Work<K>> {
+        let work = self.engine.next_work();
+        self.running += u32::from(work.is_some());
+        work
+    }
+
+    /// Takes the outputs of finished work, and the time that its kernel took.
+    #[inline]
+    pub fn finish(&mut self, ticket: Ticket, outputs: Outputs, kernel_time: Duration) {
+        self.running -= 1;
+        self.reporting.kernel_time += kernel_time;
+        self.engine.finish(ticket, outputs);
+    }
+
+    /// Sets `bytes` of the memory bound aside for an audit, if they are free.
+    pub fn borrow_memory(&mut self, bytes: u64) -> bool {
+        self.engine.borrow(bytes)
+    }
+
+    /// Returns what [`Node::borrow_memory`] set aside.
+    pub fn return_memory(&mut self, bytes: u64) {
+        self.engine.give_back(bytes);
+    }
+
+    /// The engine, for a driver to see how much work there is.
+    #[inline]
+    pub fn engine(&self) -> &Engine<K> {
+        &self.engine
+    }
+
+    /// The name of one of this node's tiles.
+    pub fn name_of(&self, tile: TileId) -> Option<&str> {
+        let index = self.names.binary_search_by_key(&tile, |(tile, _)| *tile).ok()?;
+        Some(&self.names[index].1)
+    }
+
+    /// A peer of this epoch has connected to ask about saves. The store answers its requests.
+    pub fn open_session(&mut self, peer: NodeId, incarnation: Incarnation) -> ChannelId {
+        self.saves.channels.open_session(peer, incarnation)
+    }
+
+    /// Where a conversation is to dial `peer`, unless it is not to. From now on, it is hung up if that peer moves.
+    pub fn route(&mut self, conversation: ChannelId, peer: NodeId) -> Option<Peer> {
+        self.saves.channels.route(conversation, peer)
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Peers(peers) => {
+                self.saves.learn(&peers, &mut self.out);
+                peers.into_iter().for_each(|peer| self.learn(peer));
+            }
+            Order::Start(start) => self.begin(start),
+            Order::Go => self.go = true,
+            Order::Backups { backups, ticket } => self.saves.duties.backups(backups, ticket),
+            Order::Save(number) => self.engine.cut(number),
+            Order::Abandoned { after, before } => self.saves.abandoned(after, before),
+            Order::Committed(save) => self.committed(save),
+            Order::Name(tiles) => {
+                let names = tiles.into_iter().filter_map(|tile| Some((tile, self.name_of(tile)?.to_owned())));
+                self.out.report(Report::Names(names.collect()));
+            }
+            Order::Probe(number) => self.answer_probe(number),
+        }
+    }
+
+    fn committed(&mut self, save: SaveId) {
+        self.saves.committed(save);
+        if save.epoch == self.config.me.epoch {
+            self.engine.committed(save.number);
+        }
+        if self.start.as_ref().is_some_and(|start| start.save != Some(save)) {
+            self.workers = self.config.workers;
+        }
+    }
+
+    #[cold]
+    fn serve_engine(&mut self, action: engine::Action<K, Arc<ledgerline_store::Spilled>>) {
+        match action {
+            engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
+            engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
+            engine::Action::Save { number, cut, items } => {
+                self.saves.write(number, cut, items);
+                self.saves.advance(&mut self.out);
+            }
+            engine::Action::Gone { owner, name } => self.out.report(Report::Gone { owner, tile: name.tile }),
+            engine::Action::Fault(fault) => self.out.report(faults::explain(fault, &self.config.engine)),
+        }
+    }
+
+    fn disk_done(&mut self, done: DiskDone<K>) {
+        match done {
+            DiskDone::Spilled(pin, place) => self.engine.spilled(pin, place),
+            DiskDone::Unspilled(pin, buffer) => self.engine.loaded(pin, buffer),
+            DiskDone::SpillFailed(error) => self.out.exit_with(self.config.disk_failure("use the spill file", error)),
+            DiskDone::Loaded(manifest, engine) => self.loaded(&manifest, engine),
+            DiskDone::Written(writing, pins) => {
+                pins.into_iter().for_each(|pin| self.engine.release(pin));
+                self.saves.written(writing, &mut self.out);
+            }
+            DiskDone::Sealed(save, outcome) => self.saves.sealed(save, outcome),
+            DiskDone::Deleted => self.saves.deleted(),
+        }
+    }
+
+    fn conversed(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::Copied(job, outcome) => self.saves.duties.copied(job, outcome),
+            Outcome::Repaired => self.saves.repaired(),
+            Outcome::Restored(outcome) => self.restored(outcome),
+            Outcome::Borrowed(manifests) => self.borrowed(manifests),
+            Outcome::Fetched(bytes) => self.fetched(bytes),
+        }
+    }
+}

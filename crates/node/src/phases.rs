@@ -1,0 +1,103 @@
+//! A node's phases, and how it gets from its order to start to its walk.
+//!
+//! ```text
+//! Unstarted -> Restoring -> Computing
+//!                        -> RollCall     if the save is out of reach
+//! ```
+
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_core::control::{Report, Start};
+use ledgerline_core::manifest::{Cut, Manifest};
+use ledgerline_store::RestoreError;
+
+use crate::roll_call::RollCall;
+use crate::{Action, Conversation, DiskJob, Engine, Named, Node};
+
+/// How often a save is restored again, when it turns out to be damaged as it is loaded.
+const RELOADS: u32 = 2;
+
+pub(crate) enum Phase {
+    /// It only answers requests for saves.
+    Unstarted,
+    /// It makes its save whole on its own disk, and loads it.
+    Restoring { reloads: u32 },
+    /// It walks the list and runs its tasks.
+    Computing {
+        /// The cut that the walk begins from, until the program takes its walk.
+        restored: Option<Box<Cut>>,
+        /// Whether it is making its tiles' first values, and has yet to report that it is ready.
+        filling: bool,
+    },
+    /// It walks only to learn its tiles' names.
+    RollCall(Box<RollCall>),
+}
+
+impl Phase {
+    #[inline]
+    pub fn computes(&self) -> bool {
+        matches!(self, Phase::Computing { .. })
+    }
+}
+
+impl<K: Named> Node<K> {
+    pub(crate) fn started(&self) -> &Start {
+        self.start.as_ref().expect("the node has had its order to start")
+    }
+
+    pub(crate) fn begin(&mut self, start: Start) {
+        if matches!(self.phase, Phase::Unstarted) {
+            (self.start, self.phase) = (Some(start), Phase::Restoring { reloads: 0 });
+            self.restore();
+        }
+    }
+
+    /// Begins one round of tries to make the save whole on the own disk.
+    pub(crate) fn restore(&mut self) {
+        let Start { save: Some(save), holders, .. } = self.started() else { return self.compute_afresh() };
+        let conversation = Conversation::restore(*save, holders.clone());
+        self.saves.channels.converse(conversation, &mut self.out);
+    }
+
+    pub(crate) fn restored(&mut self, outcome: Result<Arc<Manifest>, RestoreError>) {
+        let start = self.started().clone();
+        match (self.saves.duties.restored(&start, outcome), &self.phase) {
+            (Err(RestoreError::Disk(error)), _) => {
+                self.out.exit_with(self.config.disk_failure("restore the save", error));
+            }
+            (Ok(_), Phase::RollCall(_)) => self.out.report(Report::Found),
+            (Err(RestoreError::Missing { tiles, all_answered }), Phase::RollCall(_)) => {
+                self.report_missing(tiles, all_answered);
+            }
+            (Err(RestoreError::Missing { .. }), _) => self.phase = Phase::RollCall(Box::default()),
+            (Ok(None), _) => self.compute_afresh(),
+            (Ok(Some(manifest)), _) => {
+                self.out.push(Action::Disk(DiskJob::Load { config: self.config.engine.clone(), start, manifest }));
+            }
+        }
+    }
+
+    pub(crate) fn loaded(&mut self, manifest: &Manifest, engine: io::Result<Box<Engine<K>>>) {
+        match (engine, &mut self.phase) {
+            (Ok(engine), _) => self.compute(*engine, Some(Box::new(manifest.cut.clone()))),
+            // What has been damaged since the restore checked it may come from another disk.
+            (Err(_), Phase::Restoring { reloads }) if *reloads < RELOADS => {
+                *reloads += 1;
+                self.restore();
+            }
+            (Err(error), _) => self.out.exit_with(self.config.disk_failure("read the restored save", error)),
+        }
+    }
+
+    /// Begins from the start of the list.
+    fn compute_afresh(&mut self) {
+        self.compute(Engine::afresh(self.config.engine.clone(), self.started()), None);
+    }
+
+    fn compute(&mut self, engine: Engine<K>, restored: Option<Box<Cut>>) {
+        (self.engine, self.phase) = (engine, Phase::Computing { restored, filling: false });
+        self.out.report(Report::Restored);
+        self.pass_on_early_news();
+    }
+}

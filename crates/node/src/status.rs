@@ -1,0 +1,85 @@
+//! The node's status, and when it is reported.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use ledgerline_core::control::{Report, Status};
+
+use crate::outbox::Outbox;
+use crate::{Action, Named, Node, Timer, Wait};
+
+/// How often the status is looked at. It is reported only if it has changed.
+const STATUS_EVERY: Duration = Duration::from_millis(100);
+/// The same, after a look that found no change. A thousand idle nodes share one machine.
+const QUIET_STATUS_EVERY: Duration = Duration::from_millis(400);
+
+/// Figures that the node only reports, so that a driver can update them without holding it.
+#[derive(Default)]
+pub struct Gauges {
+    /// One more than the program's progress in millionths, or 0.
+    progress: AtomicU32,
+    backup_bytes: AtomicU64,
+}
+
+impl Gauges {
+    /// The program says how far it has got, from 0 to 1.
+    pub fn set_progress(&self, share: f64) {
+        self.progress.store((share.clamp(0.0, 1.0) * 1e6) as u32 + 1, Relaxed);
+    }
+
+    /// Tiles' bytes have been sent to another disk.
+    pub fn add_backup_bytes(&self, bytes: u64) {
+        self.backup_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+pub(crate) struct Reporting {
+    gauges: Arc<Gauges>,
+    pub kernel_time: Duration,
+    probe: u64,
+    last: Status,
+}
+
+impl Reporting {
+    pub fn new(gauges: Arc<Gauges>, out: &mut Outbox) -> Self {
+        out.push(Action::Timer(STATUS_EVERY, Timer::Status));
+        Self { gauges, kernel_time: Duration::ZERO, probe: 0, last: Status::default() }
+    }
+}
+
+impl<K: Named> Node<K> {
+    pub(crate) fn look_at_status(&mut self) {
+        let status = self.status();
+        let changed = status != self.reporting.last;
+        if changed {
+            self.report_status(status);
+        }
+        self.out.push(Action::Timer(if changed { STATUS_EVERY } else { QUIET_STATUS_EVERY }, Timer::Status));
+    }
+
+    pub(crate) fn answer_probe(&mut self, number: u64) {
+        self.reporting.probe = number;
+        self.report_status(self.status());
+    }
+
+    pub(crate) fn report_status(&mut self, status: Status) {
+        self.reporting.last = status.clone();
+        self.out.report(Report::Status(status));
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let Reporting { gauges, kernel_time, probe, .. } = &self.reporting;
+        let busy_workers = self.running.saturating_sub(self.program.works.into());
+        let mut status = self.engine.status(!self.engine.has_work() && busy_workers < self.workers());
+        let waits_for_peers = self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go));
+        status.idle &= waits_for_peers && self.phase.computes();
+        status.probe = *probe;
+        status.progress = gauges.progress.load(Relaxed).checked_sub(1);
+        status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);
+        status.counters.busy_micros = kernel_time.as_micros() as u64;
+        self.links.report(&mut status);
+        status
+    }
+}

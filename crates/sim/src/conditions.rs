@@ -1,0 +1,90 @@
+//! A seed's cluster and bounds. They are drawn tight, so that small programs reach the limits.
+
+use std::time::Duration;
+
+use ledgerline_coordinator::{Config, SaveEvery};
+use ledgerline_core::{NodeId, Rules, engine};
+
+use crate::dice::{Dice, MS, Micros, SECOND};
+use crate::program::Program;
+
+/// A bound that no program here can reach.
+pub const AMPLE: u64 = 1 << 30;
+/// The sizes of windows.
+pub const WINDOWS: [usize; 6] = [1, 2, 3, 5, 12, 1000];
+/// How long a machine, a process or a link may be silent before it is given up.
+pub const SILENCE: Micros = 2 * SECOND;
+
+#[derive(Debug)]
+pub struct Conditions {
+    /// How many machines the nodes start on, and how many spares there are.
+    pub machines: usize,
+    pub spares: usize,
+    pub workers: u32,
+    pub write_step_bytes: u64,
+    /// Whether the program's thread keeps changing the size of its window.
+    pub window_varies: bool,
+    /// Usual delays.
+    pub network: Micros,
+    pub control: Micros,
+    pub disk: Micros,
+    pub kernel: Micros,
+    pub walk: Micros,
+    pub engine: engine::Config,
+    pub coordinator: Config,
+}
+
+pub fn node_count(dice: &mut Dice) -> NodeId {
+    dice.pick(&[1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 5, 6, 9])
+}
+
+impl Conditions {
+    pub fn new(dice: &mut Dice, program: &Program, rules: Rules) -> Self {
+        let nodes = program.nodes;
+        let least = program.least_memory();
+        let engine = engine::Config {
+            me: 0,
+            nodes,
+            window: dice.pick(&WINDOWS),
+            receive_buffer: dice.pick(&[1, 8, 24, 100, AMPLE]),
+            memory: dice.pick(&[least, least + 8, 2 * least, 4 * least, AMPLE, AMPLE, AMPLE]),
+            copy_budget: dice.pick(&[0, 16, AMPLE]),
+            replay_budget: dice.pick(&[0, 0, 600, 3000, AMPLE, AMPLE, AMPLE]),
+            relay_bytes: dice.pick(&[1, 16, u32::MAX]),
+            relay_fanout: dice.pick(&[1, 1, 2]),
+            read_fanout: [1, 2, 32][program.steps.len() % 3],
+            read_log_memory: [0, 800, AMPLE as usize][program.tiles.len() % 3],
+            rules,
+        };
+        let interval = Duration::from_millis(dice.pick(&[0, 20, 60, 60, 200, 200]));
+        let coordinator = Config {
+            copies: dice.pick(&[2, 2, 2, 3]),
+            save_every: match dice.between(0, 15) {
+                0 => SaveEvery::Never,
+                1 => SaveEvery::Auto,
+                _ => SaveEvery::Fixed(interval),
+            },
+            force_roll_back: dice.one_in(12),
+            stall_timeout: Duration::from_secs(90),
+            patience: Duration::from_secs(dice.pick(&[1, 3])),
+            // Faults come in bursts here, and none of them is the program's doing.
+            restart_limit: 40,
+            rules,
+            ..Config::new(nodes, engine.replay_budget, 0)
+        };
+        Self {
+            machines: dice.pick(&[1, 2, 3, 4, nodes, nodes]).min(nodes).into(),
+            spares: dice.pick(&[0, 0, 1, 2]),
+            workers: dice.pick(&[1, 1, 2, 3]),
+            write_step_bytes: dice.pick(&[0, 40, 200, AMPLE]),
+            window_varies: dice.one_in(4),
+            network: dice.pick(&[MS / 4, 2 * MS, 8 * MS]),
+            control: dice.pick(&[MS / 4, MS, 5 * MS]),
+            disk: dice.pick(&[MS / 4, MS, 4 * MS]),
+            kernel: dice.pick(&[4 * MS, 15 * MS, 40 * MS]),
+            walk: dice.pick(&[MS / 4, 2 * MS, 12 * MS]),
+            engine,
+            coordinator,
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! One node's process: the real [`Node`], with events in place of threads, sockets and files.
+//!
+//! Nothing here decides anything. It carries out what the node asks for after random delays, and shows the checks
+//! what goes by.
+
+mod links;
+mod program;
+mod saves;
+mod work;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
+use ledgerline_coordinator::Instance;
+use ledgerline_core::control::{Order, Report, Start};
+use ledgerline_core::engine::{self, Pin};
+use ledgerline_core::manifest::Manifest;
+use ledgerline_core::{Buffer, Incarnation, Name, NodeId};
+use ledgerline_node::{self as node, Action, ChannelId, Config, Disk, DiskDone, DiskJob, Node, Timer};
+use ledgerline_store::{Caller, MemFs, Spill, Store};
+use links::Links;
+pub use program::Script;
+use program::Thread;
+use saves::Channels;
+use work::{Kernel, Running};
+
+use crate::dice::Micros;
+use crate::faults::Moment;
+use crate::net::{Conn, Packet, Purpose};
+use crate::world::{Event, Pid, World};
+
+/// Something that happens to a process.
+#[derive(Debug)]
+pub enum Input {
+    Order(Order),
+    Timer(Timer),
+    Packet(Conn, Packet),
+    /// A connection has been reset, or has timed out.
+    Broken(Conn),
+    /// A version has been written to its connection.
+    Sent(Pin, Arc<Buffer>),
+    /// A thread gets round to the links and the workers.
+    Pump,
+    /// The program's thread has had time for some more of the program.
+    Walk,
+    /// Another thread takes in what the program has found.
+    TakeIn,
+    /// A kernel has had its time.
+    Work(Running),
+    /// The disk gets round to a job, and then the node hears how that went.
+    DiskJob(DiskJob),
+    DiskDone(DiskDone<Kernel>),
+    /// A conversation's thread starts.
+    Converse(ChannelId),
+    /// A conversation has waited as long as it may, if it has had no more than this many answers.
+    TimeOut(ChannelId, u64),
+}
+
+impl Input {
+    /// Whether it comes by the clock alone, even when nothing is going on.
+    pub fn is_idle(&self) -> bool {
+        matches!(self, Input::Timer(Timer::Status) | Input::TimeOut(..))
+    }
+}
+
+pub struct Driver {
+    pub pid: Pid,
+    pub machine: usize,
+    pub me: Caller,
+    pub paused_until: Micros,
+    pub exited: bool,
+    node: Node<Kernel>,
+    disk: Disk,
+    spill_fs: MemFs,
+    links: Links,
+    channels: Channels,
+    thread: Thread,
+    busy_workers: u32,
+    pump_due: bool,
+    /// How many times slower than usual it is.
+    slowdown: u64,
+    seen: Seen,
+}
+
+/// What has gone by, for the checks.
+#[derive(Default)]
+struct Seen {
+    borrows_workers: bool,
+    start: Option<Start>,
+    /// The newest incarnation of each node that an order has named.
+    incarnations: BTreeMap<NodeId, Incarnation>,
+    loaded: Option<Arc<Manifest>>,
+    restored: bool,
+    /// What other nodes have lent of a missing save, and how many have failed to give the value now awaited.
+    borrowed: Option<Vec<Arc<Manifest>>>,
+    failed_fetches: usize,
+    /// Every buffer that the engine has been given, to weigh what it really holds.
+    buffers: Vec<Weak<Buffer>>,
+    receive_bound: u64,
+    results: Vec<Name>,
+}
+
+impl Driver {
+    pub fn new(
+        world: &mut World,
+        pid: Pid,
+        machine: usize,
+        instance: Instance,
+        fs: MemFs,
+        borrowed_workers: u32,
+    ) -> io::Result<Self> {
+        let me = Caller { epoch: instance.epoch, node: instance.node, incarnation: instance.incarnation };
+        let (store, spill_fs) = (Arc::new(Store::open(Arc::new(fs), me, world.rules)?), MemFs::new());
+        let conditions = &world.conditions;
+        let config = Config {
+            me,
+            folder: "".into(),
+            engine: engine::Config { me: me.node, ..conditions.engine.clone() },
+            workers: conditions.workers,
+            borrowed_workers,
+            write_step_bytes: conditions.write_step_bytes,
+        };
+        let receive_bound = conditions.engine.receive_buffer.max(world.program.largest_remote_inputs(me.node));
+        let mut driver = Self {
+            pid,
+            machine,
+            me,
+            paused_until: 0,
+            exited: false,
+            node: Node::new(config, store.clone(), Arc::default()),
+            disk: Disk { store, spill: Spill::create(Arc::new(spill_fs.clone())) },
+            spill_fs,
+            links: Links::default(),
+            channels: Channels::default(),
+            thread: Thread::default(),
+            busy_workers: 0,
+            pump_due: false,
+            slowdown: world.dice.pick(&[1, 1, 1, 4]),
+            seen: Seen { borrows_workers: borrowed_workers > 0, receive_bound, ..Seen::default() },
+        };
+        driver.handle(world, Input::Walk);
+        Ok(driver)
+    }
+
+    pub fn handle(&mut self, world: &mut World, input: Input) {
+        let must_pump = matches!(input, Input::Pump);
+        self.take(world, input);
+        self.act(world);
+        if must_pump || !world.dice.one_in(8) {
+            while !self.exited && (self.start_work(world) || self.write_links(world)) {
+                self.act(world);
+            }
+        } else if self.has_work() && !std::mem::replace(&mut self.pump_due, true) {
+            world.later(self.pid, world.conditions.network, Input::Pump);
+        }
+        if self.seen.restored {
+            self.check_bounds(world);
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        self.node.has_link_actions() || self.node.engine().has_work()
+    }
+
+    fn take(&mut self, world: &mut World, input: Input) {
+        match input {
+            Input::Order(order) => self.obey(order),
+            Input::Timer(timer) => self.node.handle(node::Input::Timer(timer)),
+            // The handshake refuses these.
+            Input::Packet(conn, Packet::Hello(caller, _)) if caller.epoch != self.me.epoch => {
+                world.tally.note("zombies refused");
+                world.close(conn, self.pid);
+            }
+            Input::Packet(conn, Packet::Hello(caller, Purpose::Tiles)) => self.accept_tiles(world, conn, caller),
+            Input::Packet(conn, Packet::Hello(caller, Purpose::Saves)) => self.accept_saves(conn, caller),
+            Input::Packet(conn, Packet::Welcome) => self.welcomed(conn),
+            Input::Packet(conn, Packet::Tiles(message)) => self.receive(conn, message),
+            Input::Packet(conn, Packet::Request(request)) => self.asked(world, conn, request),
+            Input::Packet(conn, Packet::Response(response)) => self.answered(world, conn, response),
+            Input::Packet(conn, Packet::Closed) | Input::Broken(conn) => {
+                self.link_broke(conn);
+                self.channel_broke(world, conn);
+            }
+            Input::Sent(pin, buffer) => self.sent(pin, buffer),
+            Input::Pump => self.pump_due = false,
+            Input::Walk => self.walk(world),
+            Input::TakeIn => self.take_in(),
+            Input::Work(running) => self.finish(world, running),
+            Input::DiskJob(job) => self.use_disk(world, job),
+            Input::DiskDone(done) => self.node.handle(node::Input::Disk(done)),
+            Input::Converse(channel) => self.converse(world, channel),
+            Input::TimeOut(channel, answers) => self.time_out(world, channel, answers),
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match &order {
+            Order::Start(start) => _ = self.seen.start.get_or_insert_with(|| start.clone()),
+            Order::Peers(peers) => {
+                for peer in peers {
+                    let newest = self.seen.incarnations.entry(peer.node).or_default();
+                    *newest = peer.incarnation.max(*newest);
+                }
+            }
+            _ => {}
+        }
+        self.node.handle(node::Input::Order(order));
+    }
+
+    /// Carries out the node's actions.
+    fn act(&mut self, world: &mut World) {
+        while !self.exited
+            && let Some(action) = self.node.poll()
+        {
+            match action {
+                Action::Report(report) => self.report(world, report),
+                Action::Exit => self.exited = true,
+                Action::Timer(after, timer) => {
+                    let after = after.as_micros() as Micros + world.dice.delay(world.conditions.control);
+                    world.clock.after(after, Event::Node(self.pid, Input::Timer(timer)));
+                }
+                Action::WakeWalker => self.walk_later(world),
+                Action::Disk(job) => world.later(self.pid, world.conditions.disk, Input::DiskJob(job)),
+                Action::Converse(channel, conversation) => self.begin_conversation(world, channel, conversation),
+                Action::Admit(session) => self.admit(world, session),
+                Action::HangUp(channel) => self.hang_up(world, channel),
+            }
+        }
+    }
+
+    fn report(&mut self, world: &mut World, report: Report) {
+        match &report {
+            Report::Restored => {
+                self.seen.restored = true;
+                if let Some(save) = self.seen.start.as_ref().and_then(|start| start.save) {
+                    let loaded = self.seen.loaded.take();
+                    world.tally.note(if loaded.is_some() {
+                        "saves restored"
+                    } else {
+                        "saves without tasks done without"
+                    });
+                    world.check_restored(self.me.node, save, loaded.as_deref());
+                }
+            }
+            Report::Missing { tiles, .. } => {
+                world.tally.note("saves missing");
+                self.check_missing(world, tiles);
+            }
+            Report::Found => world.tally.note("saves found again"),
+            Report::Gone { .. } => world.tally.note("versions gone"),
+            Report::Computed => world.moment(Moment::Computed),
+            Report::Failed { error, .. } => world.violation(format!("node {} can't go on: {error}", self.me.node)),
+            _ => {}
+        }
+        world.report(self.machine, self.pid, report);
+    }
+
+    fn use_disk(&mut self, world: &mut World, job: DiskJob) {
+        self.spill_fs.set_full(world.machines[self.machine].full_until > world.clock.now);
+        let done = job.run(&self.disk, |buffer| self.seen.buffers.push(Arc::downgrade(buffer)));
+        match &done {
+            DiskDone::Spilled(pin, _) if pin.is_version() => world.tally.note("versions spilled"),
+            DiskDone::Unspilled(pin, _) if !pin.is_version() => world.tally.note("log segments loaded"),
+            DiskDone::Loaded(manifest, Ok(_)) => self.seen.loaded = Some(manifest.clone()),
+            DiskDone::Loaded(_, Err(_)) => world.tally.note("saves that failed to load"),
+            // Even a seal that fails may have filed the manifest.
+            DiskDone::Sealed(save, _) => world.filed(&self.disk.store, self.me.node, *save),
+            _ => {}
+        }
+        if world.dice.one_in(8) {
+            world.later(self.pid, world.conditions.disk, Input::DiskDone(done));
+        } else {
+            self.node.handle(node::Input::Disk(done));
+        }
+    }
+
+    fn check_bounds(&mut self, world: &mut World) {
+        self.seen.buffers.retain(|buffer| buffer.strong_count() > 0);
+        let held = self.seen.buffers.iter().filter_map(Weak::upgrade).map(|buffer| buffer.bytes().len() as u64).sum();
+        world.check_bounds(held, &self.node.engine().counters(), self.seen.receive_bound);
+    }
+
+    pub fn awaits_start(&self) -> bool {
+        self.seen.start.is_none()
+    }
+
+    /// Whether it was restarted alone, and has tasks left.
+    pub fn is_replaying(&self) -> bool {
+        self.seen.borrows_workers && self.seen.restored && !self.node.engine().is_computed()
+    }
+
+    /// The final versions that it has delivered.
+    pub fn results(&self) -> impl Iterator<Item = Name> {
+        self.seen.results.iter().copied()
+    }
+}
