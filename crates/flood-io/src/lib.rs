@@ -10,7 +10,9 @@ mod output;
 mod raster;
 mod scenario;
 mod series;
+mod table;
 mod text;
+mod units;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};

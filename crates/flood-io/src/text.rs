@@ -15,7 +15,7 @@ pub(crate) fn read_lossy(path: &Path) -> Result<String> {
     let read = File::open(path).and_then(|file| file.take(BYTES_MAX + 1).read_to_end(&mut bytes));
     if read.map_err(|error| Error::unreadable(path, error))? as u64 > BYTES_MAX {
         let limit = BYTES_MAX >> 20;
-        return Err(Error::in_file(path, format_args!("it is over {limit} MiB, the limit for a scenario or a series")));
+        return Err(Error::in_file(path, format_args!("it is over {limit} MiB, the limit for any text but a grid")));
     }
     let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))

@@ -6,11 +6,12 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
-use super::Crs;
-use super::file::{Header, Reader, is_nodata};
-use crate::{Error, Grid, Result, Window, text};
+use super::file::{Format, Header, Reader, is_nodata};
+use super::notes::Notes;
+use super::{Crs, Source};
+use crate::{Error, Grid, Result, Window};
 
 /// The index notes every so many values, whatever the lines are: rows may be wrapped or run together.
 const INDEX_STEP: usize = 128;
@@ -22,29 +23,37 @@ struct AsciiGrid {
     path: PathBuf,
     file: File,
     grid: Grid,
-    nodata: Option<f64>,
+    /// The header's marker, which may be a word such as `null`.
+    nodata: Option<Vec<u8>>,
     header_bytes: u64,
     /// Where value 0, value `INDEX_STEP` and so on start, and last where the file ends.
     index: OnceLock<Result<Vec<u64>>>,
 }
 
-pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
+pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
     let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
     let mut start = Vec::new();
     (&file).take(HEADER_BYTES_MAX).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
-    let (keys, header_bytes) = parse_header(&start).map_err(|what| Error::in_file(path, what))?;
+    let (keys, header_bytes) = parse_header(&start);
     if keys.is_empty() {
         let what = "this is neither a GeoTIFF nor an ESRI ASCII grid (plain text that starts with `ncols`)";
-        return Err(Error::with_command(path, what, "gdal_translate"));
+        return Err(Source::of(path).copy(format_args!("{what}. GDAL can convert most other rasters"), ""));
     }
-    let crs = match ["prj", "PRJ"].iter().map(|ending| path.with_extension(ending)).find(|prj| prj.is_file()) {
-        Some(prj) => Crs::from_prj(&text::read_lossy(&prj)?, prj),
-        None => Crs::default(),
+    let grid = grid(&keys).map_err(|what| Error::in_file(path, what))?;
+    let nodata = keys.get("nodata_value").map(|word| word.to_vec());
+    let header = Header {
+        format: Format::Ascii,
+        rows: grid.rows,
+        cols: grid.cols,
+        transform: Some([grid.west, grid.cell_width, 0.0, grid.north, 0.0, -grid.cell_height]),
+        has_control_points: false,
+        crs: Crs::default(),
+        notes: Notes { nodata: nodata.as_deref().and_then(number), ..Notes::default() },
     };
-    let grid = grid(&keys, crs.unit_m).map_err(|what| Error::in_file(path, what))?;
-    let nodata = keys.get("nodata_value").copied();
-    let reader = AsciiGrid { path: path.to_owned(), file, grid, nodata, header_bytes, index: OnceLock::new() };
-    Ok((Header { grid, crs, nodata }, Arc::new(reader)))
+    Ok((
+        header,
+        Box::new(AsciiGrid { path: path.to_owned(), file, grid, nodata, header_bytes, index: OnceLock::new() }),
+    ))
 }
 
 /// Spreadsheets part values with tabs or semicolons, and DOS ends a file with a control character.
@@ -63,7 +72,7 @@ fn number(word: &[u8]) -> Option<f64> {
 }
 
 /// The header's values by their keys, and its length.
-fn parse_header(start: &[u8]) -> Result<(HashMap<&'static str, f64>, u64), String> {
+fn parse_header(start: &[u8]) -> (HashMap<&'static str, &[u8]>, u64) {
     let mut keys = HashMap::new();
     let mut length = if start.starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
     for line in start[length..].split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
@@ -72,15 +81,15 @@ fn parse_header(start: &[u8]) -> Result<(HashMap<&'static str, f64>, u64), Strin
             let name = String::from_utf8_lossy(word).to_lowercase().replace("centre", "center");
             let name = if name == "nodata" { "nodata_value" } else { &name };
             let Some(key) = KEYS.into_iter().find(|key| *key == name) else { break };
-            keys.insert(key, words.next().and_then(number).ok_or(format!("the header's `{key}` needs a number"))?);
+            keys.insert(key, words.next().unwrap_or_default());
         }
         length += line.len();
     }
-    Ok((keys, length as u64))
+    (keys, length as u64)
 }
 
-fn grid(keys: &HashMap<&str, f64>, unit_m: f64) -> Result<Grid, String> {
-    let get = |key: &str| keys.get(key).copied().filter(|value| value.is_finite());
+fn grid(keys: &HashMap<&str, &[u8]>) -> Result<Grid, String> {
+    let get = |key: &str| keys.get(key).copied().and_then(number).filter(|value| value.is_finite());
     let count = |key: &str| {
         let count = get(key).filter(|count| count.fract() == 0.0 && (1.0..=i32::MAX.into()).contains(count));
         count.map(|count| count as usize).ok_or(format!("the header needs `{key}`, a whole number above 0"))
@@ -89,18 +98,18 @@ fn grid(keys: &HashMap<&str, f64>, unit_m: f64) -> Result<Grid, String> {
         |key| get("cellsize").or(get(key)).filter(|size| *size > 0.0).ok_or("the header needs a `cellsize` above 0");
     let corner = |axis: char, size: f64| {
         let from_centre = get(&format!("{axis}llcenter")).map(|centre| centre - 0.5 * size);
-        get(&format!("{axis}llcorner")).or(from_centre).ok_or(format!("the header needs `{axis}llcorner`"))
+        get(&format!("{axis}llcorner")).or(from_centre).ok_or(format!("the header needs `{axis}llcorner`, a number"))
     };
     let (rows, cols, cell_width, cell_height) = (count("nrows")?, count("ncols")?, size("dx")?, size("dy")?);
     let (west, south) = (corner('x', cell_width)?, corner('y', cell_height)?);
-    Ok(Grid { rows, cols, west, north: south + rows as f64 * cell_height, cell_width, cell_height, unit_m })
+    Ok(Grid { rows, cols, west, north: south + rows as f64 * cell_height, cell_width, cell_height, unit_m: 1.0 })
 }
 
 impl Reader for AsciiGrid {
     fn read(&self, window: Window) -> Result<Vec<f64>> {
         let index = self.index.get_or_init(|| self.index()).as_ref().map_err(Error::clone)?;
         let mut values = Vec::with_capacity(window.cells());
-        let mut text = Vec::new();
+        let (mut text, marker) = (Vec::new(), self.nodata.as_deref().and_then(number));
         for span in self.grid.window().spans(window, self.grid.cols) {
             let (from, to) = (index[span.start / INDEX_STEP], index[span.end.div_ceil(INDEX_STEP)]);
             text.resize((to - from) as usize, 0);
@@ -108,8 +117,9 @@ impl Reader for AsciiGrid {
             let mut words = words(&text).skip(span.start % INDEX_STEP);
             for place in span {
                 let word = words.next().unwrap_or_default();
-                let value = number(word).ok_or_else(|| self.not_a_number(word, place))?;
-                values.push(if is_nodata(value, self.nodata) { f64::NAN } else { value });
+                let value = number(word).or_else(|| self.is_marker(word).then_some(f64::NAN));
+                let value = value.ok_or_else(|| self.not_a_number(word, place))?;
+                values.push(if is_nodata(value, marker) { f64::NAN } else { value });
             }
         }
         Ok(values)
@@ -117,6 +127,10 @@ impl Reader for AsciiGrid {
 }
 
 impl AsciiGrid {
+    fn is_marker(&self, word: &[u8]) -> bool {
+        self.nodata.as_ref().is_some_and(|marker| !word.is_empty() && marker.eq_ignore_ascii_case(word))
+    }
+
     fn index(&self) -> Result<Vec<u64>> {
         let (index, count) = self.scan().map_err(|error| Error::unreadable(&self.path, error))?;
         let Grid { rows, cols, .. } = self.grid;

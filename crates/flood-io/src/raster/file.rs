@@ -1,4 +1,4 @@
-//! Rasters in files: telling the formats apart, nodata, and keeping few files open.
+//! Rasters in files: telling the formats apart, turning stored numbers into values, and keeping few files open.
 
 use std::fs::File;
 use std::io::Read;
@@ -10,58 +10,158 @@ use std::sync::{Arc, LazyLock};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Crs, Raster, ascii, geotiff, sidecar};
+use super::notes::Notes;
+use super::{Crs, Raster, Source, ascii, geotiff, sidecar};
 use crate::{Error, Grid, Result, Window};
 
 /// What a raster file says before its cells.
 pub(super) struct Header {
-    pub grid: Grid,
+    pub format: Format,
+    pub rows: usize,
+    pub cols: usize,
+    /// GDAL's six numbers: x = [0] + column × [1] + row × [2], and y likewise from [3].
+    pub transform: Option<[f64; 6]>,
+    pub has_control_points: bool,
     pub crs: Crs,
-    pub nodata: Option<f64>,
+    pub notes: Notes,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Format {
+    Tiff,
+    Ascii,
+}
+
+/// An open raster file, with the mask that is beside it.
+struct Files {
+    cells: Box<dyn Reader>,
+    mask: Option<Box<dyn Reader>>,
 }
 
 /// An open raster file.
 pub(super) trait Reader: Send + Sync {
-    /// The values of a window that lies inside the grid, with NaN for nodata.
+    /// The stored numbers of a window that lies inside the grid, with NaN for those that the format itself blanks.
     fn read(&self, window: Window) -> Result<Vec<f64>>;
 }
 
 /// A storm can be hundreds of rasters, and each open one holds a descriptor and a cache.
 const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(6).unwrap();
 
-static OPEN_FILES: LazyLock<Mutex<LruCache<u64, Arc<dyn Reader>>>> =
+static OPEN_FILES: LazyLock<Mutex<LruCache<u64, Arc<Files>>>> =
     LazyLock::new(|| Mutex::new(LruCache::new(OPEN_FILES_MAX)));
 
 impl Raster {
-    /// Opens a GeoTIFF or an ESRI ASCII grid, whichever its first bytes say that it is. Reads only the header.
+    /// Opens a GeoTIFF or an ESRI ASCII grid, whichever its first bytes say that it is, with the files beside it that
+    /// say more of it. Reads no cell. Values are scaled, but stay in the file's unit.
     pub fn open(path: &Path) -> Result<Raster> {
+        Ok(Raster::open_with_source(path)?.0)
+    }
+
+    pub(crate) fn open_with_source(path: &Path) -> Result<(Raster, Source)> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let (header, reader) = open(path)?;
-        sidecar::check(path, &header)?;
-        let Header { grid, crs, .. } = header;
-        OPEN_FILES.lock().put(id, reader);
+        let (header, source, files) = open(path)?;
+        let (grid, flips) = place(&header, &source)?;
+        let Notes { nodata, scale, offset, .. } = source.notes;
+        let (scale, offset) = (scale.unwrap_or(1.0), offset.unwrap_or(0.0));
+        if !scale.is_normal() || !offset.is_finite() {
+            return Err(
+                source.error(format_args!("its scale is {scale} and its offset {offset}, which leaves no values"))
+            );
+        }
+        OPEN_FILES.lock().put(id, files);
         let path = path.to_owned();
         let reopen = move || match open(&path)? {
-            (header, reader) if header.grid == grid => Ok(reader),
+            (header, source, files) if place(&header, &source)? == (grid, flips) => Ok(files),
             _ => Err(Error::in_file(&path, "the file changed while it was in use. Start the run again")),
         };
-        Ok(Raster::new(grid, Arc::new(crs), move |window| {
-            let reader = Arc::clone(OPEN_FILES.lock().try_get_or_insert(id, &reopen)?);
-            reader.read(window)
-        }))
+        let read = move |window| {
+            let files = Arc::clone(OPEN_FILES.lock().try_get_or_insert(id, &reopen)?);
+            let mut values = files.read(&grid, window, flips)?;
+            for value in &mut values {
+                *value = if is_nodata(*value, nodata) { f64::NAN } else { *value * scale + offset };
+            }
+            Ok(values)
+        };
+        Ok((Raster::new(grid, Arc::new(header.crs), read), source))
     }
 }
 
-fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
+fn open(path: &Path) -> Result<(Header, Source, Arc<Files>)> {
     let mut start = Vec::new();
     let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
     file.take(4).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
-    match start[..] {
+    let (mut header, cells) = match start[..] {
         [] => Err(Error::in_file(path, "the file is empty. Export the raster again")),
+        [b'P', b'K', 3, 4] | [0x1f, 0x8b, ..] => Err(Error::in_file(path, "it is an archive. Unpack it")),
         [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path),
         _ => ascii::open(path),
+    }?;
+    let source = sidecar::apply(path, &mut header)?;
+    let open_mask = |path: &Path| match geotiff::open(path)? {
+        (mask, cells) if (mask.rows, mask.cols) == (header.rows, header.cols) => Ok(cells),
+        _ => Err(Error::in_file(
+            path,
+            "this mask has another size than its raster. Delete it if it is left from another",
+        )),
+    };
+    let mask = source.mask.as_deref().map(open_mask).transpose()?;
+    Ok((header, source, Arc::new(Files { cells, mask })))
+}
+
+/// Whether a file's rows run from south to north, and whether its columns run from east to west.
+type Flips = (bool, bool);
+
+fn place(header: &Header, source: &Source) -> Result<(Grid, Flips)> {
+    let Header { rows, cols, .. } = *header;
+    if header.has_control_points {
+        return Err(source.warp("it is placed by control points, and must be a north-up grid", "-r near"));
     }
+    if !(header.transform.is_some() && header.crs.is_stated()) && sidecar::has_foreign(&source.path) {
+        return Err(source.copy("its position may be in the .aux or .tab file beside it, which is not read", ""));
+    }
+    let Some([x, width, x_skew, y, y_skew, height]) = header.transform else {
+        return Err(source
+            .error("this TIFF doesn't say where its cells are. Export it as a GeoTIFF, or put its .tfw beside it"));
+    };
+    // Less than a thousandth of a cell over the whole grid is rounding.
+    if (x_skew * rows as f64).abs() > 1e-3 * width.abs() || (y_skew * cols as f64).abs() > 1e-3 * height.abs() {
+        return Err(source.warp("the grid is rotated, and must be north-up", "-r near"));
+    }
+    let (west, north) = (x.min(x + width * cols as f64), y.max(y + height * rows as f64));
+    let grid =
+        Grid { rows, cols, west, north, cell_width: width.abs(), cell_height: height.abs(), unit_m: header.crs.unit_m };
+    let is_sound = |number: &f64| number.abs() < 1e12;
+    if ![x, y, x_skew, y_skew, grid.east(), grid.south()].iter().all(is_sound)
+        || grid.cell_width.min(grid.cell_height) < 1e-9
+    {
+        return Err(source.error(format_args!("its cells of {width} by {height} from x = {x}, y = {y} are nowhere")));
+    }
+    Ok((grid, (height > 0.0, width < 0.0)))
+}
+
+impl Files {
+    /// A window's stored numbers, from north to south and from west to east.
+    fn read(&self, grid: &Grid, window: Window, (flips_rows, flips_cols): Flips) -> Result<Vec<f64>> {
+        let row = if flips_rows { grid.rows as isize - window.row_range().end } else { window.row };
+        let col = if flips_cols { grid.cols as isize - window.col_range().end } else { window.col };
+        let stored = Window { row, col, ..window };
+        let mut values = self.cells.read(stored)?;
+        if let Some(mask) = &self.mask {
+            apply_mask(&mut values, mask.read(stored)?);
+        }
+        if flips_rows {
+            values.reverse();
+        }
+        if flips_rows != flips_cols {
+            values.chunks_mut(window.cols).for_each(<[f64]>::reverse);
+        }
+        Ok(values)
+    }
+}
+
+pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {
+    values.iter_mut().zip(mask).filter(|(_, mask)| *mask == 0.0).for_each(|(value, _)| *value = f64::NAN);
 }
 
 /// Whether a stored value stands for nodata.

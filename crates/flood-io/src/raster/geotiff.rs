@@ -1,26 +1,28 @@
-//! Reading GeoTIFF. The library decodes; this file adds what GDAL means by nodata, masks, scale and offset.
+//! Reading GeoTIFF. The library decodes; this file adds what GDAL means by the tags, masks and sparse blocks.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use geotiff_reader::GeoTiffFile;
-use tiff_reader::constants::TAG_NEW_SUBFILE_TYPE;
+use geotiff_core::geokeys::{self, GeoKeyDirectory};
+use geotiff_core::{GeoTransform, RasterType, tags as geo};
+use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
-use super::Crs;
-use super::file::{Header, Reader, is_nodata};
-use crate::{Error, Grid, Result, Window};
+use super::file::{Format, Header, Reader, apply_mask};
+use super::notes::{self, Notes};
+use super::{Crs, Source};
+use crate::{Error, Result, Window};
 
 const TAG_GDAL_METADATA: u16 = 42112;
 const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 /// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.
 const CACHE_BYTES: usize = 64 << 20;
-const RETILE: &str = "gdal_translate -co TILED=YES -co COMPRESS=DEFLATE";
+/// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
+const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, 5, 8, 32_946, 32_773, 34_887, 50_000];
 
 struct GeoTiff {
     path: PathBuf,
-    file: GeoTiffFile,
+    file: TiffFile,
     layout: RasterLayout,
     /// The rows and columns of a strip or tile.
     block: (usize, usize),
@@ -29,9 +31,8 @@ struct GeoTiff {
     /// The strips are plain samples, so a window's rows can be read without their neighbours.
     plain: bool,
     mask: Option<Mask>,
-    nodata: Option<f64>,
-    scale: f64,
-    offset: f64,
+    /// As in GDAL, the blocks that were never written are nodata if the file has a marker, and else 0.
+    has_nodata: bool,
 }
 
 /// A band that is 0 where the first has no data.
@@ -41,14 +42,19 @@ struct Mask {
     band: usize,
 }
 
-pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
+pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
     let options = OpenOptions { block_cache_bytes: CACHE_BYTES, block_cache_slots: 4096, ..OpenOptions::default() };
-    let file = GeoTiffFile::open_with_options(path, options).map_err(|error| match error {
-        geotiff_reader::Error::NotGeoTiff => unplaced(path),
-        error => damaged(path, error),
-    })?;
-    let image = &file.tiff().ifds()[file.base_ifd_index()];
-    let layout = image.raster_layout().map_err(|error| damaged(path, error))?;
+    let file = TiffFile::open_with_options(path, options).map_err(|error| damaged(path, error))?;
+    let image = file.ifd(0).map_err(|error| damaged(path, error))?;
+    let header = header(image).map_err(|what| damaged(path, what))?;
+    let source = Source { vertical: header.crs.vertical, notes: header.notes.clone(), ..Source::of(path) };
+    let layout = match image.raster_layout() {
+        Ok(layout) if COMPRESSIONS.contains(&image.compression()) && to_numbers(&[], &layout).is_ok() => layout,
+        Ok(_) | Err(TiffError::UnsupportedBitsPerSample(_)) => {
+            return Err(source.copy("its compression or its type of number is not read here", "-ot Float64"));
+        }
+        Err(error) => return Err(damaged(path, error)),
+    };
     let block = match (image.tile_height(), image.tile_width()) {
         (Some(rows), Some(cols)) => (rows as usize, cols as usize),
         _ => ((image.rows_per_strip() as usize).min(layout.height), layout.width),
@@ -57,56 +63,76 @@ pub(super) fn open(path: &Path) -> Result<(Header, Arc<dyn Reader>)> {
         && !image.is_tiled()
         && (layout.samples_per_pixel, layout.predictor, image.fill_order()) == (1, 1, 1)
         && !layout.is_bit_packed();
-    if !plain && (block.0 * block.1).saturating_mul(layout.bytes_per_sample * layout.samples_per_pixel) > CACHE_BYTES {
+    let mask = mask(&source, &file, image, &layout)?;
+    let cell_bytes = layout.bytes_per_sample * layout.samples_per_pixel;
+    if !plain && (block.0 * block.1).saturating_mul(cell_bytes) > CACHE_BYTES {
         let what = format!("its strips or tiles are over {} MiB each, so it can't be read in parts", CACHE_BYTES >> 20);
-        return Err(Error::with_command(path, what, RETILE));
+        return Err(source.copy(what, ""));
     }
-    let crs = Crs::from_keys(file.geokeys(), image, gdal_item(image, "unittype"));
-    let number =
-        |text: Option<&str>| text.map(|text| text.trim().parse::<f64>().map_err(|e| damaged(path, e))).transpose();
-    let header = Header { grid: grid(path, &file, crs.unit_m)?, crs, nodata: number(file.nodata())? };
     let reader = GeoTiff {
         path: path.to_owned(),
         offsets: block_offsets(image, &layout, block).ok_or_else(|| damaged(path, "its table of blocks is wrong"))?,
-        mask: mask(path, &file, image)?,
-        nodata: header.nodata,
-        scale: number(gdal_item(image, "scale"))?.unwrap_or(1.0),
-        offset: number(gdal_item(image, "offset"))?.unwrap_or(0.0),
+        has_nodata: header.notes.nodata.is_some(),
+        mask,
         layout,
         block,
         plain,
         file,
     };
-    Ok((header, Arc::new(reader)))
+    Ok((header, Box::new(reader)))
 }
 
 fn damaged(path: &Path, cause: impl std::fmt::Display) -> Error {
-    Error::with_command(
-        path,
-        format_args!("this TIFF is damaged, cut short or of a kind not read here: {cause}"),
-        RETILE,
-    )
+    Error::in_file(path, format_args!("this TIFF is damaged or cut short: {cause}. Copy or export it again"))
 }
 
-fn unplaced(path: &Path) -> Error {
-    let what = "this TIFF doesn't say where its cells are, and a .tfw or .aux.xml beside it is not read";
-    Error::with_command(path, what, "gdal_translate")
-}
+fn header(image: &Ifd) -> Result<Header, String> {
+    let value = |code| image.tag(code).map(|tag| &tag.value);
+    let doubles = |code| value(code).and_then(|value| value.as_f64_vec()).unwrap_or_default();
+    let text = |code| value(code).and_then(|value| value.as_str());
+    let keys = match value(geo::TAG_GEO_KEY_DIRECTORY).map(|value| value.as_u16_slice().unwrap_or_default()) {
+        Some(keys) => GeoKeyDirectory::parse(
+            keys,
+            &doubles(geo::TAG_GEO_DOUBLE_PARAMS),
+            text(geo::TAG_GEO_ASCII_PARAMS).unwrap_or(""),
+        ),
+        None => Some(GeoKeyDirectory::new()),
+    };
+    let keys = keys.ok_or("its coordinate system can't be read")?;
+    let mut crs = Crs::from_keys(&keys, image.tags());
+    let mut notes = text(TAG_GDAL_METADATA).map(notes::read).transpose()?.map_or(Notes::default(), |(notes, _)| notes);
+    let nodata = text(geo::TAG_GDAL_NODATA).map(|text| text.trim().replace(',', ".")).filter(|text| !text.is_empty());
+    notes.nodata =
+        nodata.map(|text| text.parse().map_err(|_| format!("its nodata value is `{text:.40}`"))).transpose()?;
 
-fn grid(path: &Path, file: &GeoTiffFile, unit_m: f64) -> Result<Grid> {
-    let to_map = file.transform().ok_or_else(|| unplaced(path))?;
-    if to_map.skew_x != 0.0 || to_map.skew_y != 0.0 || to_map.pixel_width <= 0.0 || to_map.pixel_height >= 0.0 {
-        return Err(Error::with_command(path, "the grid is rotated or flipped, and must be north-up", "gdalwarp"));
+    let (ties, mut sizes) = (doubles(geo::TAG_MODEL_TIEPOINT), doubles(geo::TAG_MODEL_PIXEL_SCALE));
+    sizes.resize(3, 0.0);
+    let tie = ties.first_chunk::<6>().zip(sizes.first_chunk::<3>().filter(|[x, y, _]| x * y != 0.0));
+    if let Some((tie, &[.., scale])) = tie.filter(|_| crs.vertical.unit_m.is_some()) {
+        // With a vertical system, GDAL keeps the scale and the offset here.
+        if scale != 0.0 && notes.scale.or(notes.offset).is_none() {
+            (notes.scale, notes.offset) = (Some(scale), Some(tie[5] - tie[2] * scale));
+        }
+        // Ledgerline 0.1.0 copied the terrain's vertical system to its maps, though they are in metres.
+        if scale == 0.0
+            && value(TAG_PLANAR_CONFIGURATION).is_none()
+            && image.is_tiled()
+            && notes.nodata == Some(-9999.0)
+        {
+            crs.vertical = Default::default();
+        }
     }
-    Ok(Grid {
-        rows: file.height() as usize,
-        cols: file.width() as usize,
-        west: to_map.origin_x,
-        north: to_map.origin_y,
-        cell_width: to_map.pixel_width,
-        cell_height: -to_map.pixel_height,
-        unit_m,
-    })
+    let anchor = RasterType::from_code(keys.get_short(geokeys::GT_RASTER_TYPE).unwrap_or(1));
+    let from_tie = tie.map(|(tie, sizes)| GeoTransform::from_tiepoint_and_scale_with_raster_type(tie, sizes, anchor));
+    let matrix = doubles(geo::TAG_MODEL_TRANSFORMATION);
+    let from_matrix =
+        matrix.first_chunk().map(|matrix| GeoTransform::from_transformation_matrix_with_raster_type(matrix, anchor));
+    let transform = from_tie
+        .or(from_matrix)
+        .map(|it| [it.origin_x, it.pixel_width, it.skew_x, it.origin_y, it.skew_y, it.pixel_height]);
+    let (rows, cols) = (image.height() as usize, image.width() as usize);
+    let has_control_points = transform.is_none() && ties.len() >= 18;
+    Ok(Header { format: Format::Tiff, rows, cols, transform, has_control_points, crs, notes })
 }
 
 fn block_offsets(image: &Ifd, layout: &RasterLayout, (rows, cols): (usize, usize)) -> Option<Vec<u64>> {
@@ -117,25 +143,20 @@ fn block_offsets(image: &Ifd, layout: &RasterLayout, (rows, cols): (usize, usize
     (covers && !offsets.is_empty()).then_some(offsets)
 }
 
-fn mask(path: &Path, file: &GeoTiffFile, image: &Ifd) -> Result<Option<Mask>> {
+fn mask(source: &Source, file: &TiffFile, image: &Ifd, layout: &RasterLayout) -> Result<Option<Mask>> {
     let is_mask =
         |other: &Ifd| other.tag(TAG_NEW_SUBFILE_TYPE).and_then(|tag| tag.value.as_u32()) == Some(SUBFILE_MASK);
-    match (file.band_count(), image.extra_samples().unwrap_or_default().as_slice()) {
-        (1, _) => Ok(file.tiff().ifds().iter().position(is_mask).map(|image| Mask { image, band: 0 })),
-        (2, [ExtraSample::AssociatedAlpha | ExtraSample::UnassociatedAlpha]) => {
-            Ok(Some(Mask { image: file.base_ifd_index(), band: 1 }))
+    match (layout.samples_per_pixel, image.extra_samples().unwrap_or_default().as_slice()) {
+        (1, _) => Ok(file.ifds().iter().position(is_mask).map(|image| Mask { image, band: 0 })),
+        (2, [ExtraSample::AssociatedAlpha | ExtraSample::UnassociatedAlpha]) => Ok(Some(Mask { image: 0, band: 1 })),
+        (3 | 4, _) if layout.bytes_per_sample == 1 => {
+            Err(source.error("it is a picture in colours. Export the raster's raw values, not the rendered image"))
         }
         (bands, _) => {
             let what = format!("it has {bands} bands, and one is needed. If the first holds the values, take it out");
-            Err(Error::with_command(path, what, "gdal_translate -b 1"))
+            Err(source.copy(what, "-b 1"))
         }
     }
-}
-
-/// The text of the first `<Item ... role="ROLE">TEXT</Item>` in GDAL's own tag.
-fn gdal_item<'a>(image: &'a Ifd, role: &str) -> Option<&'a str> {
-    let (_, item) = image.tag(TAG_GDAL_METADATA)?.value.as_str()?.split_once(&format!("role=\"{role}\""))?;
-    Some(item.split_once('>')?.1.split_once('<')?.0)
 }
 
 impl Reader for GeoTiff {
@@ -146,25 +167,22 @@ impl Reader for GeoTiff {
 
 impl GeoTiff {
     fn values(&self, window: Window) -> Result<Vec<f64>, TiffError> {
-        let tiff = self.file.tiff();
         let mut values = match self.plain {
             true => to_numbers(&self.plain_rows(window)?, &self.layout)?,
-            false => decode(tiff, self.file.base_ifd_index(), 0, window)?,
+            false => decode(&self.file, 0, 0, window)?,
         };
-        for value in &mut values {
-            *value = if is_nodata(*value, self.nodata) { f64::NAN } else { *value * self.scale + self.offset };
-        }
         if let Some(Mask { image, band }) = self.mask {
-            let masked = values.iter_mut().zip(decode(tiff, image, band, window)?).filter(|(_, mask)| *mask == 0.0);
-            masked.for_each(|(value, _)| *value = f64::NAN);
+            apply_mask(&mut values, decode(&self.file, image, band, window)?);
         }
-        self.blank_unwritten_blocks(window, &mut values);
+        if self.has_nodata {
+            self.blank_unwritten_blocks(window, &mut values);
+        }
         Ok(values)
     }
 
     /// The window's samples in this CPU's byte order, read row by row.
     fn plain_rows(&self, window: Window) -> Result<Vec<u8>, TiffError> {
-        let (tiff, size) = (self.file.tiff(), self.layout.bytes_per_sample);
+        let (tiff, size) = (&self.file, self.layout.bytes_per_sample);
         let mut bytes = Vec::with_capacity(window.cells() * size);
         for row in window.row_range().map(|row| row as usize) {
             let strip = self.offsets[row / self.block.0];

@@ -4,12 +4,15 @@ mod ascii;
 mod crs;
 mod file;
 mod geotiff;
+mod notes;
 mod resample;
 mod sidecar;
+mod source;
 
 use std::sync::Arc;
 
-pub(crate) use crs::{Crs, FOOT_M};
+pub(crate) use crs::{Crs, Distortion, Remedy};
+pub(crate) use source::Source;
 
 use crate::{Cell, Grid, Result, Window};
 
@@ -74,6 +77,21 @@ impl Raster {
     /// One cell's value.
     pub fn at(&self, cell: Cell) -> Result<f64> {
         Ok(self.read(Window::new(cell.row, cell.col, 1, 1))?[0])
+    }
+
+    /// Whether any cell passes a test. It looks at up to `cells_max` of them, in parts that are spread over the grid.
+    pub(crate) fn any(&self, cells_max: usize, test: impl Fn(f64) -> bool) -> Result<bool> {
+        const PART: (usize, usize) = (64, 4096);
+        let (down, across) = (self.grid.rows.div_ceil(PART.0), self.grid.cols.div_ceil(PART.1));
+        let (parts, whole) = (down * across, self.grid.window());
+        // Starts in the middle, as nodata is mostly around the outside.
+        for part in (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(|part| (part + parts / 2) % parts) {
+            let window = Window::new(part / across * PART.0, part % across * PART.1, PART.0, PART.1);
+            if self.read(window.overlap(whole).expect("a part is on the grid"))?.into_iter().any(&test) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The same raster, with every window that is read passed through a step that may change or refuse its values.

@@ -1,24 +1,29 @@
 //! Putting a raster of any resolution on the terrain's grid.
 
-use std::path::Path;
 use std::sync::Arc;
 
-use super::Raster;
-use crate::{Cell, Error, Grid, Result, Window};
+use super::{Raster, Source};
+use crate::{Cell, Grid, Result, Window};
 
 impl Raster {
-    /// This raster, read from `path`, on the terrain's grid: each cell takes the value under its centre.
-    pub(crate) fn on_grid_of(self, terrain: &Raster, path: &Path) -> Result<Raster> {
+    /// This raster on the terrain's grid: each cell takes the value under its centre. `ground` is the terrain's file.
+    pub(crate) fn on_grid_of(self, source: &Source, terrain: &Raster, ground: Option<&Source>) -> Result<Raster> {
         let target = terrain.grid;
-        if self.crs.differs_from(&terrain.crs) {
-            let system = terrain.crs.epsg.map_or("TERRAIN_CRS".to_owned(), |code| format!("EPSG:{code}"));
+        if let Some(ground) = ground.filter(|_| self.crs.differs_from(&terrain.crs, &target)) {
+            let Grid { rows, cols, west, north, .. } = target;
+            let place = format!("-te {west} {} {} {north} -ts {cols} {rows}", target.south(), target.east());
+            let system = terrain.crs.epsg.map_or_else(|| ground.system(), |code| format!("EPSG:{code}"));
             let what = "its coordinate system is not the terrain's";
-            return Err(Error::with_command(path, what, format_args!("gdalwarp -t_srs {system}")));
+            return Err(source.warp(what, format_args!("-t_srs {system} {place} -r near")));
+        }
+        if !terrain.crs.is_stated() && self.crs.unit_m != target.unit_m {
+            let what = "its x and y are not in metres, and the terrain names no coordinate system. Give both the same";
+            return Err(source.error(what));
         }
         let corners = [Cell { row: 0, col: 0 }, Cell { row: target.rows - 1, col: target.cols - 1 }];
         if corners.iter().map(|&corner| target.centre(corner)).any(|(x, y)| self.grid.cell_at(x, y).is_none()) {
             let (ours, theirs) = (self.grid.extent(), target.extent());
-            return Err(Error::in_file(path, format_args!("it spans {ours}, and must cover the terrain's {theirs}")));
+            return Err(source.error(format_args!("it spans {ours}, and must cover the terrain's {theirs}")));
         }
         if self.grid == target {
             return Ok(self);

@@ -1,5 +1,6 @@
 //! The scenario file's keys as they are written, each with its place for messages.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -19,14 +20,15 @@ pub(super) type Line = Spanned<Vec<Vec<f64>>>;
 pub(super) struct Keys {
     pub version: Option<Spanned<u32>>,
     pub terrain: Spanned<Value>,
-    pub vertical_unit: Option<VerticalUnit>,
+    pub vertical_unit: Option<Spanned<String>>,
+    pub start: Option<Spanned<Value>>,
     pub duration_s: Number,
     pub manning: Option<Spanned<Value>>,
     pub edges: Option<Edges>,
     pub rain_mm_h: Option<Spanned<Value>>,
     pub infiltration_mm_h: Option<Number>,
     pub initial_level_m: Option<Number>,
-    pub initial_depth: Option<Spanned<String>>,
+    pub initial_depth: Option<Spanned<Value>>,
     pub output_every_s: Option<Number>,
     #[serde(default)]
     pub snapshots_s: Vec<Number>,
@@ -43,11 +45,18 @@ pub(super) struct Keys {
     pub solver: Option<Spanned<Settings>>,
 }
 
-#[derive(Deserialize, Clone, Copy)]
-#[serde(rename_all = "lowercase")]
-pub(super) enum VerticalUnit {
-    M,
-    Ft,
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RasterKeys {
+    pub file: String,
+    pub unit: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ClassKeys {
+    pub classes: String,
+    pub n: BTreeMap<String, f64>,
 }
 
 #[derive(Deserialize)]

@@ -6,8 +6,10 @@ use std::path::Path;
 use toml::Spanned;
 
 use super::document::{Document, Keys, LevelKeys, Number};
-use super::inputs::{DISCHARGE, Inputs, LEVEL, MM_H};
-use super::{Gauge, Inflow, Initial, LevelBoundary, Scenario, Settings, edges};
+use super::inputs::Inputs;
+use super::layers::MM_H;
+use super::{Gauge, Inflow, Initial, LevelBoundary, Requirement, Scenario, Settings, edges};
+use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result, Window};
 
 const VERSION: u32 = 1;
@@ -27,10 +29,10 @@ impl Scenario {
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
-        let mut inputs = Inputs::new(&document);
         let duration_s =
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
-        let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit)?, duration_s);
+        let mut inputs = Inputs::new(&document, keys.start.as_ref(), duration_s)?;
+        let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         scenario.read_ground(&document, &keys, &mut inputs)?;
         scenario.read_points(&document, &keys, &mut inputs)?;
         scenario.read_levels(&document, &keys.level, &mut inputs)?;
@@ -39,7 +41,7 @@ impl Scenario {
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(&document, solver)?;
         }
-        scenario.inputs = inputs.paths;
+        (scenario.inputs, scenario.requirements) = (inputs.paths, inputs.requirements);
         Ok(scenario)
     }
 
@@ -49,6 +51,11 @@ impl Scenario {
         if self.inputs.len() <= 1 {
             // The terrain is generated, and there is no other raster.
             return Ok(());
+        }
+        for Requirement { raster, of_a_cell, error } in &self.requirements {
+            if !raster.any(usize::MAX, of_a_cell)? {
+                return Err(error.clone());
+            }
         }
         for cell in
             self.inflows.iter().map(|inflow| inflow.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell))
@@ -78,7 +85,7 @@ impl Scenario {
         self.edges = keys.edges.unwrap_or(self.edges);
         let infiltration = document.optional("infiltration_mm_h", &keys.infiltration_mm_h, 0.0..=100_000.0)?;
         self.infiltration_m_s = infiltration.unwrap_or(0.0) * MM_H;
-        let level = document.optional("initial_level_m", &keys.initial_level_m, -12_000.0..=12_000.0)?;
+        let level = document.optional("initial_level_m", &keys.initial_level_m, LEVEL.range[0]..=LEVEL.range[1])?;
         self.initial = match (level, &keys.initial_depth) {
             (None, None) => Initial::Dry,
             (Some(level_m), None) => Initial::Level(level_m),

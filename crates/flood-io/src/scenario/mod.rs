@@ -3,13 +3,13 @@
 mod document;
 mod edges;
 mod inputs;
+mod layers;
 mod load;
-mod numbers;
-mod table;
+mod terrain;
 
 use std::path::PathBuf;
 
-use crate::{Cell, Edge, Field, Raster, Series, Window};
+use crate::{Cell, Edge, Error, Field, Raster, Series, Window};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -45,6 +45,15 @@ pub struct Scenario {
     /// How to solve it.
     pub solver: Settings,
     inputs: Vec<PathBuf>,
+    requirements: Vec<Requirement>,
+}
+
+/// What at least one cell of a raster must be, which no single window can tell.
+#[derive(Clone)]
+struct Requirement {
+    raster: Raster,
+    of_a_cell: fn(f64) -> bool,
+    error: Error,
 }
 
 /// What water does at the edges of the grid and of nodata.
@@ -164,6 +173,7 @@ impl Scenario {
             arrival_depth_m: 0.05,
             solver: Settings::default(),
             inputs: Vec::new(),
+            requirements: Vec::new(),
         }
     }
 

@@ -1,14 +1,19 @@
 //! Scenario files, rasters and result files, through the crate's public face.
 
+mod advice;
 mod basin;
+mod dates;
+mod labels;
 mod maps;
 mod rasters;
 mod scenarios;
 mod series;
+mod systems;
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use ledgerline_flood_io::{Result, Scenario};
+use ledgerline_flood_io::{Raster, Result, Scenario};
 
 /// 2 rows of 3 cells of 10 m, from (100, 200), with nodata in the middle of the southern row.
 const TERRAIN: &str =
@@ -32,6 +37,22 @@ impl Folder {
         self
     }
 
+    /// Runs a shell command in the folder, and returns what it prints.
+    #[track_caller]
+    fn run(&self, command: &str) -> String {
+        let done = Command::new("sh").args(["-ec", command]).current_dir(self.0.path()).output().unwrap();
+        assert!(done.status.success(), "{command}: {}", String::from_utf8_lossy(&done.stderr));
+        String::from_utf8(done.stdout).unwrap()
+    }
+
+    /// Has GDAL make a GeoTIFF of 40 by 40 cells, each holding `value`, with these options of `gdal_translate`.
+    fn with_flat(self, name: &str, value: f64, options: &str) -> Folder {
+        let head = "ncols 40\nnrows 40\nxllcorner 500000\nyllcorner 4000000\ncellsize 10\n";
+        let folder = self.with("flat.asc", format!("{head}{}", format!("{value:?} ").repeat(1600)));
+        folder.run(&format!("gdal_translate -q {options} flat.asc {name}"));
+        folder
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
@@ -52,6 +73,19 @@ impl Folder {
 fn assert_refused<T>(result: Result<T>, words: &str) {
     let message = result.err().unwrap_or_else(|| panic!("accepted, instead of `{words}`")).to_string();
     assert!(message.contains(words), "`{words}` is not in: {message}");
+}
+
+/// The area of a raster's valid cells in square metres, then their least and their greatest value.
+fn extent(raster: &Raster) -> [f64; 3] {
+    let values: Vec<f64> = known(raster.read(raster.grid().window()).unwrap()).into_iter().flatten().collect();
+    let [least, most] = [f64::min, f64::max].map(|pick| values.iter().copied().reduce(pick).unwrap());
+    [values.len() as f64 * raster.grid().cell_m().powi(2), least, most]
+}
+
+#[track_caller]
+fn assert_near(got: &[f64], right: &[f64], share: f64, case: &str) {
+    let is_near = |(got, right): (&f64, &f64)| (got - right).abs() <= share * right.abs();
+    assert!(got.len() == right.len() && got.iter().zip(right).all(is_near), "{got:?} is not {right:?}: {case}");
 }
 
 /// Values in a form that can be compared, as NaN equals nothing.

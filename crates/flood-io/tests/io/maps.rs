@@ -13,7 +13,7 @@ fn stored(row: isize, col: isize) -> f32 {
 }
 
 /// Writes `d.tif` and `d.png` from blocks with a rim, leaving out the dry ones.
-fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
+pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
     let folder = Folder::new();
     let mut flow = Flow::sequential(Some(&folder.path("out")));
     let mut planes = Vec::new();

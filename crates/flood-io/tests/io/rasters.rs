@@ -63,6 +63,7 @@ fn ascii_grids_as_people_save_them() {
         TERRAIN.replace("xllcorner 100\nyllcorner 200", "yllcenter 205\nxllcenter 1.05e2"),
         TERRAIN.replace("cellsize 10", "dx 10\ndy 10"),
         TERRAIN.replace("-9999", "nan"),
+        TERRAIN.replace("NODATA_value -9999\n", ""),
         TERRAIN.replace("value -9999", "value -9999.9").replace("4 -9999", "4 -9999.900390625"),
     ];
     for form in forms {
@@ -83,48 +84,20 @@ fn faulty_ascii_grids_are_named() {
         (TERRAIN.replace(" 6.5", ""), "6 values, but 5 follow"),
         (format!("{TERRAIN}7"), "6 values, but 7 follow"),
         (TERRAIN.replace("6.5", "n/a"), "row 1, column 2 (from 0) is `n/a`"),
-        (TERRAIN.replace("NODATA_value -9999\n", ""), "gdal_translate -a_nodata -9999"),
         (TERRAIN.replace("cellsize 10", "dx 10\ndy 12"), "must be square"),
-        (TERRAIN.replace("200\ncellsize 10", "-33\ncellsize 0.001"), "gdalwarp -s_srs EPSG:4326 -t_srs EPSG:32747"),
+        (TERRAIN.replace("200\ncellsize 10", "-33\ncellsize 0.001"), "-s_srs EPSG:4326 -t_srs EPSG:32747"),
     ] {
         assert_refused(Folder::new().with("t.asc", text).scenario(""), words);
     }
 }
 
 #[test]
-fn unusable_geotiffs_are_refused_with_the_command_that_mends_them() {
+fn a_tiff_that_is_cut_short_is_refused() {
     let strips = std::fs::read(fixture("strips.tif")).unwrap();
-    let folder =
-        Folder::new().with("cut.tif", &strips[..strips.len() - 100]).with("m.tif", &strips).with("m.tif.msk", "");
-    assert_refused(folder.scenario_on(fixture("degrees.tif"), ""), "gdalwarp -t_srs EPSG:32613");
-    assert_refused(folder.scenario_on(fixture("web_mercator.tif"), ""), "gdalwarp -t_srs EPSG:32631");
-    assert_refused(folder.scenario_on(fixture("undeclared_nodata.tif"), ""), "gdal_translate -a_nodata -9999");
-    assert_refused(folder.scenario_on("cut.tif", ""), "cut short");
-    assert_refused(folder.scenario_on("m.tif", ""), "GDAL_TIFF_INTERNAL_MASK");
-}
-
-#[test]
-fn notes_beside_a_raster_are_refused_if_they_change_what_its_cells_mean() {
-    let on = |raster: &str, notes: &str| {
-        let folder = Folder::new().with("t.tif", std::fs::read(fixture("strips.tif")).unwrap());
-        folder.with(&format!("{raster}.aux.xml"), format!("<PAMDataset>{notes}</PAMDataset>")).scenario_on(raster, "")
-    };
-    let band = |item: &str| format!("<PAMRasterBand band=\"1\">{item}</PAMRasterBand>");
-    for raster in ["t.asc", "t.tif"] {
-        let Grid { west, north, cell_width, .. } = *on(raster, "").unwrap().terrain.grid();
-        let placed =
-            |side: f64| format!("<GeoTransform> {west:e}, {side:e}, 0, {north:e}, 0, {:e}</GeoTransform>", -side);
-        let changes = ["<Scale>0.1</Scale>", "<Offset>100</Offset>", "<NoDataValue>3.0E+00</NoDataValue>"].map(band);
-        for notes in changes.into_iter().chain([placed(cell_width / 2.0)]) {
-            assert_refused(on(raster, &notes), ".aux.xml file beside it");
-        }
-        let statistics = r#"<Metadata><MDI key="STATISTICS_MEAN">25</MDI></Metadata>"#;
-        let least_float = r#"<NoDataValue le_hex_equiv="000000E0FFFFEFC7">-3.40282346638529E+38</NoDataValue>"#;
-        for notes in [band(statistics), band(least_float), placed(cell_width)] {
-            on(raster, &notes).unwrap();
-        }
-    }
-    on("t.asc", &band("<NoDataValue>-9.99900000000000E+03</NoDataValue>")).unwrap();
+    assert_refused(
+        Folder::new().with("cut.tif", &strips[..strips.len() - 100]).scenario_on("cut.tif", ""),
+        "cut short",
+    );
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn faults_are_named_with_their_line() {
         assert_refused(folder.scenario(keys), words);
     }
     let other_system = format!("manning = {:?}", fixture("web_mercator.tif"));
-    assert_refused(folder.scenario_on(fixture("strips.tif"), &other_system), "gdalwarp -t_srs EPSG:32611");
+    assert_refused(folder.scenario_on(fixture("strips.tif"), &other_system), "-t_srs EPSG:32611");
 }
 
 #[test]

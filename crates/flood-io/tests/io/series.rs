@@ -1,15 +1,32 @@
-use ledgerline_flood_io::Result;
+use ledgerline_flood_io::{Field, Result};
 
-use crate::{Folder, assert_refused};
+use crate::{Folder, assert_near, assert_refused};
 
-fn discharge(csv: impl AsRef<[u8]>) -> Result<Vec<(f64, f64)>> {
-    let scenario = Folder::new().with("q.csv", csv).scenario("[[inflow]]\nx = 105\ny = 205\nm3_s = 'q.csv'")?;
-    Ok(scenario.inflows[0].m3_s.points().to_vec())
+pub const CFS: f64 = 0.028_316_846_592;
+pub const FLOW: &str = "[[inflow]]\nx = 105\ny = 205\nm3_s";
+pub const LEVEL: &str = "[[level]]\nedge = 'west'\nlevel_m";
+pub const RAIN: &str = "rain_mm_h";
+
+/// The times and values, in turn, that a key gets from a file. `keys` go beside `file`.
+pub fn read(key: &str, csv: impl AsRef<[u8]>, keys: &str) -> Result<Vec<f64>> {
+    let value = if keys.is_empty() { "'q.csv'".to_owned() } else { format!("{{ file = 'q.csv', {keys} }}") };
+    let scenario = Folder::new().with("q.csv", csv).scenario(&format!("{key} = {value}"))?;
+    let series = scenario.inflows.iter().map(|it| &it.m3_s).chain(scenario.levels.iter().map(|it| &it.level_m));
+    let rain = scenario.rain.iter().map(|spell| match spell.m_s {
+        Field::Uniform(m_s) => (spell.from_s, m_s * 3.6e6),
+        Field::Raster(_) => panic!("a raster"),
+    });
+    Ok(series.flat_map(|series| series.points().to_vec()).chain(rain).flat_map(<[f64; 2]>::from).collect())
+}
+
+#[track_caller]
+pub fn assert_reads(key: &str, csv: &str, keys: &str, right: &[f64]) {
+    assert_near(&read(key, csv, keys).unwrap_or_else(|error| panic!("{csv}: {error}")), right, 1e-9, csv);
 }
 
 #[test]
 fn series_as_people_and_spreadsheets_save_them() {
-    let expected = [(0.0, 0.0), (1800.0, 1250.75), (7200.0, 3.0)];
+    let expected = [0.0, 0.0, 1800.0, 1250.75, 7200.0, 3.0];
     for csv in [
         "time_s,m3_s\n0,0\n1800,1250.75\n7200,3\n",
         "0,0\n1800,1250.75\n7200,3",
@@ -22,12 +39,141 @@ fn series_as_people_and_spreadsheets_save_them() {
         "Flood of 1997,\nStation,12340500\n,\nM3_S,note,TIME_S\n0,dry,0\n1250.75,\"peak, at 3\",1800\n3,,7200\n",
         "time,discharge\nhours,m3/s\n0,0\n0.5,1250.75\n2,3\n",
         "# Exported 2020-01-01, by hand\n# time_min,flow_cfs,flow_cms\n0,0,0\n30,44170,1250.75\n120,106,3\n",
+        "% Time(hr) Discharge(cms)\n0,0\n0.5,1250.75\n2,3\n",
+        "Time (h)    Flow (m3/s)\n0.0    0\n0.5    1250.75\n2.0    3\n",
+        "Time [min] Flow [m^3 s-1]\n0 0\n30 1250.75\n120 3\n",
+        "Elapsed time (h)   River flow (cumecs)\n--------   -----\n0 0\n0.5 1250.75\n2 3\n",
+        "Time    Flow\n(h)     (m3/s)\n0 0\n0.5 1250.75\n2 3\n",
+        "Zeit [h];Abfluss [m³/s]\n0;0\n0,5;1250,75\n2;3\n",
+        "The 100 year flood, after a 24 hour storm\ntime,flow\n0,0\n1800,1250.75\n7200,3\n",
+        "# Converted from cfs\ntime_s,m3_s\n0,0\n1800,1250.75\n7200,3\n",
+        ",time_s,Gauge 10 (m3/s),Stage (m),quality\n0,0,0,1,1\n1,1800,1250.75,2,1\n2,7200,3,1,2\n",
+        "time_s,Q 100 yr (m3/s)\n0,0\n1800,1250.75\n7200,3\n",
+        "Lat,51.2,Lon,-0.3\nDate,2024-05-03\nt (s),Q,Stage\n0,0,1\n1800,1250.75,2\n7200,3,1\n",
+        "time_s,value,unit\n0,0,l/s\n1800,1250750,l/s\n7200,3000,l/s\n",
+        "time (h),flow (m3/s)\n0:00,0\n0:30,1250.75\n2:00,3\n",
+        "time_s,m3_s\n-600,Ice\n0,0\n1800,1250.75\n7200,3\n9000,-9999\n",
     ] {
-        assert_eq!(discharge(csv).unwrap(), expected, "{csv}");
+        assert_reads(FLOW, csv, "", &expected);
     }
     let unicode_text = "\u{feff}time_s\tm3_s\r\n0\t0\r\n1800\t1250.75\r\n7200\t3\r\n".encode_utf16();
-    assert_eq!(discharge(unicode_text.flat_map(u16::to_le_bytes).collect::<Vec<u8>>()).unwrap(), expected);
-    assert_eq!(discharge(b"time (s),Q (m\xb3/s)\n0,0\n1800,1250.75\n7200,3\n").unwrap(), expected);
+    assert_eq!(read(FLOW, unicode_text.flat_map(u16::to_le_bytes).collect::<Vec<u8>>(), "").unwrap(), expected);
+    assert_eq!(read(FLOW, b"time (s),Q (m\xb3/s)\n0,0\n1800,1250.75\n7200,3\n", "").unwrap(), expected);
+    let stairs = [0.0, 0.0, 0.0, 5.0, 600.0, 5.0, 600.0, 0.0];
+    assert_reads(FLOW, "time_s,m3_s\n0,0\n0,5\n600,5\n600,0\n", "", &stairs[2..]);
+}
+
+#[test]
+fn the_usual_units_are_converted() {
+    for (key, headings, one) in [
+        (FLOW, "flow_cfs|Q (ft3/s)|Discharge, cubic feet per second|Flow [ft³/s]|Q cu.ft/sec|cusecs|Q (ft^3/s)", CFS),
+        (FLOW, "Flow (kcfs)", 1000.0 * CFS),
+        (FLOW, "Flow (l/s)|Q_Ls|flow in litres per second|flow_lps", 0.001),
+        (FLOW, "Flow (ML/day)|Flow Ml/d", 1000.0 / 86_400.0),
+        (FLOW, "Flow (m3/h)|flow_m3_per_hour", 1.0 / 3600.0),
+        (LEVEL, "Level (mAOD)|Level (m AHD)|WSE m a.s.l.|Water level in metres|Total WL|h (m)|Stage", 1.0),
+        (LEVEL, "level_cm|Wasserstand [cm]", 0.01),
+        (LEVEL, "Stage (ft)|WSE (feet NAVD88)|Verified (ft)", 0.3048),
+        (RAIN, "Rain mm/h|intensity|Rain in mm per hour|precip (mm h-1)|mm/hr", 1.0),
+        (RAIN, "Rain (in/hr)|rain_in_h|Intensity (inches per hour)", 25.4),
+        (RAIN, "Rain (mm/day)", 1.0 / 24.0),
+        (RAIN, "Rain (mm/15min)|Rain (mm / 15 min)", 4.0),
+        (RAIN, "pr (kg m-2 s-1)|Rain (mm/s)", 3600.0),
+    ] {
+        for heading in headings.split('|') {
+            assert_reads(key, &format!("time_s\t{heading}\n0\t1\n1800\t2\n"), "", &[0.0, one, 1800.0, 2.0 * one]);
+        }
+    }
+}
+
+#[test]
+fn totals_of_rain_become_rates_once_their_period_is_known() {
+    let csv = "time_min,Rain (mm)\n0,1\n15,2\n30,3\n";
+    assert_refused(read(RAIN, csv, ""), r#"column = "Rain (mm)", unit = "mm", time_unit = "min", totals = "?" }"#);
+    assert_reads(RAIN, csv, "totals = 'ending'", &[0.0, 8.0, 900.0, 12.0, 1800.0, 0.0]);
+    assert_reads(RAIN, csv, "totals = 'starting'", &[0.0, 4.0, 900.0, 8.0, 1800.0, 12.0, 2700.0, 0.0]);
+    assert_reads(RAIN, &csv.replace("Rain", "Cumulative rain"), "", &[0.0, 4.0, 900.0, 4.0, 1800.0, 0.0]);
+}
+
+/// Each file is refused as it is, and read with the keys.
+#[test]
+fn keys_settle_what_a_file_leaves_in_doubt() {
+    let rows = "0,1\n1800,2\n";
+    for (key, top, keys, one) in [
+        (FLOW, "# cubic feet per second\ntime_s,discharge", "unit = 'cfs'", CFS),
+        (FLOW, "Units: MGD\ntime_s,flow", "unit = '0.0438 m3/s'", 0.0438),
+        (FLOW, "Abfluss in l/s", "unit = 'l/s'", 0.001),
+        (FLOW, "Flows in thousands\ntime_s,flow", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "! m3/s x 1000", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "time_s,Flow (1000 m3/s)", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "time_s,Flow (10³ m³/s)", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "time_s,Flow x10^3 (m3/s)", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "time_s,Flow ('000 cfs)", "unit = '1000 cfs'", 1000.0 * CFS),
+        (FLOW, "time_s,Flow (0.1 m3/s)", "unit = '0.1 m3/s'", 0.1),
+        (FLOW, "time_s,Flow (m3/s/km2)", "unit = '40 m3/s'", 40.0),
+        (FLOW, "time_s,flow_gpm", "unit = '0.063 l/s'", 0.000_063),
+        (FLOW, "time_s,Thames", "unit = 'm3/s'", 1.0),
+        (FLOW, "Czas,Przepływ", "column = 2, unit = 'm3/s', time_unit = 's'", 1.0),
+        (FLOW, "# Times are in minutes? No.\ntime,m3_s", "time_unit = 's'", 1.0),
+        (LEVEL, "# Heights in feet\ntime_s,level", "unit = 'ft'", 0.3048),
+        (LEVEL, "time_s,Surge (m)", "column = 'Surge'", 1.0),
+        (LEVEL, "time_s,Level (mASD)", "column = 'Level (mASD)'", 1.0),
+        (LEVEL, "time_s,Level (m CD)", "column = 2", 1.0),
+        (RAIN, "Daily totals\ntime_s,rain", "unit = 'mm/day'", 1.0 / 24.0),
+        (RAIN, "time_s,rainfall", "unit = 'mm/30min'", 2.0),
+        (RAIN, "# inches per hour", "unit = 'in/h'", 25.4),
+    ] {
+        let csv = format!("{top}\n{rows}");
+        assert_refused(read(key, &csv, ""), r#"= { file = "q.csv", column = "#);
+        assert_reads(key, &csv, keys, &[0.0, one, 1800.0, 2.0 * one]);
+    }
+    for headings in ["Total WL,Surge (m)", "Total WL,Tide (m)", "Observed,Predicted level (m)", "Sea,Setup (m)"] {
+        let csv = format!("time_s,{headings}\n0,1,0.2\n");
+        assert_refused(read(LEVEL, &csv, ""), r#"column = "?", unit = "?", time_unit = "s" }"#);
+        assert_reads(LEVEL, &csv, "column = 2, unit = 'm', offset_m = 10", &[0.0, 11.0]);
+    }
+    for csv in ["0,1\n0.5,2\n1,1\n", "time,m3_s\n0,1\n0.5,2\n1,1\n", "// hours\n0,1\n0.5,2\n1,1\n"] {
+        assert_refused(read(FLOW, csv, ""), r#"time_unit = "?" }"#);
+        assert_reads(FLOW, csv, "time_unit = 'h'", &[0.0, 1.0, 1800.0, 2.0, 3600.0, 1.0]);
+    }
+    let stations = "station,time_s,m3_s\nupper,0,1\nlower,10,20\nupper,1800,2\nlower,1810,30\n";
+    assert_refused(read(FLOW, stations, ""), r#"{ file = "q.csv", rows = { "station" = "upper" } }"#);
+    assert_reads(FLOW, stations, "rows = { station = 'upper' }", &[0.0, 1.0, 1800.0, 2.0]);
+}
+
+#[test]
+fn keys_that_contradict_the_file_are_refused() {
+    let csv = "time_h,Flow (cfs),Q x1000 (cfs)\n0,1,1\n";
+    for (keys, words) in [
+        ("column = 2, unit = 'm3/s'", "is not the one in the heading"),
+        ("column = 3, unit = 'cfs'", "has a factor"),
+        ("column = 2, time_unit = 's'", "is not the unit in the heading"),
+        ("column = 2, unit = 'm'", "is no unit of `m3_s`"),
+        ("column = 'Stage'", r#"names no one column of "time_h", "Flow (cfs)""#),
+        ("column = 1", "are one column"),
+        ("column = 2, offset_m = 1", "only a level"),
+        ("column = 2, totals = 'ending'", "only rain"),
+        ("colum = 2", "unknown field `colum`"),
+    ] {
+        assert_refused(read(FLOW, csv, keys), words);
+    }
+}
+
+#[test]
+fn markers_of_missing_values_are_never_values() {
+    for (key, markers) in [
+        (LEVEL, "-9999 -8888 -999 -99 -99.9 -9.99 99.99 999 9999 -32768 32767 -999999 NaN"),
+        (FLOW, "-9999 9999 999.9 99999 999999 65535"),
+        (RAIN, "-99.9 999.9 9999"),
+    ] {
+        for marker in markers.split(' ') {
+            assert_refused(read(key, format!("0,1\n1200,{marker}\n2400,1\n"), ""), &format!(": `{marker}` "));
+        }
+    }
+
+    assert_refused(read(FLOW, "0,1\n1200,9.97e36\n2400,1\n", ""), "must be from 0 to");
+    assert_reads(LEVEL, "0,99\n1800,99.9\n3600,101\n", "", &[0.0, 99.0, 1800.0, 99.9, 3600.0, 101.0]);
+    assert_reads(FLOW, "0,500\n1800,999\n", "", &[0.0, 500.0, 1800.0, 999.0]);
 }
 
 #[test]
@@ -44,15 +190,21 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("0,n/a\n600,1\n", "line 1: m3_s: `n/a` is not a number"),
         ("time_s,m3_s\n0,\n600,1\n", "line 2: m3_s: the cell is empty"),
         ("m3_s,time_s\n1,0\n#N/A,300\n2,600\n", "line 3: m3_s: `#N/A` is not a number"),
-        ("time_s,m3_s\n00:00,1\n00:10,2\n", "line 2: the time: `00:00` is not a number"),
-        ("time_s,flow_cfs\n0,0\n", "line 1: can't tell the columns or their units"),
-        ("time,flow\ns,l/s\n0,0\n", "line 2: can't tell the columns or their units from `s, l/s`"),
-        ("day,hour,flow\n1,0,5\n1,1,6\n", "line 1: can't tell the columns or their units"),
-        ("Stunden;Abfluss\n0;0\n", "line 1: can't tell the columns or their units"),
-        ("# hours,cfs\n0,0\n", "line 1: can't tell the columns or their units"),
+        ("time_s,m3_s,note\n0,1,\"dry\n600,2\n1200,3\n", "line 2: a quote here is not closed"),
+        ("time_s,m3_s\n0,1\ntime_s,m3_s\n0,2\n", "line 3: the time: `time_s` is not a number"),
+        ("time_s,m3_s\n00:00,1\n00:10,2\n", "line 1: `00:00` may be a time of day"),
+        ("time (ms),m3_s\n0,1\n3600000,2\n", "their heading is `time (ms)`"),
+        ("day,hour,flow\n1,0,5\n1,1,6\n", "line 1: can't tell which column holds the time"),
+        ("day,m3_s\n122,5\n123,6\n", "line 2: `m3_s` begins at 10540800 s, long after the run"),
+        ("time,m3_s\n45413,5\n45413.5,6\n", "they would span 45413 to 45413.5"),
+        ("time,m3_s\n1714521600,0\n1714523400,10\n", "line 2: it has Unix times. Add the moment"),
+        ("time_s,Inflow (m3/s),Outflow (m3/s)\n0,1,2\n", "line 1: can't tell which column holds `m3_s`"),
+        ("time_s,Stage (ft),Flow\n0,1,2\n", "the file has the column `Stage (ft)`"),
+        ("time_s,m3_s\n0,1\n0,5\n0,20\n600,1\n", "line 4: 3 rows have the time 0 s"),
+        ("river,time_s,m3_s\na,0,1\nb,0,5\na,600,1\nb,600,5\n", "line 3: 2 rows have the time 0 s"),
         ("time_s,m3_s\n600,0\n0,1\n", "line 3: `m3_s` has the time 0 s after 600 s"),
-        ("time_s,m3_s\n0,-9999\n", "line 2: `m3_s` is -9999 at 0 s"),
+        ("time_s,m3_s\n0,-5\n", "line 2: `m3_s` is -5 at 0 s"),
     ] {
-        assert_refused(discharge(csv), words);
+        assert_refused(read(FLOW, csv, ""), words);
     }
 }

@@ -28,14 +28,19 @@ pub(super) fn read(cells: &[&str], commas_likely: bool) -> Result<Vec<f64>, Unre
             let index = a.max(b);
             let what = match cells[index] {
                 "" => "the cell is empty. Fill it in, or delete the row".to_owned(),
-                cell if number(cell, '.', ',').or(number(cell, ',', '.')).is_some() => {
+                cell if is_number(cell) => {
                     format!("`{cell}` has another decimal mark than the numbers above it. Use one throughout")
                 }
-                cell => format!("`{cell:.40}` is not a number. Write digits alone, with times counted from the start"),
+                cell => format!("`{cell:.40}` is not a number. Write digits alone"),
             };
             Err(Unreadable { index, what })
         }
     }
+}
+
+/// Whether a cell is a number, with either decimal mark.
+pub(super) fn is_number(cell: &str) -> bool {
+    number(cell, '.', ',').or_else(|| number(cell, ',', '.')).is_some()
 }
 
 fn number(cell: &str, decimal: char, group: char) -> Option<f64> {

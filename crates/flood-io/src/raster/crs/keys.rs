@@ -1,0 +1,201 @@
+//! Coordinate systems as GeoTIFF's keys, read from a raster and written to the result maps.
+
+use geotiff_core::geokeys::{self, GeoKeyDirectory, GeoKeyValue};
+use geotiff_core::tags::{TAG_GEO_ASCII_PARAMS, TAG_GEO_DOUBLE_PARAMS, TAG_GEO_KEY_DIRECTORY};
+use tiff_reader::{Tag, TagValue};
+
+use super::{Crs, Kind, Projection, Vertical, exact_m, names_feet, wkt};
+use crate::units::{FOOT_M, US_FOOT_M};
+
+const MODEL_PROJECTED: u16 = 1;
+const MODEL_GEOGRAPHIC: u16 = 2;
+const PIXEL_IS_AREA: u16 = 1;
+pub(super) const USER_DEFINED: u16 = 32767;
+const SEMI_MAJOR_AXIS: u16 = 2057;
+const SEMI_MINOR_AXIS: u16 = 2058;
+const INVERSE_FLATTENING: u16 = 2059;
+pub(super) const LINEAR_UNIT_SIZE: u16 = 3077;
+/// The codes of UTM's zones count from these, in the north and in the south.
+pub(super) const UTM_ZONES: [u16; 2] = [16_000, 16_100];
+/// GeoTIFF has no place for well-known text, but GDAL and ArcGIS read it from a citation that starts so.
+const WKT_CITATION: &str = "ESRI PE String = ";
+
+/// Codes of units, with their metres.
+#[rustfmt::skip]
+pub(super) const UNITS: [(u16, f64); 8] = [
+    (9001, 1.0), (9002, FOOT_M), (9003, US_FOOT_M), (9005, 0.304_797_265_4), (9014, 6.0 * FOOT_M), (9036, 1000.0),
+    (1033, 0.01), (1025, 0.001),
+];
+/// Codes of projection methods, with PROJ's names.
+#[rustfmt::skip]
+const METHODS: [(u16, &str); 24] = [
+    (1, "tmerc"), (3, "omerc +no_uoff"), (4, "labrd"), (7, "merc"), (8, "lcc"), (9, "lcc"), (10, "laea"), (11, "aea"),
+    (12, "aeqd"), (13, "eqdc"), (14, "stere"), (15, "stere"), (16, "sterea"), (17, "eqc"), (18, "cass"), (19, "gnom"),
+    (20, "mill"), (21, "ortho"), (22, "poly"), (23, "robin"), (24, "sinu"), (26, "nzmg"), (28, "cea"), (9815, "omerc"),
+];
+/// PROJ's names of parameters, with the keys that may hold each.
+#[rustfmt::skip]
+const PARAMETERS: [(&str, &[u16]); 11] = [
+    ("lat_1", &[3078, 3081]), ("lat_2", &[3079]), ("lat_0", &[3081, 3085, 3089]), ("lon_0", &[3080, 3084, 3088, 3095]),
+    ("lonc", &[3088]), ("x_0", &[3082, 3086, 3090]), ("y_0", &[3083, 3087, 3091]), ("k_0", &[3092, 3093]),
+    ("alpha", &[3094]), ("gamma", &[3096]), ("lat_ts", &[3078]),
+];
+
+impl Crs {
+    /// From a GeoTIFF's keys, and the tags that hold them.
+    pub fn from_keys(keys: &GeoKeyDirectory, tags: &[Tag]) -> Crs {
+        let citations = [geokeys::GT_CITATION, geokeys::PROJ_CITATION, geokeys::VERTICAL_CITATION];
+        let citations = citations.map(|key| keys.get_ascii(key).unwrap_or(""));
+        let epsg = code(keys, geokeys::PROJECTED_CRS_TYPE);
+        let cited = citations.iter().find_map(|text| wkt::read(text.split_once(WKT_CITATION)?.1.split('|').next()?));
+        let vertical = vertical(keys, cited.as_ref());
+        if let Some(crs) = cited.filter(|_| epsg.is_none()) {
+            return Crs { vertical, ..crs };
+        }
+        let registered = epsg.and_then(Projection::of_code);
+        // GeoTIFF 1.1 leaves the unit out when the system's code implies it.
+        let stated_m = unit_m(keys, geokeys::PROJ_LINEAR_UNITS).or(double(keys, &[LINEAR_UNIT_SIZE]));
+        let unit_m = stated_m.or(registered.as_ref().map(|(_, size)| *size)).and_then(exact_m).unwrap_or(1.0);
+        let kind = match (keys.get_short(geokeys::GT_MODEL_TYPE), registered) {
+            (Some(MODEL_GEOGRAPHIC), _) => Kind::Degrees,
+            (_, Some((projection, size))) => projection.in_unit(size, unit_m).map_or(Kind::Local, Kind::Projected),
+            _ => match parameters(keys, unit_m) {
+                Some(text) => Projection::spelled(&text).map_or(Kind::Unknown, |(it, _)| Kind::Projected(it)),
+                None if epsg.is_some() || stated_m.is_some() => Kind::Local,
+                None => Kind::Unstated,
+            },
+        };
+        Crs {
+            tags: horizontal_tags(tags),
+            epsg,
+            unit_m,
+            vertical,
+            mentions_feet: citations.into_iter().any(names_feet),
+            kind,
+        }
+    }
+}
+
+fn code(keys: &GeoKeyDirectory, key: u16) -> Option<u16> {
+    keys.get_short(key).filter(|code| (1..USER_DEFINED).contains(code))
+}
+
+fn double(keys: &GeoKeyDirectory, among: &[u16]) -> Option<f64> {
+    among.iter().find_map(|key| keys.get_double(*key)?.first().copied())
+}
+
+fn unit_m(keys: &GeoKeyDirectory, key: u16) -> Option<f64> {
+    UNITS.iter().find(|(code, _)| keys.get_short(key) == Some(*code)).map(|(_, size)| *size)
+}
+
+fn vertical(keys: &GeoKeyDirectory, cited: Option<&Crs>) -> Vertical {
+    let registered =
+        code(keys, geokeys::VERTICAL_CS_TYPE).and_then(|code| proj_core::lookup_vertical_epsg(code.into()));
+    let name = registered.as_ref().map(|system| system.name()).or(keys.get_ascii(geokeys::VERTICAL_CITATION));
+    let registered_m = registered.as_ref().and_then(|system| exact_m(system.linear_unit_to_meter()));
+    let cited = cited.map_or(Vertical::default(), |crs| crs.vertical);
+    Vertical {
+        // Lidar in feet often has the code of the same datum in metres, and a unit that overrides it.
+        unit_m: unit_m(keys, geokeys::VERTICAL_UNITS).or(registered_m).or(cited.unit_m),
+        // Neither the keys nor the registry has the direction, but EPSG's names do.
+        is_down: cited.is_down || name.is_some_and(|name| name.to_lowercase().contains("depth")),
+    }
+}
+
+/// PROJ's parameters for a projection that the keys spell out. Those of a method that is not known are refused there.
+fn parameters(keys: &GeoKeyDirectory, unit_m: f64) -> Option<String> {
+    let base = code(keys, geokeys::GEODETIC_CRS_TYPE).and_then(|code| proj_core::lookup_epsg(code.into()));
+    let base = base.map(|base| base.datum().ellipsoid()).map(|shape| (shape.semi_major_axis(), shape.b()));
+    let stated = double(keys, &[SEMI_MAJOR_AXIS]).map(|a| {
+        let flattened =
+            double(keys, &[INVERSE_FLATTENING]).filter(|inverse| *inverse != 0.0).map(|inverse| a - a / inverse);
+        (a, flattened.or(double(keys, &[SEMI_MINOR_AXIS])).unwrap_or(a))
+    });
+    let shape = stated.or(base).map_or("+ellps=WGS84".to_owned(), |(a, b)| format!("+a={a} +b={b}"));
+    let mut text = format!("{shape} +to_meter={unit_m}");
+    let Some(method) = keys.get_short(geokeys::PROJ_COORD_TRANS) else {
+        let code = code(keys, geokeys::PROJECTION)?;
+        let zone = |(first, side): (u16, &str)| {
+            Some(format!(
+                "+proj=utm +zone={}{side} {text}",
+                code.checked_sub(first).filter(|zone| (1..=60).contains(zone))?
+            ))
+        };
+        return UTM_ZONES.into_iter().zip(["", " +south"]).find_map(zone);
+    };
+    let name = METHODS.iter().find(|(code, _)| *code == method).map_or("unknown", |(_, name)| name);
+    // A polar stereographic projection has its latitude of true scale where others have that of their origin.
+    if let Some(latitude) = double(keys, &[3081]).filter(|_| method == 15) {
+        text += &format!(" +lat_0={} +lat_ts={latitude}", 90f64.copysign(latitude));
+    }
+    for (name, among) in PARAMETERS {
+        if let Some(value) = double(keys, among).filter(|_| !text.contains(&format!("+{name}="))) {
+            text += &format!(" +{name}={}", if ["x_0", "y_0"].contains(&name) { value * unit_m } else { value });
+        }
+    }
+    Some(format!("+proj={name} {text}"))
+}
+
+/// A projected system made of some keys, with the tags that state it.
+pub(super) fn of_keys(projected: impl IntoIterator<Item = (u16, GeoKeyValue)>) -> Crs {
+    let keys = directory(MODEL_PROJECTED, projected);
+    Crs::from_keys(&keys, &tags(&keys))
+}
+
+pub(super) fn of_code(code: u16) -> Crs {
+    match proj_core::lookup_epsg(code.into()).filter(|system| system.is_geographic()) {
+        Some(_) => Crs { kind: Kind::Degrees, ..Crs::default() },
+        None => of_keys([(geokeys::PROJECTED_CRS_TYPE, GeoKeyValue::Short(code))]),
+    }
+}
+
+pub(super) fn tags_of_wkt(wkt: &str) -> Vec<Tag> {
+    let wkt: String = wkt.chars().filter(|c| c.is_ascii() && !c.is_control() && *c != '|').take(60_000).collect();
+    tags(&directory(USER_DEFINED, [(geokeys::PROJ_CITATION, GeoKeyValue::Ascii(format!("{WKT_CITATION}{wkt}")))]))
+}
+
+fn directory(model: u16, others: impl IntoIterator<Item = (u16, GeoKeyValue)>) -> GeoKeyDirectory {
+    let mut keys = GeoKeyDirectory::new();
+    keys.minor_revision = geokeys::GEO_KEY_MINOR_REVISION_1_0;
+    keys.set(geokeys::GT_MODEL_TYPE, GeoKeyValue::Short(model));
+    keys.set(geokeys::GT_RASTER_TYPE, GeoKeyValue::Short(PIXEL_IS_AREA));
+    others.into_iter().for_each(|(key, value)| keys.set(key, value));
+    keys
+}
+
+fn tags(keys: &GeoKeyDirectory) -> Vec<Tag> {
+    let (directory, doubles, text) = keys.serialize().expect("these keys are few, and their text is plain");
+    let doubles = (!doubles.is_empty()).then(|| Tag::new(TAG_GEO_DOUBLE_PARAMS, TagValue::Double(doubles)));
+    let text = (!text.is_empty()).then(|| Tag::new(TAG_GEO_ASCII_PARAMS, TagValue::Ascii(text)));
+    [Tag::new(TAG_GEO_KEY_DIRECTORY, TagValue::Short(directory))].into_iter().chain(doubles).chain(text).collect()
+}
+
+/// Copies the keys as they are stored, since the library can't write GDAL's citations, which hold its separator. The
+/// vertical system is left out: it would label depths and speeds with the unit and direction of the terrain's heights.
+fn horizontal_tags(tags: &[Tag]) -> Vec<Tag> {
+    let copy = |tag: &Tag| {
+        let value = match (tag.code, &tag.value) {
+            (TAG_GEO_KEY_DIRECTORY, TagValue::Short(directory)) => TagValue::Short(horizontal_keys(directory)?),
+            (TAG_GEO_DOUBLE_PARAMS, doubles) => doubles.clone(),
+            // Keys point into this text by the byte, so it must keep its length.
+            (TAG_GEO_ASCII_PARAMS, TagValue::Ascii(text)) => {
+                TagValue::Ascii(text.bytes().map(|byte| if byte.is_ascii() { byte as char } else { '?' }).collect())
+            }
+            _ => return None,
+        };
+        Some(Tag::new(tag.code, value))
+    };
+    tags.iter().filter_map(copy).collect()
+}
+
+fn horizontal_keys(directory: &[u16]) -> Option<Vec<u16>> {
+    let (head, keys) = directory.as_chunks::<4>().0.split_first()?;
+    let mut keys: Vec<[u16; 4]> = keys.iter().take(head[3].into()).copied().collect();
+    let is_vertical = |key: &[u16; 4]| key[0] >= geokeys::VERTICAL_CS_TYPE;
+    if keys.iter().any(is_vertical) {
+        // The general citation names both systems.
+        keys.retain(|key| !is_vertical(key) && key[0] != geokeys::GT_CITATION);
+    }
+    keys.iter_mut().filter(|key| key[0] == geokeys::GT_RASTER_TYPE).for_each(|key| key[3] = PIXEL_IS_AREA);
+    Some([[head[0], head[1], head[2], keys.len() as u16]].into_iter().chain(keys).flatten().collect())
+}

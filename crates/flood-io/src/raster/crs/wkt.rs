@@ -1,0 +1,112 @@
+//! Coordinate systems in well-known text: the OGC's two versions, and Esri's.
+
+use std::fmt::{self, Display};
+
+use proj4wkt::parser::{Attribute, Processor, parse};
+
+use super::{Crs, Kind, Projection, Vertical, exact_m, keys, names_feet};
+use crate::units::is_among;
+
+const PROJECTED: &str = "PROJCS PROJCRS PROJECTEDCRS";
+const GEOGRAPHIC: &str = "GEOGCS GEOGCRS GEOGRAPHICCRS GEODCRS GEODETICCRS";
+const LOCAL: &str = "LOCAL_CS ENGCRS ENGINEERINGCRS";
+const VERTICAL: &str = "VERT_CS VERTCS VERTCRS VERTICALCRS";
+/// The parser recurses. The longest real systems have about 100 nodes.
+const NODES_MAX: usize = 400;
+
+/// `KEY[item, item, ...]`. The library's own model leaves out local systems and the unit of heights.
+struct Node<'a> {
+    key: String,
+    items: Vec<Attribute<'a, Node<'a>>>,
+}
+
+struct Tree;
+
+impl<'a> Processor<'a> for Tree {
+    type Err = std::io::Error;
+    type Output = Node<'a>;
+
+    fn process<I>(&self, key: &'a str, _: usize, items: I) -> Result<Node<'a>, Self::Err>
+    where
+        I: Iterator<Item = Attribute<'a, Node<'a>>>,
+    {
+        Ok(Node { key: key.to_ascii_uppercase(), items: items.collect() })
+    }
+}
+
+pub(super) fn read(text: &str) -> Option<Crs> {
+    if text.matches('[').count() > NODES_MAX {
+        return None;
+    }
+    // Esri puts the vertical system after the horizontal one, with nothing around the two.
+    let wrapped = format!("ALL[{text}]");
+    let all = parse(&wrapped, &Tree).ok()?;
+    let system = all.find(&[PROJECTED, GEOGRAPHIC, LOCAL].join(" "))?;
+    let vertical = all.find(VERTICAL).map_or(Vertical::default(), Node::as_vertical);
+    if is_among(&system.key, GEOGRAPHIC) {
+        return Some(Crs { kind: Kind::Degrees, vertical, ..Crs::default() });
+    }
+    let (unit_m, horizontal) = (exact_m(system.unit_size().unwrap_or(1.0))?, system.to_string());
+    let code = system.children("AUTHORITY ID").find(|id| id.text(0) == "EPSG").and_then(|id| id.text(1).parse().ok());
+    // Programs that change a system's unit often leave its code in place.
+    let registered = code.and_then(Projection::of_code).filter(|(_, size)| exact_m(*size) == Some(unit_m));
+    let epsg = code.filter(|_| registered.is_some());
+    let spelled = || Projection::spelled(&proj4wkt::wkt_to_projstring(&horizontal).ok()?);
+    let kind = match registered.or_else(spelled) {
+        _ if is_among(&system.key, LOCAL) => Kind::Local,
+        Some((projection, _)) => Kind::Projected(projection),
+        None if system.find("PROJECTION METHOD").is_none() => Kind::Local,
+        None => Kind::Foreign,
+    };
+    let tags = epsg.map_or_else(|| keys::tags_of_wkt(&horizontal), |code| keys::of_code(code).tags);
+    Some(Crs { tags, epsg, unit_m, vertical, mentions_feet: names_feet(text), kind })
+}
+
+impl<'a> Node<'a> {
+    fn nodes(&self) -> impl Iterator<Item = &Node<'a>> {
+        self.items.iter().filter_map(|item| if let Attribute::Keyword(_, node) = item { Some(node) } else { None })
+    }
+
+    fn children(&self, keys: &str) -> impl Iterator<Item = &Node<'a>> {
+        self.nodes().filter(move |node| is_among(&node.key, keys))
+    }
+
+    /// The first node with one of some keys, at any depth.
+    fn find(&self, keys: &str) -> Option<&Node<'a>> {
+        if is_among(&self.key, keys) { Some(self) } else { self.nodes().find_map(|node| node.find(keys)) }
+    }
+
+    fn text(&self, at: usize) -> &'a str {
+        match self.items.get(at) {
+            Some(Attribute::Quoted(text) | Attribute::Number(text) | Attribute::Label(text)) => text,
+            _ => "",
+        }
+    }
+
+    /// A system's unit, which the second version may put in each axis.
+    fn unit_size(&self) -> Option<f64> {
+        let holders = [self].into_iter().chain(self.children("AXIS"));
+        holders.flat_map(|holder| holder.children("UNIT LENGTHUNIT")).next()?.text(1).parse().ok()
+    }
+
+    fn as_vertical(&self) -> Vertical {
+        let is_down = self.children("AXIS").any(|axis| axis.text(1).eq_ignore_ascii_case("down"))
+            || self.children("PARAMETER").any(|item| item.text(0) == "Direction" && item.text(1).starts_with('-'));
+        Vertical { unit_m: self.unit_size().and_then(exact_m), is_down }
+    }
+}
+
+impl Display for Node<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}[", self.key)?;
+        for (at, item) in self.items.iter().enumerate() {
+            out.write_str(if at == 0 { "" } else { "," })?;
+            match item {
+                Attribute::Quoted(text) => write!(out, "\"{text}\"")?,
+                Attribute::Number(text) | Attribute::Label(text) => out.write_str(text)?,
+                Attribute::Keyword(_, node) => node.fmt(out)?,
+            }
+        }
+        out.write_str("]")
+    }
+}

@@ -1,0 +1,87 @@
+//! What GDAL notes about a raster in XML, both inside a GeoTIFF and in an `.aux.xml` file beside any raster.
+
+use roxmltree::{Document, Node};
+
+use crate::units::is_among;
+
+/// Items of metadata that may name the unit of the values.
+const UNIT_ITEMS: &str = "unit units unittype z_unit z_units zunits vertical_unit vertical_units grib_unit";
+
+/// What the stored numbers mean, where a file says so.
+#[derive(Default, Clone, PartialEq)]
+pub(crate) struct Notes {
+    pub nodata: Option<f64>,
+    pub scale: Option<f64>,
+    pub offset: Option<f64>,
+    /// The band's unit.
+    pub unit: Option<String>,
+    /// The band's description and other free text, which may name a unit too.
+    pub hints: Vec<String>,
+    /// The values are depths.
+    pub is_down: bool,
+}
+
+/// What only an `.aux.xml` file says.
+#[derive(Default, PartialEq)]
+pub(super) struct Placing {
+    pub system: Option<String>,
+    /// In GDAL's order.
+    pub transform: Option<[f64; 6]>,
+    pub has_control_points: bool,
+}
+
+impl Notes {
+    /// Takes what `newer` says over what these do.
+    pub(super) fn update(&mut self, newer: Notes) {
+        self.nodata = newer.nodata.or(self.nodata);
+        self.scale = newer.scale.or(self.scale);
+        self.offset = newer.offset.or(self.offset);
+        self.unit = newer.unit.or(self.unit.take());
+        self.hints.extend(newer.hints);
+        self.is_down |= newer.is_down;
+    }
+}
+
+/// Reads `<GDALMetadata>` or `<PAMDataset>`, as far as they concern the first band.
+pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
+    let document = Document::parse(xml.trim_matches(['\0', '\n', ' '])).map_err(|error| error.to_string())?;
+    let is_of_another_band = |node: Node| {
+        node.attribute("band").is_some_and(|band| band != "1")
+            || node.attribute("sample").is_some_and(|band| band != "0")
+    };
+    let (mut notes, mut placing) = (Notes::default(), Placing::default());
+    for node in document.descendants().filter(|node| !node.ancestors().any(is_of_another_band)) {
+        let Some(text) = node.text().map(str::trim).filter(|_| node.is_element()) else { continue };
+        let number = |text: &str| text.trim().parse::<f64>().map_err(|_| format!("`{text:.40}` is not a number"));
+        let parent = node.parent_element().map_or("", |parent| parent.tag_name().name());
+        let item = node.attribute("key").or(node.attribute("name")).unwrap_or_default().to_lowercase();
+        match (parent, &*node.attribute("role").unwrap_or(node.tag_name().name()).to_lowercase()) {
+            (_, "gcplist" | "sourcegcps") => placing.has_control_points = true,
+            _ if text.is_empty() => {}
+            ("PAMRasterBand" | "GDALMetadata", "scale") => notes.scale = Some(number(text)?),
+            ("PAMRasterBand" | "GDALMetadata", "offset") => notes.offset = Some(number(text)?),
+            ("PAMRasterBand" | "GDALMetadata", "unittype") => notes.unit = Some(text.to_owned()),
+            ("PAMRasterBand" | "GDALMetadata", "description") if names_a_unit(text) => {
+                notes.hints.push(text.to_owned())
+            }
+            ("PAMRasterBand", "nodatavalue") => notes.nodata = Some(number(text)?),
+            ("PAMDataset", "srs") => placing.system = Some(text.to_owned()),
+            // ArcGIS's own place for it.
+            ("SpatialReference", "wkt") => _ = placing.system.get_or_insert(text.to_owned()),
+            ("PAMDataset", "geotransform") => {
+                let numbers: Vec<f64> = text.split(',').map(number).collect::<Result<_, _>>()?;
+                placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
+            }
+            _ if is_among(&item, UNIT_ITEMS) => notes.hints.push(text.to_owned()),
+            // A copy of a netCDF file has such as `z#positive`.
+            _ if item.rsplit('#').next() == Some("positive") => notes.is_down |= text.eq_ignore_ascii_case("down"),
+            _ => {}
+        }
+    }
+    Ok((notes, placing))
+}
+
+/// A description such as `DEM 50 cm` gives the size of the cells. A unit is in brackets, or follows a word.
+fn names_a_unit(description: &str) -> bool {
+    !description.contains(|c: char| c.is_ascii_digit()) || description.ends_with([')', ']'])
+}

@@ -1,0 +1,118 @@
+//! Where a raster came from, what its numbers mean, and the GDAL commands that make a usable copy of it.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use super::crs::Vertical;
+use super::notes::Notes;
+use crate::Error;
+use crate::units::{Label, Unit, is_among};
+
+/// New cells must be nodata and not 0, in a type that can hold the marker. Heights stay as they are.
+const WARP: &str = "gdalwarp -overwrite -novshift -ot Float32 -dstnodata -9999";
+const TILED: &str = "-co TILED=YES -co COMPRESS=DEFLATE -co BIGTIFF=IF_SAFER";
+
+/// What is known of a raster's file besides its cells.
+#[derive(Default, Clone)]
+pub(crate) struct Source {
+    pub path: PathBuf,
+    /// The files beside it that were read too.
+    pub sidecars: Vec<PathBuf>,
+    pub notes: Notes,
+    pub vertical: Vertical,
+    pub(super) mask: Option<PathBuf>,
+    /// A `.prj` beside a TIFF, which GDAL doesn't look for.
+    pub(super) unseen_prj: Option<PathBuf>,
+}
+
+impl Source {
+    /// A file of which nothing is known yet.
+    pub(super) fn of(path: &Path) -> Source {
+        Source { path: path.to_owned(), ..Source::default() }
+    }
+
+    /// The units that the band's labels name. Otherwise, the label of a unit that is not known.
+    pub fn units(&self) -> Result<Vec<Unit>, &str> {
+        let read = |text: &String| Unit::given(text).or_else(|| Label::read(text).unit());
+        let is_blank = |text: &&String| is_among(&text.to_lowercase(), "unknown unspecified none undefined n/a - 1");
+        match self.notes.unit.as_ref().filter(|text| !is_blank(text)) {
+            Some(text) if read(text).is_none() => Err(text),
+            label => Ok(label.into_iter().chain(&self.notes.hints).filter_map(read).collect()),
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.notes.is_down || self.vertical.is_down
+    }
+
+    /// The number that the file stores for a value.
+    pub fn stored(&self, value: f64) -> f64 {
+        (value - self.notes.offset.unwrap_or(0.0)) / self.notes.scale.unwrap_or(1.0)
+    }
+
+    pub fn error(&self, what: impl Display) -> Error {
+        Error::in_file(&self.path, what)
+    }
+
+    /// A fault that `gdal_translate` mends with these options.
+    pub fn copy(&self, what: impl Display, options: &str) -> Error {
+        self.advise(what, &["gdal_translate", options, &self.labels(), TILED, &quoted(&self.path)], &copy_name())
+    }
+
+    /// A fault that `gdalwarp` mends with these options.
+    pub fn warp(&self, what: impl Display, options: impl Display) -> Error {
+        let (name, labels, path) = (copy_name(), self.labels(), quoted(&self.path));
+        let (first, input) = match labels.is_empty() {
+            true => (String::new(), path),
+            false => (format!("gdal_translate {labels} {path} {name}.vrt &&"), format!("{name}.vrt")),
+        };
+        self.advise(what, &[&first, WARP, &options.to_string(), TILED, &input], &name)
+    }
+
+    /// A fault that is mended by making nodata of a stored number, besides the cells that already are.
+    pub fn blank(&self, what: impl Display, marker: f64) -> Error {
+        let Some(declared) = self.notes.nodata else { return self.copy(what, &format!("-a_nodata {marker}")) };
+        let (name, path) = (copy_name(), quoted(&self.path));
+        let merge = format!("gdalbuildvrt -srcnodata {marker} -vrtnodata {declared:e} {name}.vrt {path}");
+        let unit = self
+            .notes
+            .unit
+            .iter()
+            .chain(&self.notes.hints)
+            .map(|text| format!("-mo {}", quoted(format!("units={text}"))));
+        let down = if self.notes.is_down { "-mo positive=down" } else { "" };
+        let (unit, input) = (unit.take(1).collect::<String>(), format!("{name}.vrt"));
+        self.advise(what, &[&merge, "&& gdal_translate", &self.labels(), down, &unit, TILED, &input], &name)
+    }
+
+    /// How a command names this raster's coordinate system.
+    pub fn system(&self) -> String {
+        format!("\"$(gdalsrsinfo --single-line -o wkt2 {})\"", quoted(self.unseen_prj.as_ref().unwrap_or(&self.path)))
+    }
+
+    /// Options of `gdal_translate` that give a copy what GDAL would drop, or never see.
+    fn labels(&self) -> String {
+        let system = self.unseen_prj.as_ref().map(|_| format!("-a_srs {}", self.system()));
+        let unit =
+            self.vertical.unit_m.filter(|_| self.notes.unit.is_none()).map(|size| format!("-mo 'units={size} m'"));
+        let down = self.vertical.is_down.then(|| "-mo positive=down".to_owned());
+        [system, unit, down].into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    fn advise(&self, what: impl Display, parts: &[&str], name: &str) -> Error {
+        let command = parts.iter().copied().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(" ");
+        self.error(format_args!("{what}. Make a usable copy with:\n  {command} {name}.tif"))
+    }
+}
+
+/// A name that is free, since an earlier copy may be this raster, or another of the scenario's.
+fn copy_name() -> String {
+    let mut names = ["fixed".to_owned()].into_iter().chain((2..).map(|number| format!("fixed{number}")));
+    names.find(|name| !Path::new(name).with_extension("tif").exists()).expect("some name is free")
+}
+
+/// One word for a shell. A relative path that starts with a dash would pass for an option.
+fn quoted(text: impl AsRef<Path>) -> String {
+    let text = text.as_ref().to_string_lossy();
+    format!("'{}{}'", if text.starts_with('-') { "./" } else { "" }, text.replace('\'', r"'\''"))
+}

@@ -1,0 +1,181 @@
+//! The terrain: its unit and direction, a grid that is true to the ground, and heights that can be meant.
+
+use toml::{Spanned, Value};
+
+use super::Requirement;
+use super::document::BasinKeys;
+use super::inputs::{Inputs, with_unit};
+use crate::raster::{Distortion, Remedy, Source};
+use crate::units::{Dimension, Unit, is_like_a_marker};
+use crate::{Error, Raster, Result, Window};
+
+const SIDE_MAX: f64 = 1_000_000.0;
+/// No land is higher, and only a few trenches are deeper.
+const HEIGHT_MAX_M: f64 = 9000.0;
+/// No land is lower.
+const LOWEST_SHORE_M: f64 = -450.0;
+/// How many cells are searched for markers before a refusal advises to interpolate.
+const SEARCHED_CELLS_MAX: usize = 16 << 20;
+
+impl Inputs<'_> {
+    pub fn terrain(&mut self, value: &Spanned<Value>, vertical_unit: Option<&Spanned<String>>) -> Result<Raster> {
+        if value.get_ref().as_table().is_some_and(|keys| !keys.contains_key("file")) {
+            return self.basin(value);
+        }
+        let (raster, source, given) = self.raster(value, value.get_ref(), "terrain")?;
+        let to_m = self.height_unit_m(value, &raster, &source, given, vertical_unit)?;
+        let to_m = if source.is_down() { -to_m } else { to_m };
+        check_grid(&raster, &source, to_m)?;
+        let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
+        self.ground = Some(source.clone());
+        let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source };
+        let terrain = raster.then(move |window, values| heights.convert(window, values));
+        self.requirements.push(Requirement {
+            raster: terrain.clone(),
+            of_a_cell: |height| !height.is_nan(),
+            error: empty,
+        });
+        Ok(terrain)
+    }
+
+    fn basin(&self, value: &Spanned<Value>) -> Result<Raster> {
+        let BasinKeys { seed, rows, cols, cell_m } = self.keys(value, value.get_ref(), "terrain")?;
+        self.document.within(value, "rows", rows as f64, 1.0..=SIDE_MAX)?;
+        self.document.within(value, "cols", cols as f64, 1.0..=SIDE_MAX)?;
+        self.document.within(value, "cell_m", cell_m, 0.01..=10_000.0)?;
+        Ok(Raster::basin(seed, rows, cols, cell_m))
+    }
+
+    /// `given` overrides the file's labels. `vertical_unit` stands in for them, and must not contradict them.
+    fn height_unit_m(
+        &self,
+        at: &Spanned<Value>,
+        raster: &Raster,
+        source: &Source,
+        given: Option<Unit>,
+        vertical_unit: Option<&Spanned<String>>,
+    ) -> Result<f64> {
+        let is_length = |unit: &Unit| unit.dimension == Dimension::Length;
+        let read = |text: &Spanned<String>| {
+            let unit = Unit::given(text.get_ref()).filter(is_length);
+            unit.ok_or_else(|| self.document.error(text, r#"`vertical_unit` is one such as "m", "cm" or "ft""#))
+        };
+        let labels = source.units();
+        let stated: Vec<Unit> =
+            labels.iter().flatten().copied().chain(source.vertical.unit_m.map(Unit::length)).collect();
+        let sizes = stated.iter().map(|unit| format!("{:.4} m", unit.size)).collect::<Vec<_>>().join(" and of ");
+        let refuse = |what: String| Err(self.document.error(at, what));
+        let add = r#"Add vertical_unit = "ft" or "m""#;
+        let unit = match (given, vertical_unit.map(read).transpose()?, &stated[..]) {
+            (Some(_), Some(_), _) => {
+                return refuse("give the terrain's `unit` or `vertical_unit`, not both".to_owned());
+            }
+            (Some(unit), None, _) => unit,
+            (None, Some(unit), _) if stated.is_empty() || stated.iter().any(|other| unit.agrees_with(*other)) => unit,
+            (None, Some(_), _) => {
+                let fix = format!("Delete it. If the file is wrong, also write terrain = {}", with_unit(at.get_ref()));
+                return refuse(format!(
+                    "the terrain's file has heights in units of {sizes}, unlike `vertical_unit`. {fix}"
+                ));
+            }
+            _ if let Err(label) = labels => {
+                return refuse(format!("the terrain's unit, `{label:.40}`, is not known. {add}"));
+            }
+            (.., [first, rest @ ..]) if rest.iter().all(|other| first.agrees_with(*other)) => *first,
+            (.., [_, ..]) => return refuse(format!("the terrain's file has heights in units both of {sizes}. {add}")),
+            _ if raster.crs().unit_m != 1.0 || raster.crs().mentions_feet => {
+                return refuse(format!(
+                    "the terrain's file has units other than metres, so its heights may be in feet. {add}"
+                ));
+            }
+            _ => Unit::M,
+        };
+        if is_length(&unit) { Ok(unit.size) } else { refuse("the terrain's unit is not one of height".to_owned()) }
+    }
+}
+
+/// Refuses a grid whose cells are not squares of their stated size on the ground.
+fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
+    let warp = |what: String, options: String| {
+        // Interpolating would blend a marker that GDAL doesn't know into the heights around it.
+        let is_marker = |value: f64| is_doubtful(source.stored(value), value * to_m);
+        let method = if raster.any(SEARCHED_CELLS_MAX, is_marker)? { "near" } else { "bilinear" };
+        Err(source.warp(what, format_args!("{options} -r {method}")))
+    };
+    let grid = raster.grid();
+    let (width, height) = (grid.cell_width, grid.cell_height);
+    match raster.crs().distortion(grid) {
+        Some(Distortion { what, remedy: Remedy::Warp(options) }) => {
+            warp(what + ". The scenario's x and y must follow it", options)
+        }
+        Some(Distortion { what, remedy: Remedy::Copy }) => Err(source.copy(what, "")),
+        Some(Distortion { what, remedy: Remedy::None }) => Err(source.error(what)),
+        None if (width / height - 1.0).abs() > 1e-3 => {
+            let side = width.min(height);
+            warp(format!("its cells are {width} by {height}, and must be square"), format!("-tr {side} {side}"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn is_doubtful(stored: f64, height_m: f64) -> bool {
+    !height_m.is_nan() && (!(LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&height_m) || is_suspect(stored))
+}
+
+/// Whether a stored number is more likely a marker than a height, if it stands beside a cliff.
+fn is_suspect(stored: f64) -> bool {
+    !(-98.5..=32_766.5).contains(&stored) && is_like_a_marker(stored)
+}
+
+/// Turns a file's values into heights in metres.
+struct Heights {
+    source: Source,
+    to_m: f64,
+    cell_m: f64,
+}
+
+impl Heights {
+    /// A marker that was taken for a height would be a pit that swallows the flood. One that can't be a height is
+    /// nodata, declared or not. One that could be is refused if the ground beside it is far off.
+    fn convert(&self, window: Window, values: &mut [f64]) -> Result<()> {
+        let mut doubtful = Vec::new();
+        for (at, value) in values.iter_mut().enumerate() {
+            let (stored, height) = (self.source.stored(*value), *value * self.to_m);
+            *value = height;
+            if height.abs() > HEIGHT_MAX_M && is_like_a_marker(stored) {
+                *value = f64::NAN;
+            } else if is_doubtful(stored, height) {
+                doubtful.push((at, stored));
+            }
+        }
+        let is_faulty = |&&(at, stored): &&(usize, f64)| {
+            let col = at % window.cols;
+            let beside = [at.checked_sub(window.cols), Some(at + window.cols)].into_iter();
+            let beside = beside.chain([(col > 0).then(|| at - 1), (col + 1 < window.cols).then_some(at + 1)]);
+            let cliff_m = match is_suspect(stored) {
+                true => (2.0 * self.cell_m).clamp(50.0, 900.0),
+                false => (10.0 * self.cell_m).max(1000.0),
+            };
+            values[at].abs() > HEIGHT_MAX_M
+                || beside.filter_map(|other| values.get(other?)).any(|other| (other - values[at]).abs() > cliff_m)
+        };
+        let mut faulty = doubtful.iter().filter(is_faulty);
+        match faulty.next() {
+            Some(&(at, stored)) => Err(self.refuse(window, at, stored, values, faulty.all(|other| other.1 == stored))),
+            None => Ok(()),
+        }
+    }
+
+    fn refuse(&self, window: Window, at: usize, stored: f64, heights: &[f64], is_the_only_one: bool) -> Error {
+        let (row, col) = (window.row as usize + at / window.cols, window.col as usize + at % window.cols);
+        let what =
+            format!("row {row}, column {col} (from 0) is at {} m, which can't be the ground", heights[at] as f32);
+        let has_ground = heights.iter().any(|height| height.abs() <= HEIGHT_MAX_M);
+        if is_suspect(stored) || (is_the_only_one && has_ground) {
+            // Dividing by the scale may have left rounding.
+            let marker = if (stored - stored.round()).abs() < 1e-6 { stored.round() } else { stored };
+            return self.source.blank(format_args!("{what}. It looks like nodata, but is not declared so"), marker);
+        }
+        self.source.error(format_args!("{what}. If the heights are not in metres, give their `vertical_unit`"))
+    }
+}

@@ -1,0 +1,148 @@
+//! Dates and times of day, and the `start` that turns them into seconds.
+
+use jiff::civil::{Date, DateTime};
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp};
+
+/// The ways to write a day, once its parts are joined by dashes.
+pub(super) const DAY_FORMATS: [&str; 13] = [
+    "%Y-%m-%d", "%d-%m-%Y", "%m-%d-%Y", "%d-%m-%y", "%m-%d-%y", "%y-%m-%d", "%d-%b-%Y", "%d-%b-%y", "%d-%B-%Y",
+    "%b-%d-%Y", "%B-%d-%Y", "%d%b%Y", "%Y-%b-%d",
+];
+
+/// The moment at which a run's time is 0.
+#[derive(Clone, Copy)]
+pub(crate) struct Start {
+    clock: DateTime,
+    pub offset: Option<Offset>,
+}
+
+/// A date as it is written.
+pub(super) struct Written {
+    pub clock: DateTime,
+    pub offset: Option<Offset>,
+}
+
+impl Start {
+    /// Reads `2024-05-01T00:00:00Z`. The time of day and the offset may be left out.
+    pub fn read(text: &str) -> Option<Start> {
+        Written::read(text, DAY_FORMATS[0]).map(|Written { clock, offset }| Start { clock, offset })
+    }
+
+    /// Seconds from this moment to another that is written in the same way.
+    pub fn seconds_to_text(&self, text: &str) -> Result<f64, String> {
+        self.seconds_to(&Written::read(text, DAY_FORMATS[0]).ok_or(format!("{text} is not a date"))?, None)
+    }
+
+    /// A date with no offset is in `zone`, or else on the same clock as the start.
+    pub(super) fn seconds_to(&self, date: &Written, zone: Option<&TimeZone>) -> Result<f64, String> {
+        let offset = match (date.offset, zone) {
+            (None, Some(zone)) => {
+                let skipped_or_repeated = |_| format!("the clocks change at {}, so it is no one moment", date.clock);
+                Some(
+                    zone.to_offset(zone.to_ambiguous_timestamp(date.clock).unambiguous().map_err(skipped_or_repeated)?),
+                )
+            }
+            (offset, _) => offset,
+        };
+        let shift_s = match (offset, self.offset) {
+            (None, _) => 0,
+            (Some(theirs), Some(ours)) => ours.seconds() - theirs.seconds(),
+            (Some(_), None) => return Err(NO_OFFSET.to_owned()),
+        };
+        Ok(date.clock.duration_since(self.clock).as_secs_f64() + f64::from(shift_s))
+    }
+
+    /// Seconds from 1970 to this moment.
+    pub(super) fn unix_s(&self) -> Result<f64, String> {
+        let epoch = Written { clock: Offset::UTC.to_datetime(Timestamp::UNIX_EPOCH), offset: Some(Offset::UTC) };
+        self.seconds_to(&epoch, None).map(|seconds| -seconds)
+    }
+}
+
+const NO_OFFSET: &str = "these times have a zone, and `start` has none. End it with Z or an offset such as +01:00";
+
+impl Written {
+    /// A day in one of the [`DAY_FORMATS`], then perhaps a time of day, then perhaps a zone.
+    pub fn read(text: &str, day_format: &str) -> Option<Written> {
+        let hour =
+            text.find(':').map_or(text.len(), |at| text[..at].trim_end_matches(|c: char| c.is_ascii_digit()).len());
+        let (day, rest) = text.split_at(hour);
+        let parts: Vec<&str> =
+            day.trim_end_matches('T').split(['-', '/', '.', ',', ' ']).filter(|part| !part.is_empty()).collect();
+        let date = Date::strptime(day_format, parts.join("-")).ok().filter(|date| date.year() >= 1000)?;
+        // The month comes first only in countries that write no dots.
+        if day_format.starts_with("%m") && day.contains('.') {
+            return None;
+        }
+        let (time, zone) =
+            rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(rest.len()));
+        let mut time_s = if rest.is_empty() { 0.0 } else { clock_s(time).filter(|time_s| *time_s <= 86_400.0)? };
+        let zone = zone.trim().to_uppercase();
+        let zone = match zone.split_at_checked(2) {
+            Some((half @ ("AM" | "PM"), zone)) if (3600.0..46_800.0).contains(&time_s) => {
+                time_s = time_s % 43_200.0 + if half == "PM" { 43_200.0 } else { 0.0 };
+                zone.trim()
+            }
+            _ => &zone,
+        };
+        let clock = DateTime::from(date).checked_add(SignedDuration::from_secs_f64(time_s)).ok()?;
+        Some(Written { clock, offset: if zone.is_empty() { None } else { Some(offset(zone)?) } })
+    }
+
+    /// A whole date and time, in the notation of `strftime`.
+    pub fn read_as(text: &str, format: &str) -> Option<Written> {
+        let parts = BrokenDownTime::parse(format, text).ok()?;
+        Some(Written { clock: parts.to_datetime().ok()?, offset: parts.offset() })
+    }
+}
+
+pub(super) fn is_date(text: &str) -> bool {
+    (6..60).contains(&text.len()) && DAY_FORMATS.iter().any(|format| Written::read(text, format).is_some())
+}
+
+/// Seconds in `h:mm` or `h:mm:ss`, with any number of hours.
+pub(super) fn clock_s(text: &str) -> Option<f64> {
+    let (hours, rest) = text.split_once(':')?;
+    let (minutes, seconds) = rest.split_once(':').unwrap_or((rest, "0"));
+    let minutes = minutes.parse::<u8>().ok().filter(|minutes| *minutes < 60)?;
+    let seconds = seconds.parse::<f64>().ok().filter(|seconds| (0.0..60.0).contains(seconds))?;
+    Some(f64::from(hours.parse::<u32>().ok()?) * 3600.0 + f64::from(minutes) * 60.0 + seconds)
+}
+
+/// An offset such as `+01:00` or `UTC-5`, or the abbreviation of a zone that has one meaning.
+pub(super) fn offset(text: &str) -> Option<Offset> {
+    let hours = match &*text.to_uppercase() {
+        "Z" | "UTC" | "GMT" | "UT" => 0,
+        "BST" | "CET" | "MEZ" => 1,
+        "CEST" | "MESZ" | "EET" => 2,
+        "EEST" => 3,
+        "JST" => 9,
+        "AEST" => 10,
+        "AEDT" => 11,
+        "NZST" => 12,
+        "NZDT" => 13,
+        "EDT" => -4,
+        "EST" | "CDT" => -5,
+        "MDT" => -6,
+        "MST" | "PDT" => -7,
+        "PST" | "AKDT" => -8,
+        "AKST" => -9,
+        "HST" => -10,
+        other => {
+            let shift = other.strip_prefix("UTC").or(other.strip_prefix("GMT")).unwrap_or(other).trim();
+            return match shift.parse::<i8>() {
+                Ok(hours) if shift.len() <= 3 && shift.starts_with(['+', '-']) => Offset::from_hours(hours).ok(),
+                _ => DateTimeParser::new().parse_time_zone(shift).ok()?.to_fixed_offset().ok(),
+            };
+        }
+    };
+    Offset::from_hours(hours).ok()
+}
+
+/// An offset, or a name such as `Europe/London`. The rules are built in, so every machine has the same.
+pub(super) fn zone(text: &str) -> Option<TimeZone> {
+    offset(text).map(TimeZone::fixed).or_else(|| jiff::tz::TimeZoneDatabase::bundled().get(text).ok())
+}

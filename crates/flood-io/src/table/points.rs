@@ -1,0 +1,138 @@
+//! The points of a series, checked for what can't be meant.
+
+use super::{Fault, Quantity, Run, Totals};
+use crate::units::{Unit, is_like_a_marker};
+
+/// A series that begins this long after the start, and after the end too, counts its times from something else.
+const LATEST_BEGINNING_S: f64 = 7.0 * 86_400.0;
+
+/// No water level rises or falls further.
+const SWING_MAX_M: f64 = 500.0;
+
+/// One (time, value) of a series, with the line that it came from. A missing value is NaN.
+#[derive(Clone, Copy)]
+pub(crate) struct Point {
+    pub line: usize,
+    pub time_s: f64,
+    pub value: f64,
+}
+
+/// Refuses times that go backwards, or that all lie far beyond the run.
+pub(crate) fn check_times(points: &[Point], key: &str, run: &Run) -> Result<(), Fault> {
+    if let Some([before, point]) = points.array_windows().find(|[before, point]| before.time_s > point.time_s) {
+        let what = format!("`{key}` has the time {} s after {} s", point.time_s, before.time_s);
+        return Err(Fault::new(point.line, what + ". Put the times in rising order"));
+    }
+    if let Some(point) = points.iter().find(|point| point.time_s.abs() > 1e15) {
+        return Err(Fault::new(
+            point.line,
+            format_args!("`{key}` has the time {:e} s, which no run reaches", point.time_s),
+        ));
+    }
+    match points.first().filter(|first| first.time_s > run.duration_s.max(LATEST_BEGINNING_S)) {
+        Some(first) => {
+            let what = format!("`{key}` begins at {} s, long after the run has ended", first.time_s);
+            Err(Fault::new(first.line, what + ". Count its times from the start, or write dates and give a `start`"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Refuses a value that is out of its quantity's range.
+pub(crate) fn check_values(points: &[Point], quantity: &Quantity) -> Result<(), Fault> {
+    let Quantity { key, range: [min, max], .. } = *quantity;
+    let Some(Point { line, time_s, value }) = points.iter().find(|point| !(min..=max).contains(&point.value)) else {
+        return Ok(());
+    };
+    Err(Fault::new(*line, format_args!("`{key}` is {value} at {time_s} s, and must be from {min} to {max}")))
+}
+
+/// Refuses several series that are spliced into one. Two rows at one time are a jump, but not at every time.
+pub(super) fn check_is_one(points: &[Point]) -> Result<(), Fault> {
+    let groups: Vec<&[Point]> = points.chunk_by(|a, b| a.time_s == b.time_s).collect();
+    let is_crowded = |group: &&&[Point]| group.chunk_by(|a, b| a.value.total_cmp(&b.value).is_eq()).count() > 2;
+    let is_stairs = groups.array_windows().all(|[a, b]| a[a.len() - 1].value == b[0].value);
+    let pairs = groups.iter().filter(|group| group[0].value != group[group.len() - 1].value).count();
+    let doubled = groups.iter().filter(|group| group.len() > 1).count();
+    let all_pairs = groups.first().filter(|_| pairs > 1 && doubled == groups.len() && !is_stairs);
+    match groups.iter().find(is_crowded).or(all_pairs) {
+        Some(group) => {
+            let what = format!("{} rows have the time {} s, as if of several stations", group.len(), group[0].time_s);
+            Err(Fault::new(
+                group[group.len() - 1].line,
+                what + r#". Keep one, or choose it as in rows = { station = "upper" }"#,
+            ))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The points from the last before the run to the first after it. Faults among the others do no harm.
+pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> &'a [Point] {
+    let first = points.partition_point(|point| point.time_s <= 0.0).saturating_sub(1);
+    let last = points.partition_point(|point| point.time_s < run.duration_s).min(points.len() - 1);
+    &points[first..=last]
+}
+
+/// Makes NaN of the numbers that stand for missing ones: those that look like it, and are far from the rest.
+pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {
+    let plain = || points.iter().map(|point| point.value).filter(|value| !is_like_a_marker(*value));
+    let (least, most) = (plain().fold(f64::INFINITY, f64::min), plain().fold(f64::NEG_INFINITY, f64::max));
+    let is_far = |value: f64| match quantity.unit == Unit::M {
+        true if least > most => value.abs() >= 9999.0 || value <= -99.0,
+        true => (least - value).max(value - most) * unit.size > if value < 0.0 { 5.0 } else { 20.0 },
+        false => {
+            value < 0.0
+                || (value >= 999.0 && value > 10.0 * most && (most > 0.0 || value >= 9999.0 || unit != Unit::M3_S))
+        }
+    };
+    let mut sorted: Vec<f64> = plain().filter(|value| !value.is_nan()).collect();
+    sorted.sort_by(f64::total_cmp);
+    let median = sorted.get(sorted.len() / 2).filter(|_| quantity.unit == Unit::M);
+    let is_wild = |value: f64| median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M);
+    for point in points {
+        if is_wild(point.value) || (is_like_a_marker(point.value) && is_far(point.value)) {
+            point.value = f64::NAN;
+        }
+    }
+}
+
+/// Refuses a hole in a record that is otherwise regular: what happened in it is not known.
+pub(super) fn check_rows_are_whole(all: &[Point], needed: &[Point]) -> Result<(), Fault> {
+    let mut steps: Vec<f64> = all.array_windows().map(|[a, b]| b.time_s - a.time_s).collect();
+    steps.sort_by(f64::total_cmp);
+    let usual = steps.get(steps.len() / 2).copied().unwrap_or_default();
+    let is_regular = steps.len() >= 10 && 10 * steps.iter().filter(|step| **step == usual).count() >= 9 * steps.len();
+    match needed.array_windows().find(|[a, b]| is_regular && usual > 0.0 && b.time_s - a.time_s > 4.0 * usual) {
+        Some([a, b]) => {
+            let what = format!("the rows are {usual} s apart, but there is none from {} s to {} s", a.time_s, b.time_s);
+            Err(Fault::new(b.line, what + ". Fill in the gap"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
+pub(super) fn rates(points: &[Point], totals: Totals) -> Result<Vec<Point>, Fault> {
+    let ([first, second, ..], [.., before, last]) = (points, points) else {
+        return Err(Fault::new(points[0].line, "one total has no period. Add a row at the period's other end"));
+    };
+    let (earlier, later) = (2.0 * first.time_s - second.time_s, 2.0 * last.time_s - before.time_s);
+    let bounds = match totals {
+        Totals::Ending => [&[Point { time_s: earlier, ..*first }], points].concat(),
+        Totals::Starting => [points, &[Point { time_s: later, ..*last }]].concat(),
+        Totals::Running => points.to_vec(),
+    };
+    let rate = |[from, to]: &[Point; 2]| {
+        let (line, amount) = match totals {
+            Totals::Ending => (to.line, to.value),
+            Totals::Starting => (from.line, from.value),
+            Totals::Running => (if from.value.is_nan() { from.line } else { to.line }, to.value - from.value),
+        };
+        match to.time_s - from.time_s {
+            0.0 => Err(Fault::new(to.line, "two totals have one time")),
+            period_s => Ok(Point { line, time_s: from.time_s, value: amount / period_s }),
+        }
+    };
+    bounds.array_windows().map(rate).chain([Ok(Point { value: 0.0, ..bounds[bounds.len() - 1] })]).collect()
+}

@@ -1,0 +1,213 @@
+//! A text table parted into its notes, its headings and its rows of data.
+
+use super::headings::names_time;
+use super::{Fault, dates, numbers};
+use crate::units::words;
+
+/// A heading may be followed by rows of units or of formats.
+const UNIT_ROWS_MAX: usize = 3;
+
+pub(super) struct Row {
+    pub line: usize,
+    /// Trimmed, and without empty ones at the end.
+    cells: Vec<String>,
+    is_comment: bool,
+}
+
+pub(super) struct Sheet {
+    /// Titles and comments.
+    pub notes: Vec<String>,
+    /// One for each column, followed by what the rows of units add. All are empty if the file has none.
+    pub headings: Vec<String>,
+    /// The headings as the file has them.
+    pub names: Vec<String>,
+    /// The line of the headings, or else of the first row.
+    pub line: usize,
+    /// At least one.
+    pub rows: Vec<Row>,
+    pub has_semicolons: bool,
+}
+
+impl Sheet {
+    pub fn read(text: &str) -> Result<Sheet, Fault> {
+        let lines: Vec<&str> = text.lines().collect();
+        let separator = separator(&lines);
+        let mut rows = rows(&lines, separator)?;
+        let Some((heading, first)) = layout(&rows, &lines, separator) else {
+            return Err(Fault::new(lines.len().max(1), "it has no rows of numbers"));
+        };
+        let (comments, data): (Vec<Row>, Vec<Row>) = rows.split_off(first).into_iter().partition(|row| row.is_comment);
+        let width = data[0].cells.len().max(2);
+        let cells = |row: &Row| row.regrouped(&lines, separator, width).unwrap_or_default();
+        let (titles, line, names, units) = match heading {
+            Some(at) => (&rows[..at], rows[at].line, cells(&rows[at]), &rows[at + 1..]),
+            None => (&rows[..], data[0].line, vec![String::new(); width], &[][..]),
+        };
+        let is_units = |row: &&Row| row.is_comment == rows[heading.unwrap_or(0)].is_comment && !row.is_formats();
+        let mut headings = names.clone();
+        for units in units.iter().filter(is_units) {
+            for (heading, unit) in headings.iter_mut().zip(cells(units)) {
+                if !words(heading).ends_with(&words(&unit)) {
+                    *heading = format!("{heading} {unit}");
+                }
+            }
+        }
+        if let Some(row) = data.iter().find(|row| row.cells.len() > headings.len()) {
+            let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
+            return Err(Fault::new(row.line, what + ". Head every column, and write decimals with a point"));
+        }
+        let notes = titles.iter().chain(units).chain(&comments).map(|row| lines[row.line - 1].to_owned()).collect();
+        Ok(Sheet { notes, headings, names, line, rows: data, has_semicolons: separator == ';' })
+    }
+
+    pub fn columns(&self) -> std::ops::Range<usize> {
+        0..self.headings.len()
+    }
+
+    pub fn cells(&self, column: usize) -> impl Iterator<Item = &str> {
+        self.rows.iter().map(move |row| row.cell(column))
+    }
+
+    /// A column's first cell that is not empty.
+    pub fn sample(&self, column: usize) -> &str {
+        self.cells(column).find(|cell| !cell.is_empty()).unwrap_or_default()
+    }
+
+    /// How a scenario names a column: by its heading in quotes, or else by its number.
+    pub fn name(&self, column: usize) -> String {
+        match &self.names[column] {
+            name if name.is_empty() || self.names.iter().filter(|other| *other == name).count() > 1 => {
+                (column + 1).to_string()
+            }
+            name => toml::Value::from(name.as_str()).to_string(),
+        }
+    }
+
+    /// Some columns' names, for a message.
+    pub fn list(&self, columns: impl IntoIterator<Item = usize>) -> String {
+        columns.into_iter().take(12).map(|column| format!("{:.60}", self.name(column))).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Row {
+    fn new<'a>(line: usize, cells: impl Iterator<Item = &'a str>, separator: char, is_comment: bool) -> Row {
+        let cells = cells.map(|cell| cell.trim().trim_matches('"').to_owned());
+        let mut cells: Vec<String> = cells.filter(|cell| separator != ' ' || !cell.is_empty()).collect();
+        while cells.pop_if(|cell| cell.is_empty()).is_some() {}
+        Row { line, cells, is_comment }
+    }
+
+    pub fn cell(&self, column: usize) -> &str {
+        self.cells.get(column).map_or("", String::as_str)
+    }
+
+    fn values(&self) -> usize {
+        self.cells.iter().filter(|cell| is_value(cell)).count()
+    }
+
+    /// The USGS puts a row such as `5s 20d 14n` below the headings.
+    fn is_formats(&self) -> bool {
+        self.cells
+            .iter()
+            .all(|cell| cell.strip_suffix(['s', 'd', 'n']).is_some_and(|width| width.parse::<u8>().is_ok()))
+    }
+
+    /// The row as headings for data of `width` columns. Headings may hold spaces, or be parted unlike the data.
+    fn regrouped(&self, lines: &[&str], separator: char, width: usize) -> Option<Vec<String>> {
+        if self.cells.len() == width || (separator != ' ' && self.cells.len() > 1) {
+            return Some(self.cells.clone());
+        }
+        let text = lines[self.line - 1];
+        let text = comment(text).unwrap_or(text).replace('\t', "  ");
+        let parts =
+            |by: &str| text.split(by).map(str::trim).filter(|part| !part.is_empty()).map(str::to_owned).collect();
+        let mut with_brackets: Vec<String> = Vec::new();
+        for word in text.split_whitespace() {
+            match with_brackets.last_mut() {
+                Some(last) if word.starts_with(['(', '[']) || last.rfind(['(', '[']) > last.rfind([')', ']']) => {
+                    *last += &format!(" {word}");
+                }
+                _ => with_brackets.push(word.to_owned()),
+            }
+        }
+        [parts(","), parts("  "), with_brackets].into_iter().find(|cells: &Vec<String>| cells.len() == width)
+    }
+}
+
+fn is_value(cell: &str) -> bool {
+    numbers::is_number(cell) || dates::is_date(cell) || dates::clock_s(cell).is_some()
+}
+
+/// What follows a comment's sign. A spreadsheet's errors, such as #N/A, start with one too, and are data.
+fn comment(line: &str) -> Option<&str> {
+    let line = line.trim_start();
+    let rest = ["#", "%", "!", "//", "```"].iter().find_map(|sign| line.strip_prefix(sign))?;
+    let is_error = rest.split_once([',', ';', '\t']).is_some_and(|(code, others)| {
+        let is_code = !code.is_empty() && code.chars().all(|c| c.is_uppercase() || "/0!?#".contains(c));
+        line.starts_with('#') && is_code && others.contains(|c: char| c.is_ascii_digit())
+    });
+    (!is_error).then_some(rest)
+}
+
+/// The separator on most lines with numbers. A comma comes last, as beside another it is a decimal mark.
+fn separator(lines: &[&str]) -> char {
+    let has_numbers = |line: &&&str| line.contains(|c: char| c.is_ascii_digit()) && comment(line).is_none();
+    let lines: Vec<_> = lines.iter().filter(has_numbers).collect();
+    let on_most = |separator: &char| 2 * lines.iter().filter(|line| line.contains(*separator)).count() >= lines.len();
+    ['\t', ';', '|', ','].into_iter().find(on_most).unwrap_or(' ')
+}
+
+/// The rows that are not empty, comments included.
+fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
+    let (mut rows, mut text) = (Vec::new(), String::new());
+    for (number, line) in (1..).zip(lines) {
+        match comment(line) {
+            Some(rest) => rows.push(Row::new(number, rest.split(separator), separator, true)),
+            None => text += line,
+        }
+        text.push('\n');
+    }
+    let mut builder = csv::ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(separator as u8);
+    for record in builder.from_reader(text.as_bytes()).records() {
+        let record = record.map_err(|error| Fault::new(1, error))?;
+        // The reader's position is where it began to look, which is before any empty lines.
+        let at = record.position().expect("a record that was read has a position");
+        let empty = text.as_bytes()[at.byte() as usize..].iter().take_while(|byte| **byte == b'\n').count();
+        let line = (at.line() as usize + empty).min(lines.len());
+        // A quote that is never closed would hide the rows below it.
+        if record.iter().any(|cell| cell.lines().skip(1).any(|part| part.split(separator).all(is_value))) {
+            return Err(Fault::new(line, "a quote here is not closed"));
+        }
+        rows.push(Row::new(line, record.iter(), separator, false));
+    }
+    // Markdown rules off a table's headings with dashes.
+    rows.retain(|row| row.cells.iter().any(|cell| !cell.trim_matches(['-', '=', ':']).is_empty()));
+    rows.sort_by_key(|row| row.line);
+    Ok(rows)
+}
+
+/// Where the headings are, if there are any, and the first row of data.
+fn layout(rows: &[Row], lines: &[&str], separator: char) -> Option<(Option<usize>, usize)> {
+    let is_plain_data = |row: &Row| !row.is_comment && row.cells.len() >= 2 && row.values() == row.cells.len();
+    let above = rows.iter().position(is_plain_data).unwrap_or(rows.len());
+    let heads_data = |at: usize| {
+        let below = (at + 1..rows.len()).take(UNIT_ROWS_MAX + 1);
+        let first = below.clone().find(|&below| !rows[below].is_comment && rows[below].values() > 0)?;
+        let cells = rows[at].regrouped(lines, separator, rows[first].cells.len().max(2))?;
+        let time = cells.iter().position(|cell| names_time(cell))?;
+        let is_heading = |row: &Row| row.cells.iter().any(|cell| words(cell).iter().any(|word| word == "time"));
+        let fits = is_value(rows[first].cell(time)) && !cells.iter().any(|cell| dates::is_date(cell));
+        (fits && !rows[at + 1..first].iter().any(is_heading)).then_some((Some(at), first))
+    };
+    // NumPy and MATLAB put a comment sign before the headings.
+    let named = |is_comment| (0..above).filter(|&at| rows[at].is_comment == is_comment).find_map(heads_data);
+    named(false).or_else(|| {
+        let is_data = |row: &Row| !row.is_comment && (row.values() >= 2 || is_value(row.cell(0)));
+        let first = rows.iter().position(is_data)?;
+        let width = rows[first].cells.len().max(2);
+        let is_heading = |row: &Row| !row.is_comment && row.regrouped(lines, separator, width).is_some();
+        let unnamed = rows[..first].iter().rposition(is_heading);
+        Some(unnamed.map(|at| (Some(at), first)).or_else(|| named(true)).unwrap_or((None, first)))
+    })
+}

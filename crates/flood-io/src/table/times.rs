@@ -1,0 +1,258 @@
+//! The time of each row of a table, in seconds from the start.
+
+use jiff::tz::TimeZone;
+
+use super::dates::{self, DAY_FORMATS, Start, Written};
+use super::headings::{DATE_WORDS, elapsed, names_time};
+use super::sheet::Sheet;
+use super::{Fault, Request, Run};
+use crate::units::{self, Label, is_among, words};
+
+const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
+/// From 1973 on, Unix times are greater than this.
+const UNIX_MIN_S: f64 = 1e8;
+/// From a spreadsheet's day 0 to 1970.
+const SPREADSHEET_EPOCH_DAYS: f64 = 25_569.0;
+const COMPACT_FORMATS: [&str; 4] = ["%Y%m%d", "%Y%m%d%H", "%Y%m%d%H%M", "%Y%m%d%H%M%S"];
+pub(crate) const NO_START: &str =
+    "Add the moment at which the run begins above the scenario's first [table], as in start = 2024-05-01T00:00:00Z";
+
+pub(super) struct Times {
+    pub seconds: Vec<f64>,
+    /// Seconds in the column's unit. Dates have none.
+    pub unit_s: Option<f64>,
+}
+
+/// The column of times, or a date's parts. Otherwise, why they are not certain.
+pub(super) fn columns(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<usize>, String> {
+    let those = |fits: &dyn Fn(usize) -> bool| sheet.columns().filter(|&column| fits(column)).collect::<Vec<_>>();
+    let exact = those(&|column| words(&sheet.headings[column]) == ["time", "s"]);
+    let dated = those(&|column| dates::is_date(sheet.sample(column)));
+    let timed = those(&|column| dated.contains(&column) && sheet.cells(column).any(|cell| cell.contains(':')));
+    let clocks = those(&|column| dates::clock_s(sheet.sample(column).trim_end_matches([' ', 'A', 'P', 'M'])).is_some());
+    let named = those(&|column| !dated.contains(&column) && names_time(&sheet.headings[column]));
+    let counted = those(&|column| named.contains(&column) && !clocks.contains(&column) && !is_zones(sheet, column));
+    let is_bare = sheet.headings.iter().all(String::is_empty);
+    match (&exact[..], &dated[..], &timed[..], &clocks[..], &counted[..]) {
+        ([column], ..) | (_, _, [column], _, []) | (_, [column], [], [], []) | (_, [], _, [column], []) => {
+            Ok(vec![*column])
+        }
+        (_, [day], [], [clock], []) => Ok(vec![*day, *clock]),
+        (.., [column]) if dated.is_empty() || run.start.is_none() => Ok(vec![*column]),
+        (_, [], _, [], []) if is_bare || request.time_unit.is_some() => Ok(vec![0]),
+        (_, [], _, [], []) => Err("no column is headed as a time. With a `time_unit`, the first is taken".to_owned()),
+        _ => Err(format!(
+            "can't tell which column holds the time, of {}. Name it as `time_column`, or list a date's parts there and \
+             give their `time_format`",
+            sheet.list(those(&|column| [&dated, &clocks, &counted].iter().any(|kind| kind.contains(&column))))
+        )),
+    }
+}
+
+fn is_zones(sheet: &Sheet, column: usize) -> bool {
+    is_among(&words(&sheet.headings[column]).concat(), "tz tzcd timezone zone")
+}
+
+/// A column of times, and what is known of it.
+pub(super) struct TimeColumn<'a> {
+    pub sheet: &'a Sheet,
+    pub columns: &'a [usize],
+    pub request: &'a Request,
+    pub run: &'a Run,
+}
+
+impl TimeColumn<'_> {
+    fn heading(&self) -> &str {
+        &self.sheet.headings[self.columns[0]]
+    }
+
+    fn doubt(&self, what: impl std::fmt::Display) -> Fault {
+        Fault::doubt(self.sheet.line, what)
+    }
+
+    /// Whether its cells are plain numbers, for [`Self::of_numbers`], and not text, for [`Self::of_text`].
+    pub fn is_numeric(&self) -> bool {
+        let sample = self.sheet.sample(self.columns[0]);
+        let is_compact =
+            sample.len() >= 8 && COMPACT_FORMATS.iter().any(|format| Written::read_as(sample, format).is_some());
+        let is_dated = dates::is_date(sample) || (is_compact && Label::read(self.heading()).has("date datetime datum"));
+        self.request.time_format.is_none() && self.columns.len() == 1 && !is_dated && dates::clock_s(sample).is_none()
+    }
+
+    /// The unit that the heading or the scenario gives.
+    fn unit_s(&self) -> Result<Option<f64>, Fault> {
+        let stated = elapsed(self.heading()).flatten();
+        let Some(text) = &self.request.time_unit else { return Ok(stated) };
+        match units::time_s(&text.to_lowercase()) {
+            None => Err(self.doubt(format_args!("`time_unit` is {text:.40?}, and must be {TIME_UNITS}"))),
+            given if stated.is_some() && stated != given => Err(self.doubt(format_args!(
+                "`time_unit` is not the unit in the heading `{}`. Correct one of them",
+                self.heading()
+            ))),
+            given => Ok(given),
+        }
+    }
+
+    /// Elapsed times, Unix times, or a spreadsheet's days. `is_steady` says that all the values are the same.
+    pub fn of_numbers(&self, numbers: &[f64], is_steady: bool) -> Result<Times, Fault> {
+        let unit_s = self.unit_s()?;
+        let least = numbers.iter().copied().fold(f64::INFINITY, f64::min);
+        let scaled = |scale: f64| numbers.iter().map(move |number| number * scale);
+        if least >= UNIX_MIN_S && unit_s.is_none_or(|unit_s| unit_s == 1.0) {
+            let start_s = self.start("Unix times")?.unix_s().map_err(|what| Fault::new(self.sheet.line, what))?;
+            let per_second = if least >= 1000.0 * UNIX_MIN_S { 1000.0 } else { 1.0 };
+            return Ok(Times {
+                seconds: numbers.iter().map(|time| time / per_second - start_s).collect(),
+                unit_s: None,
+            });
+        }
+        if unit_s.is_none() && Label::read(self.heading()).has(DATE_WORDS) && (10_000.0..100_000.0).contains(&least) {
+            let date = |seconds: f64| {
+                let moment = jiff::Timestamp::from_second((seconds - SPREADSHEET_EPOCH_DAYS * 86_400.0).round() as i64);
+                Some(Written { clock: TimeZone::UTC.to_datetime(moment.ok()?), offset: None })
+            };
+            let dates = scaled(86_400.0).enumerate().map(|(row, seconds)| date(seconds).ok_or(row));
+            let dates: Vec<_> = dates.collect::<Result<_, _>>().map_err(|row| self.not_a_date(row))?;
+            return Ok(Times { seconds: self.seconds(&dates)?, unit_s: None });
+        }
+        if unit_s.is_none()
+            && let Some(why) = self.doubt_of_seconds(numbers, is_steady)
+        {
+            return Err(self.doubt(format_args!("the times name no unit, and {why}. Give one of {TIME_UNITS}")));
+        }
+        let unit_s = unit_s.unwrap_or(1.0);
+        Ok(Times { seconds: scaled(unit_s).collect(), unit_s: Some(unit_s) })
+    }
+
+    /// Why times with no unit can't be taken for seconds, if there is a reason.
+    fn doubt_of_seconds(&self, numbers: &[f64], is_steady: bool) -> Option<String> {
+        // A unit that follows a number, as in `24 hour storm`, is a length of time.
+        let names_a_unit = |note: &&String| {
+            let words = words(note);
+            let is_unit = |word: &str| word != "d" && units::time_s(word).is_some_and(|unit_s| unit_s != 1.0);
+            let counts = |word: &str| word == "per" || word.parse::<u32>().is_ok();
+            (0..words.len()).any(|at| is_unit(&words[at]) && (at == 0 || !counts(&words[at - 1])))
+        };
+        let (first, span) = (numbers[0], numbers[numbers.len() - 1] - numbers[0]);
+        let duration_s = self.run.duration_s;
+        let is_coarse = span >= 200.0 * (numbers.len() - 1) as f64 && span * 60.0 != duration_s;
+        if !self.heading().is_empty() && elapsed(self.heading()).is_none() {
+            Some(format!("their heading is `{:.60}`", self.heading()))
+        } else if is_steady && first == 0.0 {
+            None
+        } else if let Some(note) = self.sheet.notes.iter().find(names_a_unit) {
+            Some(format!("the file says `{:.80}`", note.trim()))
+        } else if first > duration_s || (span >= 0.0 && span < 0.5 * duration_s && !is_coarse) {
+            Some(format!("as seconds they would span {first} to {} of the run's {duration_s}", first + span))
+        } else {
+            None
+        }
+    }
+
+    /// Dates, or elapsed times such as `1:30`.
+    pub fn of_text(&self) -> Result<Times, Fault> {
+        let text =
+            |row: &super::sheet::Row| self.columns.iter().map(|&column| row.cell(column)).collect::<Vec<_>>().join(" ");
+        let cells: Vec<String> = self.sheet.rows.iter().map(text).collect();
+        if self.request.time_format.is_none() && dates::clock_s(&cells[0]).is_some() {
+            if self.unit_s()? != Some(3600.0) {
+                let what = "may be a time of day. If it is hours and minutes from the start, give the time_unit \"h\"";
+                return Err(self.doubt(format_args!("`{}` {what}", cells[0])));
+            }
+            let seconds = cells.iter().enumerate().map(|(row, cell)| dates::clock_s(cell).ok_or(self.not_a_date(row)));
+            return Ok(Times { seconds: seconds.collect::<Result<_, _>>()?, unit_s: Some(3600.0) });
+        }
+        let (mut readings, mut unread) = (Vec::new(), 0);
+        let mut read = |read: &dyn Fn(&str) -> Option<Written>| match cells
+            .iter()
+            .enumerate()
+            .map(|(row, cell)| read(cell).ok_or(row))
+            .collect::<Result<Vec<_>, _>>()
+        {
+            Ok(dates) => readings.push(dates),
+            Err(row) => unread = unread.max(row),
+        };
+        match &self.request.time_format {
+            Some(format) => read(&|cell| Written::read_as(cell, format)),
+            None => {
+                DAY_FORMATS.iter().for_each(|format| read(&|cell| Written::read(cell, format)));
+                COMPACT_FORMATS.iter().for_each(|format| read(&|cell| Written::read_as(cell, format)));
+            }
+        }
+        // `01/05/2024` is settled by the other rows, or else by which reading meets the run.
+        let mut readings = readings.iter().map(|dates| self.seconds(dates)).collect::<Result<Vec<_>, _>>()?;
+        if readings.iter().any(|seconds| self.run.meets(seconds)) {
+            readings.retain(|seconds| self.run.meets(seconds));
+        }
+        match readings.pop() {
+            None => Err(self.not_a_date(unread)),
+            Some(seconds) if self.run.meets(&seconds) && readings.iter().any(|other| *other != seconds) => {
+                let fix = r#"Give a `time_format` such as "%d/%m/%Y %H:%M""#;
+                Err(Fault::new(self.sheet.rows[0].line, format_args!("the day or the month may come first. {fix}")))
+            }
+            Some(seconds) => Ok(Times { seconds, unit_s: None }),
+        }
+    }
+
+    fn not_a_date(&self, row: usize) -> Fault {
+        let row = &self.sheet.rows[row];
+        let fix = r#"Write all alike, or give a `time_format` such as "%d/%m/%Y %H:%M""#;
+        Fault::new(row.line, format_args!("can't read the time `{:.40}`. {fix}", row.cell(self.columns[0])))
+    }
+
+    fn start(&self, what: &str) -> Result<Start, Fault> {
+        self.run.start.ok_or_else(|| Fault::new(self.sheet.rows[0].line, format_args!("it has {what}. {NO_START}")))
+    }
+
+    fn seconds(&self, dates: &[Written]) -> Result<Vec<f64>, Fault> {
+        let start = self.start("dates")?;
+        let zones = self.sheet.columns().find(|&column| is_zones(self.sheet, column));
+        let needs_zone = zones.is_none() && dates.iter().any(|date| date.offset.is_none());
+        let common = if needs_zone || self.request.time_zone.is_some() { self.zone(start)? } else { None };
+        let seconds = |(row, date): (&super::sheet::Row, &Written)| {
+            let zone = match zones.map(|column| (row.cell(column), &*self.sheet.headings[column])) {
+                // Elsewhere than at the USGS, this may be China's.
+                Some(("CST", "tz_cd")) => dates::zone("-6"),
+                Some((name, _)) => dates::zone(name).or(common.clone()),
+                None => common.clone(),
+            };
+            if zones.is_some() && zone.is_none() && date.offset.is_none() {
+                return Err(Fault::new(row.line, format_args!("the time zone is not known. {GIVE_A_ZONE}")));
+            }
+            start.seconds_to(date, zone.as_ref()).map_err(|what| Fault::new(row.line, what))
+        };
+        self.sheet.rows.iter().zip(dates).map(seconds).collect()
+    }
+
+    /// The zone of the dates that have no offset. With none, they are on the same clock as the start.
+    fn zone(&self, start: Start) -> Result<Option<TimeZone>, Fault> {
+        let fault = |what: String| Fault::new(self.sheet.line, format_args!("{what}. {GIVE_A_ZONE}"));
+        if let Some(name) = &self.request.time_zone {
+            return dates::zone(name).map(Some).ok_or_else(|| fault(format!("{name:.40?} is not a time zone")));
+        }
+        let named = |text: &str| -> Vec<Option<jiff::tz::Offset>> {
+            let text = text.to_uppercase().replace(" +", "+");
+            let words =
+                text.split(|c: char| !c.is_alphanumeric() && !"+-:".contains(c)).map(|word| word.trim_end_matches(':'));
+            let is_zone = |word: &&str| {
+                is_among(word, "LOCAL LST LDT CST IST AST")
+                    || (word.len() > 2 && word.starts_with(char::is_alphabetic) && dates::offset(word).is_some())
+            };
+            words.filter(is_zone).map(dates::offset).collect()
+        };
+        let headings = self.columns.iter().map(|&column| &self.sheet.headings[column]);
+        if let [Some(offset)] = headings.clone().flat_map(|heading| named(heading)).collect::<Vec<_>>()[..] {
+            return Ok(Some(TimeZone::fixed(offset)));
+        }
+        let differs =
+            |text: &&String| start.offset.is_some() && named(text).iter().any(|offset| *offset != start.offset);
+        match headings.chain(&self.sheet.notes).find(differs) {
+            Some(text) => {
+                Err(fault(format!("the dates may not be on the clock of `start`, as it says `{:.80}`", text.trim())))
+            }
+            None => Ok(None),
+        }
+    }
+}
+
+const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;

@@ -1,0 +1,220 @@
+//! Units as people write them in headings, comments and the labels of rasters.
+
+pub(crate) const FOOT_M: f64 = 0.3048;
+pub(crate) const US_FOOT_M: f64 = 1200.0 / 3937.0;
+const CUBIC_FOOT_M3: f64 = FOOT_M * FOOT_M * FOOT_M;
+/// The most words in one unit, as in `cubic feet per 15 min`.
+const UNIT_WORDS_MAX: usize = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Dimension {
+    Length,
+    Speed,
+    Volume,
+    Discharge,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct Unit {
+    pub dimension: Dimension,
+    /// Its size in metres and seconds.
+    pub size: f64,
+}
+
+impl Unit {
+    pub const M: Unit = Unit::length(1.0);
+    pub const M3_S: Unit = Unit { dimension: Dimension::Discharge, size: 1.0 };
+    pub const MM_H: Unit = Unit { dimension: Dimension::Speed, size: 0.001 / 3600.0 };
+
+    pub const fn length(size: f64) -> Unit {
+        Unit { dimension: Dimension::Length, size }
+    }
+
+    /// A unit that a scenario gives. It may start with a factor, as `1000 ft3/s` does.
+    pub fn given(text: &str) -> Option<Unit> {
+        let (factor, rest) = split_factor(text).unwrap_or((1.0, text));
+        let label = Label::read(rest);
+        let unit = label.unit().filter(|_| label.words.is_empty())?;
+        Some(Unit { size: factor * unit.size, ..unit })
+    }
+
+    /// Whether it is the foot or the cubic foot a second.
+    pub fn is_imperial(self) -> bool {
+        self.agrees_with(Unit::length(FOOT_M)) || self.agrees_with(Unit { size: CUBIC_FOOT_M3, ..Unit::M3_S })
+    }
+
+    /// Whether the two are the same, taking all kinds of foot for one.
+    pub fn agrees_with(self, other: Unit) -> bool {
+        self.dimension == other.dimension && (self.size / other.size - 1.0).abs() < 1e-4
+    }
+}
+
+/// The number that a unit starts with, and the rest.
+pub(crate) fn split_factor(text: &str) -> Option<(f64, &str)> {
+    let (factor, rest) = text.trim().split_once(' ')?;
+    Some((factor.parse().ok().filter(|factor: &f64| factor.is_normal() && *factor > 0.0)?, rest))
+}
+
+/// A piece of text, parted into the units that it names and its other words.
+#[derive(Debug, Default)]
+pub(crate) struct Label {
+    pub units: Vec<Unit>,
+    pub words: Vec<String>,
+}
+
+impl Label {
+    pub fn read(text: &str) -> Label {
+        let words = words(text);
+        let mut label = Label::default();
+        let mut rest = &words[..];
+        while let [word, ..] = rest {
+            let longest = (1..=rest.len().min(UNIT_WORDS_MAX)).rev().find_map(|count| {
+                // `in` is inches only where it can't be the preposition.
+                let is_preposition = word == "in" && count == 1 && rest.len() > 1;
+                unit(&rest[..count].concat()).filter(|_| !is_preposition).map(|unit| (unit, count))
+            });
+            match longest {
+                Some((unit, _)) => label.units.push(unit),
+                None => label.words.extend(split_datum(word, &mut label.units)),
+            }
+            rest = &rest[longest.map_or(1, |(_, count)| count)..];
+        }
+        label.units.dedup_by(|a, b| a.agrees_with(*b));
+        label
+    }
+
+    /// Its unit, if it names exactly one and nothing multiplies or divides that.
+    pub fn unit(&self) -> Option<Unit> {
+        self.units.first().copied().filter(|_| self.units.len() == 1 && !self.has_factor() && !self.has("per"))
+    }
+
+    /// Whether it has any of some words, which are parted by spaces.
+    pub fn has(&self, list: &str) -> bool {
+        self.words.iter().any(|word| is_among(word, list))
+    }
+
+    /// Whether it says something like `x1000` or `thousands`. `Gauge 10` and `100 yr` don't.
+    pub fn has_factor(&self) -> bool {
+        let word = |at: usize| self.words.get(at).map_or("", String::as_str);
+        let is_factor = |at: usize| {
+            let digits = word(at).trim_start_matches('x').trim_end_matches(['s', 'x']);
+            let is_round =
+                !digits.is_empty() && digits != "1" && digits.trim_start_matches('1').bytes().all(|b| b == b'0');
+            let is_power = digits.split_once('e').is_some_and(|(a, b)| is_among(a, "1 10") && b.parse::<u8>().is_ok());
+            let is_a_name = is_among(word(at.wrapping_sub(1)), "gauge gage station site node section reach no km")
+                || is_among(word(at + 1), "y yr yrs year years ari");
+            (is_round && !digits.starts_with("11") || is_power) && !is_a_name
+        };
+        (0..self.words.len()).any(is_factor)
+            || self.has("k thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
+    }
+}
+
+pub(crate) fn is_among(word: &str, list: &str) -> bool {
+    list.split(' ').any(|known| known == word)
+}
+
+/// Runs of letters and digits, in lower case. A slash is the word `per`.
+pub(crate) fn words(text: &str) -> Vec<String> {
+    // A superscript 3 from a Windows code page has become the replacement character.
+    let text = text.to_lowercase().replace(char::REPLACEMENT_CHARACTER, "³").replace("10³", "1000 ");
+    let text = text.replace("a.s.l", " asl").replace("a.o.d", " aod");
+    let text = text.replace("10⁶", "1e6 ").replace('³', "3").replace('²', "2").replace('¹', "1").replace('/', " per ");
+    text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_owned).collect()
+}
+
+/// Takes the metre off a word such as `mAOD`, which leaves its datum.
+fn split_datum(word: &str, units: &mut Vec<Unit>) -> Option<String> {
+    const DATUMS: &str = "aod od odn asl amsl msl ahd nap ngf nn nhn ünn üm asd ald bdat cd acd";
+    let datum = word.strip_prefix('m').filter(|datum| is_among(datum, DATUMS));
+    units.extend(datum.map(|_| Unit::M));
+    Some(datum.unwrap_or(word).to_owned())
+}
+
+/// The unit that is spelled so, with its spaces and punctuation left out.
+fn unit(spelling: &str) -> Option<Unit> {
+    let discharge = |size| Some(Unit { dimension: Dimension::Discharge, size });
+    match spelling {
+        "cms" | "cumec" | "cumecs" => discharge(1.0),
+        "cfs" | "cusec" | "cusecs" => discharge(CUBIC_FOOT_M3),
+        "kcfs" => discharge(1000.0 * CUBIC_FOOT_M3),
+        "lps" => discharge(0.001),
+        // A flood is not measured in millilitres a day.
+        "mld" | "mlperd" | "mlday" | "mlperday" => discharge(1000.0 / 86_400.0),
+        "ms" | "md" | "ind" | "ins" | "inday" => None,
+        _ => amount(spelling).or_else(|| spelling.char_indices().find_map(|(at, _)| rate(spelling.split_at(at)))),
+    }
+}
+
+fn rate((top, bottom): (&str, &str)) -> Option<Unit> {
+    let amount = amount(top)?;
+    let period_s = match bottom.strip_prefix("per") {
+        Some(period) => {
+            let (count, name) = period.split_at(period.find(|c: char| !c.is_ascii_digit())?);
+            time_s(name)? * if count.is_empty() { 1.0 } else { count.parse().ok().filter(|count| *count > 0.0)? }
+        }
+        None => time_s(bottom.strip_suffix('1').unwrap_or(bottom))?,
+    };
+    let dimension = if amount.dimension == Dimension::Length { Dimension::Speed } else { Dimension::Discharge };
+    Some(Unit { dimension, size: amount.size / period_s })
+}
+
+fn amount(spelling: &str) -> Option<Unit> {
+    let volume = |size| Some(Unit { dimension: Dimension::Volume, size });
+    let cubed = spelling.strip_suffix('3').or(spelling.strip_prefix("cubic")).or(spelling.strip_prefix("cu"));
+    match spelling {
+        "l" | "litre" | "litres" | "liter" | "liters" => volume(0.001),
+        "megalitre" | "megalitres" | "megaliters" => volume(1000.0),
+        "acft" | "acreft" | "acrefeet" | "acrefoot" => volume(43_560.0 * CUBIC_FOOT_M3),
+        // `Mm3` is a million cubic metres to some, so only the metre and the foot are cubed.
+        _ => match cubed.and_then(length_m) {
+            Some(side) if side == 1.0 || side == FOOT_M => volume(side * side * side),
+            _ => length_m(spelling).map(Unit::length),
+        },
+    }
+}
+
+fn length_m(spelling: &str) -> Option<f64> {
+    let spelling = spelling.replace(['è', 'é'], "e").replace("meter", "metre").replace("metres", "metre");
+    Some(match &*spelling.replace("feet", "ft").replace("foot", "ft") {
+        "m" | "metre" | "metros" => 1.0,
+        "dm" | "decimetre" => 0.1,
+        "cm" | "centimetre" | "zentimetre" => 0.01,
+        "mm" | "millimetre" | "kgm2" | "kgperm2" | "lperm2" => 0.001,
+        "ft" | "intlft" | "ftintl" | "internationalft" => FOOT_M,
+        "usft" | "ftus" | "ussurveyft" | "surveyft" => US_FOOT_M,
+        "in" | "inch" | "inches" => 0.0254,
+        "fathom" | "fathoms" => 6.0 * FOOT_M,
+        _ => return None,
+    })
+}
+
+/// Seconds in a unit of time.
+pub(crate) fn time_s(word: &str) -> Option<f64> {
+    match word {
+        "s" | "sec" | "secs" | "second" | "seconds" | "sekunde" | "sekunden" | "secondes" | "segundos" => Some(1.0),
+        "min" | "mins" | "minute" | "minutes" | "minuten" | "minutos" => Some(60.0),
+        "h" | "hr" | "hrs" | "hour" | "hours" | "stunden" | "heures" | "horas" => Some(3600.0),
+        "d" | "day" | "days" | "tage" | "jours" => Some(86_400.0),
+        _ => None,
+    }
+}
+
+/// Whether a number is of the kind that stands for a missing one: all nines, or the end of an integer type's range.
+pub(crate) fn is_like_a_marker(value: f64) -> bool {
+    const NINES: [f64; 14] =
+        [9.99, 9.999, 99.0, 99.9, 99.99, 99.999, 999.0, 999.9, 999.99, 999.999, 9999.0, 9999.9, 9999.99, 9999.999];
+    const ENDS: [f64; 10] = [
+        32_767.0,
+        32_768.0,
+        65_535.0,
+        99_999.0,
+        99_999.9,
+        999_999.0,
+        9_999_999.0,
+        1e8,
+        2_147_483_648.0,
+        4_294_967_296.0,
+    ];
+    NINES.iter().chain(&ENDS).any(|marker| *marker as f32 == value.abs() as f32)
+}

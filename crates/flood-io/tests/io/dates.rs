@@ -1,0 +1,116 @@
+//! Series with dates, in the layouts of the agencies that publish them.
+
+use crate::series::{CFS, FLOW, LEVEL, RAIN, assert_reads, read};
+use crate::{Folder, assert_refused};
+
+fn from(start: &str, key: &str) -> String {
+    format!("start = {start}\n{key}")
+}
+
+const NOON: &str = "2024-05-01T12:00:00Z";
+
+#[test]
+fn every_way_to_write_a_moment_gives_the_same_times() {
+    for (heading, first, second) in [
+        ("time", "2024-05-01T12:00:00Z", "2024-05-01T12:30:00.000Z"),
+        ("time", "2024-05-01 14:00:00+02:00", "2024-05-01T07:30-0500"),
+        ("time", "2024-05-01 08:00 EDT", "2024-05-01 13:30 BST"),
+        ("Date Time", "2024/05/01 12:00", "2024/05/01 12:30:00"),
+        ("Date", "01/05/2024 12:00", "01/05/2024 12:30"),
+        ("Date", "5/1/24 12:00 PM", "5/1/24 12:30 PM"),
+        ("Datum", "01.05.2024 12:00", "01.05.2024 12:30"),
+        ("when", "01-May-2024 12:00", "1-MAY-2024 12:30"),
+        ("Date", "01May2024 12:00", "01May2024 12:30"),
+        ("Date", "\"May 1, 2024 12:00\"", "\"May 1, 2024 12:30\""),
+        ("Date,Time", "2024-05-01,12:00", "2024-05-01,12:30"),
+        ("Date,Time", "5/1/2024,12:00:00 PM", "5/1/2024,12:30:00 PM"),
+        ("Date,Time (GMT)", "2024/05/01,12:00", "2024/05/01,12:30"),
+        ("Time (UTC+10)", "2024-05-01 22:00", "2024-05-01 22:30"),
+        ("Time (UTC+12)", "2024-05-01 24:00", "2024-05-02 00:30"),
+        ("dateTime,date", "2024-05-01T12:00:00,2024-05-01", "2024-05-01T12:30:00,2024-05-01"),
+        ("date", "202405011200", "202405011230"),
+        ("Date", "45413.5", "45413.5208333"),
+        ("time", "1714564800", "1714566600"),
+        ("time_s", "1714564800", "1714566600"),
+        ("timestamp", "1714564800000", "1714566600000"),
+    ] {
+        let right = [0.0, 1.0, 1800.0, 2.0];
+        assert_reads(&from(NOON, FLOW), &format!("{heading},m3_s\n{first},1\n{second},2\n"), "", &right);
+        assert_reads(&from(NOON, FLOW), &format!("{heading},m3_s\n{second},2\n{first},1\n"), "", &right);
+    }
+}
+
+#[test]
+fn records_as_agencies_publish_them() {
+    let usgs = "# U.S. Geological Survey\n# retrieved: 2024-05-03 10:00:00 EDT\n#\n\
+                #    69928   00060     Discharge, cubic feet per second\n#    69929   00065     Gage height, feet\n\
+                agency_cd\tsite_no\tdatetime\ttz_cd\t69928_00060\t69928_00060_cd\t69929_00065\t69929_00065_cd\n\
+                5s\t15s\t20d\t6s\t14n\t10s\t14n\t10s\n\
+                USGS\t05000001\t2024-01-01 06:00\tCST\tIce\tP\t3.10\tP\n\
+                USGS\t05000001\t2024-05-01 07:00\tCDT\t100\tP\t3.50\tP\n\
+                USGS\t05000001\t2024-05-01 08:00\tCDT\t200\tP\t4.00\tP\n";
+    assert_reads(&from(NOON, FLOW), usgs, "", &[0.0, 100.0 * CFS, 3600.0, 200.0 * CFS]);
+    assert_refused(read(&from(NOON, LEVEL), usgs, ""), r#"column = "?""#);
+    let gage = "column = '69929_00065', unit = 'ft', offset_m = 100";
+    assert_reads(&from(NOON, LEVEL), usgs, gage, &[0.0, 101.0668, 3600.0, 101.2192]);
+
+    let noaa = "Date Time, Water Level, Sigma, O or I (for verified), F, R, L, Quality \n\
+                2024-05-01 12:00,1.000,0.003,0,0,0,0,v\n2024-05-01 13:00,2.000,0.004,0,0,0,0,v\n";
+    assert_refused(read(&from(NOON, LEVEL), noaa, ""), r#"{ file = "q.csv", column = "Water Level", unit = "?" }"#);
+    assert_reads(&from(NOON, LEVEL), noaa, "unit = 'ft'", &[0.0, 0.3048, 3600.0, 0.6096]);
+
+    let noaa_page = "\"Date\",\"Time (LST/LDT)\",\"Predicted (m)\",\"Verified (m)\"\n\
+                     \"2024/05/01\",\"08:00\",\"0.9\",\"1\"\n\"2024/05/01\",\"09:00\",\"1.8\",\"2\"\n";
+    assert_refused(read(&from(NOON, LEVEL), noaa_page, ""), "can't tell which column");
+    assert_refused(read(&from(NOON, LEVEL), noaa_page, "column = 'Verified'"), "Give a `time_zone`");
+    let keys = "column = 'Verified', time_zone = 'America/New_York'";
+    assert_reads(&from(NOON, LEVEL), noaa_page, keys, &[0.0, 1.0, 3600.0, 2.0]);
+
+    let england = "\"measure\",\"dateTime\",\"date\",\"value\",\"completeness\",\"quality\",\"qcode\"\n\
+                   \"rainfall-t-900-mm\",\"2024-05-01T12:15:00\",\"2024-05-01\",\"0.2\",\"\",\"Good\",\"\"\n\
+                   \"rainfall-t-900-mm\",\"2024-05-01T12:30:00\",\"2024-05-01\",\"0.4\",\"\",\"Good\",\"\"\n";
+    assert_refused(read(&from(NOON, RAIN), england, ""), r#"column = "value", unit = "?" }"#);
+    assert_reads(&from(NOON, RAIN), england, "unit = 'mm', totals = 'ending'", &[0.0, 0.8, 900.0, 1.6, 1800.0, 0.0]);
+
+    let in_parts = "Year,Month,Day,Hour,Flow (cumecs)\n2024,5,1,12,1\n2024,5,1,13,2\n";
+    assert_refused(read(&from(NOON, FLOW), in_parts, ""), "list a date's parts");
+    let keys = "time_column = [1, 2, 3, 'Hour'], time_format = '%Y %m %d %H', column = 'Flow'";
+    assert_reads(&from(NOON, FLOW), in_parts, keys, &[0.0, 1.0, 3600.0, 2.0]);
+}
+
+#[test]
+fn dates_that_are_not_certain_are_refused() {
+    let rows = |times: &[&str]| times.iter().fold("date,m3_s\n".to_owned(), |csv, time| format!("{csv}{time},1\n"));
+    let day = rows(&["2024-05-01 12:00", "2024-05-01 13:00"]);
+    assert_refused(read(FLOW, &day, ""), "line 2: it has dates. Add the moment");
+    assert_refused(read(&from("2023-05-01", FLOW), &day, ""), "miss the run. Check `start`");
+    assert_refused(read(&from("'soon'", FLOW), &day, ""), "`start` is a date and time");
+    assert_refused(read(&from("2024-05-01T12:00:00", FLOW), rows(&[NOON]), ""), "`start` has none");
+    assert_refused(read(&from(NOON, FLOW), format!("# Times are EST\n{day}"), ""), "Give a `time_zone`");
+    assert_refused(read(&from(NOON, FLOW), rows(&[NOON, "tomorrow"]), ""), "line 3: can't read the time `tomorrow`");
+
+    let either = rows(&["01/02/2024 00:00", "06/07/2024 00:00"]);
+    assert_refused(read(&from(NOON, FLOW), &either, ""), "the day or the month may come first");
+    assert_eq!(read(&from(NOON, FLOW), &either, "time_format = '%d/%m/%Y %H:%M'").unwrap()[0], -90.5 * 86_400.0);
+
+    let twice = rows(&["2024-10-27 00:30", "2024-10-27 01:30"]);
+    assert_refused(
+        read(&from("2024-10-27T00:00:00Z", FLOW), twice, "time_zone = 'Europe/London'"),
+        "the clocks change",
+    );
+
+    let hours: Vec<String> =
+        (0..24).filter(|hour| !(9..15).contains(hour)).map(|h| format!("2024-05-01 {h}:00")).collect();
+    let holed = rows(&hours.iter().map(String::as_str).collect::<Vec<_>>());
+    assert_refused(read(&from(NOON, FLOW), &holed, ""), "there is none from -14400 s to 10800 s");
+    assert_reads(&from("2024-05-01T01:00:00", FLOW), &holed, "", &[0.0, 1.0, 3600.0, 1.0]);
+}
+
+#[test]
+fn pairs_in_the_scenario_may_have_dates() {
+    let pairs = format!("{FLOW} = [[2024-05-01T12:00:00Z, 1], [2024-05-01T14:30:00+02:00, 2]]");
+    let scenario = Folder::new().scenario(&from(NOON, &pairs)).unwrap();
+    assert_eq!(scenario.inflows[0].m3_s.points(), [(0.0, 1.0), (1800.0, 2.0)]);
+    assert_refused(Folder::new().scenario(&pairs), "it has dates");
+    assert_refused(Folder::new().scenario("rain_mm_h = [[1714564800, 5]]"), "long after the run");
+}
