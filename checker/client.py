@@ -13,7 +13,7 @@ from .jobs import Build
 from .lists import Json
 from .record import Record, contents
 
-ENDED = ("complete", "failed", "cancelled")
+ENDED = ("complete", "failed", "cancelled", "lost")
 # Exit codes.
 REFUSED, TILES_MISSING = 2, 3
 KEPT_OF_A_NODE = ("node", "pid", "machine", "dir", "backups", "incarnation", "state", "saving")

@@ -4,6 +4,7 @@ A command that got no answer may or may not have taken effect, then or later. On
 another only if it ended before the other began.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -67,12 +68,20 @@ def tasks_saved_never_falls(run: Run) -> Iterator[str]:
 
 
 def an_end_is_final(run: Run) -> Iterator[str]:
+    """A complete run is shown as lost while the machines with its results are down."""
     ends = [(event, view) for event, view in run.sights if view["state"] in ENDED]
     ends += [(event, event["reply"]) for event in run.ops("cancel") if event["code"] == 0]
     for event, end in ends:
         for view in run.sights_after(event):
-            if view["state"] != end["state"]:
+            if view["state"] != end["state"] and {view["state"], end["state"]} != {"complete", "lost"}:
                 yield f"it was {end['state']}, and later {view['state']}"
+
+
+def results_are_lost_only_while_their_machines_are_down(run: Run) -> Iterator[str]:
+    calm = min((event["began"] for event in run.lists if event["last"]), default=math.inf)
+    for event, view in run.sights:
+        if view["state"] == "lost" and (event["began"] >= calm or "Bring back" not in view["error"]):
+            yield view["error"]
 
 
 def results_are_bit_identical_with_right_stamps(run: Run) -> Iterator[str]:
@@ -192,6 +201,7 @@ PROMISES: list[Callable[[Run], Iterator[str]]] = [
     a_confirmed_run_is_never_lost,
     tasks_saved_never_falls,
     an_end_is_final,
+    results_are_lost_only_while_their_machines_are_down,
     results_are_bit_identical_with_right_stamps,
     each_printed_line_is_shown_once_and_in_order,
     copies_are_on_different_machines,

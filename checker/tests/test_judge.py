@@ -81,6 +81,10 @@ DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] =
     (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).reverse()),
     (judge.copies_are_on_different_machines, lambda e: put_on_one_machine(pick(e, "ps", LIST)["reply"])),
     (judge.a_fetch_exits_with_the_runs_code, lambda e: pick(e, "fetch", CRASH).update(code=2)),
+    (
+        judge.results_are_lost_only_while_their_machines_are_down,
+        lambda e: last_list(e)[0].update(state="lost", error="Bring back m1"),
+    ),
     (judge.nothing_is_left_behind, lambda e: e[-1]["found"].append("runs/1")),
     (judge.a_run_ends_badly_only_for_its_own_reason, lambda e: last_list(e)[0].update(state="failed", exit_code=None)),
     (judge.only_a_complete_run_leaves_a_result, lambda e: pick(e, "fetch", CRASH)["folder"].update(files={"a": ""})),

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{get, put};
 pub use store::Store;
+pub use stream::Disk;
 
 /// The name of a file's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

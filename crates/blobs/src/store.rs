@@ -16,7 +16,7 @@ use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
@@ -57,6 +57,7 @@ struct Shared {
     address: SocketAddr,
     dialer: Dialer,
     activities: Mutex<HashMap<Blob, Weak<Activity>>>,
+    missed: Notify,
 }
 
 /// A folder of blobs. Clones share it.
@@ -76,8 +77,8 @@ impl Store {
             fs::create_dir(&drafts)
         };
         prepare().map_err(about(&dir))?;
-        let activities = Default::default();
-        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities })))
+        let (activities, missed) = Default::default();
+        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities, missed })))
     }
 
     /// Where `blob` is, if it is held. The file is read-only and executable.
@@ -97,11 +98,25 @@ impl Store {
             let path = store.path(blob);
             match if_present(Blob::of_file(&path))? {
                 Some(held) if held.hash == blob.hash => Ok(held == blob),
-                Some(_) => store.remove(blob).map(|()| false),
+                Some(_) => store.remove(blob).map(|()| store.0.missed.notify_one()).map(|()| false),
                 None => Ok(false),
             }
         })
         .await
+    }
+
+    /// Like [`Store::verify`], but it reads the disk, and leaves nothing in the page cache.
+    pub async fn scrub(&self, blob: Blob) -> io::Result<bool> {
+        let path = self.path(blob);
+        let uncache = move || Ok(rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?);
+        if_present(blocking(uncache.clone()).await)?;
+        let sound = self.verify(blob).await?;
+        if_present(blocking(uncache).await).map(|_| sound)
+    }
+
+    /// Ends when a blob has turned out to be damaged, or was asked for and is absent.
+    pub async fn missed(&self) {
+        self.0.missed.notified().await;
     }
 
     /// Copies a file in.
@@ -200,7 +215,10 @@ impl Store {
             Some((file, written)) => (file, Some(written)),
             None => match File::open(self.path(blob)) {
                 Ok(file) => (file, None),
-                Err(error) if error.kind() == ErrorKind::NotFound => return link.send(&Reply::Absent).await,
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    self.0.missed.notify_one();
+                    return link.send(&Reply::Absent).await;
+                }
                 Err(error) => return link.send(&Reply::Failed(error.to_string())).await,
             },
         };

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use ledgerline_files::{about, sync, sync_parent};
 use ledgerline_wire::link::{Link, within};
+use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
@@ -15,6 +16,24 @@ use crate::protocol::IDLE_TIMEOUT;
 use crate::{Blob, blocking};
 
 const CHUNK_BYTES: u64 = 512 << 10;
+
+/// The bytes of a file system. One that tells no size has the most of both.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Disk {
+    /// Those that can still be written.
+    pub free: u64,
+    /// All of them.
+    pub total: u64,
+}
+
+impl Disk {
+    /// The file system that holds `dir`. It blocks.
+    pub fn of(dir: &Path) -> io::Result<Self> {
+        let found = rustix::fs::statvfs(dir)?;
+        let bytes = |blocks: u64| if found.f_blocks == 0 { u64::MAX } else { blocks.saturating_mul(found.f_frsize) };
+        Ok(Self { free: bytes(found.f_bavail), total: bytes(found.f_blocks) })
+    }
+}
 
 /// Which side failed. Another source may cure only the second.
 pub(crate) enum Fault {
@@ -68,9 +87,8 @@ pub(crate) async fn send(
 /// Makes an unnamed file for `blob` in `dir`, or refuses at once if the disk has no room for it.
 pub(crate) fn draft(dir: &Path, blob: Blob) -> io::Result<NamedTempFile> {
     let make = || {
-        let disk = rustix::fs::statvfs(dir)?;
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        if disk.f_blocks > 0 && blob.bytes > free {
+        let free = Disk::of(dir)?.free;
+        if blob.bytes > free {
             let why = format!("no room for a file of {} bytes: {free} are free", blob.bytes);
             return Err(io::Error::new(ErrorKind::StorageFull, why));
         }

@@ -50,6 +50,8 @@ pub(crate) async fn until(deadline: Option<tokio::time::Instant>) {
 pub(crate) fn last_view(mut view: View, outcome: &Outcome) -> View {
     view.state = if *outcome == Outcome::Complete { State::Complete } else { State::Failed };
     view.error = report(&view, 0, outcome).error;
+    // No save is copied any more.
+    view.short_of_copies = 0;
     view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
     view
 }

@@ -43,7 +43,7 @@ pub enum Request {
     Log(RunId, u64),
     /// The end of what one node has printed. Answered by [`Reply::NodeLog`].
     NodeLog(RunId, NodeId),
-    /// Answered by [`Reply::Results`], if the run is complete.
+    /// Answered by [`Reply::Results`], if the run is complete, or by [`Reply::Run`] if its results are lost.
     Results(RunId),
     /// Stops a run. For its owner or an admin. Answered by [`Reply::Run`], as the run may have ended otherwise.
     Cancel(RunId),
@@ -109,7 +109,9 @@ pub enum Reply {
 pub struct Location {
     /// Whether a machine is believed to hold it, so that there is no need to put it.
     pub held: bool,
-    /// The machines to put it on, best first. One is enough: the cluster makes the second copy.
+    /// Whether no machine holds it, not even one that is down.
+    pub gone: bool,
+    /// The machines to put it on, best first. One is enough: the cluster makes the other copies.
     pub put_on: Vec<SocketAddr>,
 }
 
@@ -151,14 +153,19 @@ pub struct RunView {
     pub waiting: Option<String>,
     /// How it ended.
     pub outcome: Option<Outcome>,
+    /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
+    pub results_lost: bool,
+    /// Which of the files that it was submitted with no machine that is up has, if any.
+    pub inputs_lost: Option<String>,
     /// Where it stands, or last stood.
     pub view: View,
 }
 
 impl RunView {
-    /// `queued`, `cancelled`, or one of the states that `status` gives.
+    /// `queued`, `cancelled`, `lost`, or one of the states that `status` gives.
     pub fn state(&self) -> String {
         match (&self.outcome, self.started) {
+            _ if self.results_lost => "lost".into(),
             (Some(Outcome::Cancelled), _) => "cancelled".into(),
             (None, None) => "queued".into(),
             _ => format!("{:?}", self.view.state).to_lowercase(),
@@ -175,6 +182,7 @@ impl RunView {
             ("state", json!(self.state())),
             ("node_count", json!(self.nodes)),
             ("waiting", json!(self.waiting)),
+            ("inputs_lost", json!(self.inputs_lost)),
             ("submitted", json!(unix_seconds(self.submitted))),
             ("started", json!(self.started.map(unix_seconds))),
             ("ended", json!(self.ended.map(unix_seconds))),
@@ -231,7 +239,8 @@ pub enum Standing {
 pub struct ClusterView {
     /// The machines that have not left, by name.
     pub machines: Vec<MachineView>,
-    /// How many programs, inputs and parts of results have fewer than two copies on machines that are up and active.
+    /// How many programs, inputs and parts of results have fewer copies than the machines that are up and active
+    /// could give them, or fewer than two.
     pub short_of_copies: u64,
     /// The modelers who are shut out.
     pub revoked: Vec<String>,
@@ -262,6 +271,8 @@ pub struct MachineView {
     pub size: Size,
     /// What runs have taken of that.
     pub used: Size,
+    /// Roughly how many bytes its disk has free, once it has said.
+    pub disk_free: Option<u64>,
     /// How long it may stay silent before its nodes restart elsewhere.
     pub silence_seconds: f64,
 }

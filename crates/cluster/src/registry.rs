@@ -112,12 +112,28 @@ pub struct Ending {
     pub view: View,
     /// Each node's part of the results, if the run is complete.
     pub parts: Vec<Blob>,
+    /// What is in each part, to say what has gone if it is lost.
+    #[serde(default)]
+    pub contents: Vec<Contents>,
+}
+
+/// The tiles in one part of a run's results.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub tiles: usize,
+    /// The names of the first of them.
+    pub names: Vec<String>,
+}
+
+impl Contents {
+    /// The most that the registry keeps of one run's names.
+    pub const BYTES: usize = 64 << 10;
 }
 
 impl Ending {
     pub fn new(outcome: Outcome, view: View, parts: Vec<Blob>) -> Self {
         let view = View { nodes: Vec::new(), machines: Vec::new(), ..crate::drive::last_view(view, &outcome) };
-        Self { at: SystemTime::now(), outcome, view, parts }
+        Self { at: SystemTime::now(), outcome, view, parts, contents: Vec::new() }
     }
 }
 
@@ -127,6 +143,11 @@ impl Run {
             Stage::Ended(ending) => Some(ending),
             _ => None,
         }
+    }
+
+    /// How many machines are to hold each of its files.
+    pub fn copies(&self) -> usize {
+        self.spec.plan.copies.into()
     }
 
     /// The files that the cluster must keep for it.

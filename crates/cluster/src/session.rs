@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_blobs::Blob;
+use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
 use ledgerline_wire::frame;
@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use crate::host;
 use crate::protocol::RunId;
-use crate::registry::{Profile, Revoked, Spec};
+use crate::registry::{Contents, Profile, Revoked, Spec};
 
 /// The longest that either end says nothing.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -62,6 +62,8 @@ pub enum Up {
     Events(RunId, Vec<host::Event>),
     /// All of its files, now and then.
     Files(Vec<Blob>),
+    /// Its disk, whenever the free room has changed much.
+    Room(Disk),
     /// It has fetched this file for a run.
     Fetched(Blob),
     Answer(u64, Result<Answer, String>),
@@ -99,15 +101,16 @@ pub struct Opening {
 pub enum Ask {
     /// Have this file whole and synced, fetching it from these machines if need be.
     Hold(Blob, Vec<SocketAddr>),
-    /// Check this node's part of the results, and hold it.
-    Adopt(RunId, NodeId),
+    /// Check this node's part of the results, and hold it. The last is how many bytes of names to answer with.
+    Adopt(RunId, NodeId, usize),
     /// The end of this node's log.
     Log(RunId, NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
-    Held(Blob),
+    Held,
+    Adopted(Blob, Contents),
     Log(String),
 }
 

@@ -167,12 +167,13 @@ fn place(staging: &Path, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
     opened.and_then(|file| file.write_all_at(bytes, offset)).at(&path)
 }
 
-/// Reads the part at `path` to its end, and checks all its checksums.
-pub fn check_part(path: &Path) -> Result<()> {
+/// Reads the part at `path` to its end, checks all its checksums, and gives each tile's name to `each_tile`.
+pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<()> {
     let mut reader = PartReader::open(path)?;
     loop {
         match reader.next()? {
             Record::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
+            Record::Tile { name, .. } => each_tile(name),
             Record::End => return Ok(()),
             _ => {}
         }

@@ -103,11 +103,11 @@ fn every_flipped_bit_and_every_truncation_is_caught() {
     for bytes in flipped.chain((0..whole.len()).map(|length| whole[..length].to_vec())) {
         fs::remove_file(&part).unwrap();
         fs::write(&part, bytes).unwrap();
-        assert!(check_part(&part).is_err());
+        assert!(check_part(&part, drop).is_err());
         assert!(matches!(folder.assemble(&[&part], &report(1, 1)), Err(Error::Damaged { .. })));
     }
     fs::write(&part, whole).unwrap();
-    check_part(&part).unwrap();
+    check_part(&part, drop).unwrap();
     folder.assemble(&[&part], &report(1, 1)).unwrap();
 }
 

@@ -26,16 +26,19 @@ pub(crate) struct Writer {
     buffer: Option<Buffer>,
     /// The part of the file that is in the buffer.
     gathered: Range<u64>,
+    failed: bool,
 }
 
 impl Writer {
     pub fn new(heap: Arc<Heap>) -> Self {
-        Self { heap, cold: false, buffer: None, gathered: 0..0 }
+        Self { heap, cold: false, buffer: None, gathered: 0..0, failed: false }
     }
 
     /// A writer for about `bytes` that nobody will read soon. If they are many, they stay out of the page cache.
     pub fn cold(heap: Arc<Heap>, bytes: u64) -> Self {
-        Self { cold: bytes >= COLD_RUN as u64, ..Self::new(heap) }
+        let mut writer = Self::new(heap);
+        writer.cold = bytes >= COLD_RUN as u64;
+        writer
     }
 
     /// Writes part of a blob, now or by the next flush.
@@ -44,7 +47,7 @@ impl Writer {
             if self.cold || part.len() < GATHER_BELOW {
                 self.gather(offset, &bytes[part])?;
             } else {
-                self.heap.fs.write_at(&self.heap.name, offset, &bytes[part])?;
+                self.heap.fs.write_at(&self.heap.name, offset, &bytes[part]).inspect_err(|_| self.failed = true)?;
             }
         }
         Ok(())
@@ -56,11 +59,12 @@ impl Writer {
         let Some(buffer) = self.buffer.as_ref().map(Buffer::bytes).filter(|_| start < end) else { return Ok(()) };
         let bytes = &buffer[(start % buffer.len() as u64) as usize..][..(end - start) as usize];
         let Heap { fs, name, .. } = &*self.heap;
-        if bytes.len() >= PAST_CACHE_FROM {
+        let written = if bytes.len() >= PAST_CACHE_FROM {
             fs.write_past_cache(name, start, bytes)
         } else {
             fs.write_at(name, start, bytes)
-        }
+        };
+        written.inspect_err(|_| self.failed = true)
     }
 
     /// Drops what has been gathered.
@@ -87,6 +91,15 @@ impl Writer {
             (offset, bytes) = (self.gathered.end, later);
         }
         Ok(())
+    }
+}
+
+/// A save that didn't fit leaves the disk to others until its next try. Its blobs must be dropped first.
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if self.failed {
+            self.heap.trim(0);
+        }
     }
 }
 

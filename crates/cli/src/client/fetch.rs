@@ -65,7 +65,9 @@ pub(super) async fn conclude(
             // No program's file may have such a name, and the staging folder is removed however this ends.
             let parts =
                 Vec::from_iter((0..run.nodes).map(|node| folder.staging().join(format!(".ledgerline-part-{node}"))));
-            download(client, run.id, &parts, patience).await?;
+            if let Some(lost) = download(client, run.id, &parts, patience).await? {
+                return Box::pin(conclude(client, &lost, Some(folder), patience, json)).await;
+            }
             tokio::task::block_in_place(|| folder.assemble(&parts, &report))?;
         }
         (Some(folder), Outcome::Cancelled) => {
@@ -89,11 +91,13 @@ pub(super) async fn conclude(
 }
 
 /// Gets each node's part, asking afresh who holds it after a failure, until no part has arrived for `patience`.
-async fn download(client: &mut Client, id: RunId, paths: &[PathBuf], patience: Duration) -> Result<()> {
+/// If a part turns out to be lost, it returns the run as it then is.
+async fn download(client: &mut Client, id: RunId, paths: &[PathBuf], patience: Duration) -> Result<Option<RunView>> {
     let (mut missing, mut last_success) = (Vec::from_iter(0..paths.len()), Instant::now());
     loop {
         let parts = match call(client, &Request::Results(id)).await? {
             Reply::Results(_, parts) if parts.len() == paths.len() => parts,
+            Reply::Run(run) if run.results_lost => return Ok(Some(*run)),
             other => return Err(unexpected(&other)),
         };
         let (dialer, parts) = (client.dialer(), &parts);
@@ -111,7 +115,7 @@ async fn download(client: &mut Client, id: RunId, paths: &[PathBuf], patience: D
                 Err(local) => return Err(local).context("can't write the results"),
             }
         }
-        let Some(trouble) = trouble else { return Ok(()) };
+        let Some(trouble) = trouble else { return Ok(None) };
         if last_success.elapsed() > patience {
             missing.sort_unstable();
             bail!(

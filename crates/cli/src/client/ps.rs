@@ -53,7 +53,9 @@ fn table(runs: &[RunView]) -> String {
         // A queued run shows how long it has waited, and any other how long it has run.
         let time = run.ended.unwrap_or_else(SystemTime::now).duration_since(run.started.unwrap_or(run.submitted));
         let time = FormattedDuration(time.unwrap_or_default()).to_string();
-        let name = printable(&run.waiting.as_ref().map_or(run.name.clone(), |why| format!("{} ({why})", run.name)));
+        let note = run.inputs_lost.as_ref().or(run.waiting.as_ref());
+        let note = note.or(run.view.error.as_ref().filter(|_| run.results_lost));
+        let name = printable(&note.map_or(run.name.clone(), |note| format!("{} ({note})", run.name)));
         vec![run.id.to_string(), run.owner.clone(), run.state(), run.nodes.to_string(), done, time, name]
     });
     text::table(&["run", "owner", "state", "nodes", "done", "time", "name"], rows)

@@ -49,9 +49,13 @@ pub(super) async fn finish(
 
 async fn follow(client: &mut Client, id: RunId) -> Result<RunView> {
     let (mut progress, mut tail, mut waiting) = (Progress::default(), Tail::new(id), None);
+    let mut lost = None;
     loop {
         let run = run_view(client, Request::Wait(id)).await?;
         tail.next(client).await?.iter().for_each(|line| progress.log(&printable_entry(&line.text)));
+        if std::mem::replace(&mut lost, run.inputs_lost.clone()) != lost {
+            lost.iter().for_each(|lost| progress.log(&printable(lost)));
+        }
         if run.outcome.is_some() {
             return Ok(run);
         } else if run.started.is_some() {

@@ -103,17 +103,18 @@ fn row(machine: &MachineView) -> Vec<String> {
     };
     let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
     let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
-    vec![machine.name.clone(), machine.address.to_string(), state(machine).into(), role.into(), cores, memory]
+    let disk = machine.disk_free.map_or("-".into(), |free| ByteSize(free).to_string());
+    vec![machine.name.clone(), machine.address.to_string(), state(machine).into(), role.into(), cores, memory, disk]
 }
 
 fn describe(view: &ClusterView) -> String {
-    let header = ["machine", "address", "state", "registry", "cores", "memory"];
+    let header = ["machine", "address", "state", "registry", "cores", "memory", "free disk"];
     let mut text = table(&header, view.machines.iter().map(row)) + "\n";
     if view.machines.iter().filter(|machine| machine.voter && machine.up).count() < 3 {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
     }
     if view.short_of_copies > 0 {
-        let _ = writeln!(text, "short of a second copy: {}", count(view.short_of_copies, "file"));
+        let _ = writeln!(text, "short of a copy: {}", count(view.short_of_copies, "file"));
     }
     if !view.revoked.is_empty() {
         let _ = writeln!(text, "revoked: {}", view.revoked.join(", "));

@@ -1,7 +1,9 @@
 //! A standing cluster of real agents, used through the real commands.
 
 mod commands;
+mod copies;
 mod faults;
+mod full_disks;
 mod hosting;
 mod machines;
 mod network;

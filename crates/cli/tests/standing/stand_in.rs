@@ -35,9 +35,18 @@ pub struct StandIn<'a> {
 impl<'a> StandIn<'a> {
     /// Starts a cluster, with credentials for the modelers ana and ben.
     pub fn up(scene: &'a Scene, options: &str) -> Self {
+        Self::up_within(scene, &[], options)
+    }
+
+    /// Like [`StandIn::up`], with these words before the command.
+    pub fn up_within(scene: &'a Scene, enter: &[String], options: &str) -> Self {
         make_credentials(scene);
         let cores = if options.contains("--cores") { "" } else { "--cores 2" };
-        let up = Run::start(scene, scene.command(&format!("cluster up --dir cluster {cores} {options}")));
+        let line = format!("cluster up --dir cluster {cores} {options}");
+        let mut words = enter.iter().map(String::as_str).chain([COMMAND]).chain(line.split_whitespace());
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(scene.path(""));
+        let up = Run::start(scene, command);
         wait_for("the cluster to come up", || scene.path("cluster/env").exists().then_some(()));
         let list: Value = serde_json::from_slice(&fs::read(scene.path("cluster/machines.json")).unwrap()).unwrap();
         Self { scene, machines: Vec::deserialize(&list["machines"]).unwrap(), enter: Vec::new(), processes: vec![up] }

@@ -10,6 +10,7 @@ mod family;
 mod list;
 mod run;
 mod scene;
+mod small_disks;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -19,6 +20,7 @@ pub use family::Family;
 pub use list::{List, Task};
 pub use run::{Ended, Node, Run, Status, is_alive, peak_resident_bytes, signal};
 pub use scene::{COMMAND, Scene};
+pub use small_disks::SmallDisks;
 
 pub const MIB: u64 = 1 << 20;
 

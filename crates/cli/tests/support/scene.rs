@@ -70,6 +70,14 @@ impl Scene {
         format!("./program braked list.compiled {free}")
     }
 
+    /// Writes a small script that runs `prelude` and then a braked list, whose brake is `NAME.d/brake`.
+    pub fn model(&self, name: &str, list: &List, free: u64, prelude: &str) {
+        let dir = self.path(&format!("{name}.d"));
+        fs::create_dir_all(dir.join("brake")).and_then(|()| fs::write(dir.join("list"), list.text())).unwrap();
+        ledgerline_tasks::compile(&dir.join("list"), &dir.join("compiled")).unwrap();
+        self.script(name, &format!("{prelude}\ncd '{}'\nexec ../program braked compiled {free}", dir.display()));
+    }
+
     pub fn release(&self) {
         fs::remove_dir(self.path("brake")).unwrap();
     }

@@ -4,7 +4,9 @@
 //! while that member leads, so does this agent.
 
 mod output;
+mod room;
 mod runs;
+mod scrub;
 mod thin;
 mod uplink;
 mod watchdog;
@@ -145,6 +147,8 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
     let result = tokio::select! {
         result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
         result = agent.take_part(&runs) => result,
+        never = runs.guard_disk() => never,
+        never = scrub::for_ever(&agent) => never,
     };
     runs.dismiss_all().await;
     result
@@ -305,6 +309,11 @@ impl Agent {
             }
             sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    async fn disk(&self) -> io::Result<ledgerline_blobs::Disk> {
+        let dir = self.config.dir.clone();
+        blocking(move || ledgerline_blobs::Disk::of(&dir)).await
     }
 
     /// The files that this machine holds.

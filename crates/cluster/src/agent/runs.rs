@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use ledgerline_blobs::Blob;
+use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report};
@@ -20,13 +20,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::output::{self, Output};
+use super::room::{self, Workplace};
 use super::thin::Thinner;
 use super::{Agent, log};
 use crate::disk::{self, blocking};
 use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready};
 use crate::plan::Size;
 use crate::protocol::{Reply, Request, RunId};
-use crate::registry::Spec;
+use crate::registry::{Contents, Spec};
 use crate::session::{Answer, Ask, Opening, Presence, Up};
 
 /// The pause before asking where a file is again.
@@ -61,6 +62,7 @@ struct Hosted {
     crew: Crew,
     spec: Arc<Spec>,
     processes: HashMap<NodeId, (Process, Sticky)>,
+    workplace: Option<Workplace>,
     output: Output,
     /// Whether the timer that releases held output is set.
     releasing_output: bool,
@@ -120,7 +122,9 @@ impl Runs {
         let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
-        state.hosted.insert(run, Hosted { crew, spec, processes, output, releasing_output: false, thinner });
+        state
+            .hosted
+            .insert(run, Hosted { crew, spec, processes, workplace: None, output, releasing_output: false, thinner });
     }
 
     pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
@@ -191,6 +195,24 @@ impl Runs {
         });
     }
 
+    /// Fails any run whose program fills the disk, which frees the room for the others.
+    pub async fn guard_disk(self: &Arc<Self>) -> ! {
+        loop {
+            sleep(room::GLANCE).await;
+            if !self.agent.disk().await.is_ok_and(room::is_full) {
+                continue;
+            }
+            let workplaces = Vec::from_iter(self.state.lock().hosted.values().filter_map(|it| it.workplace.clone()));
+            let machine = self.agent.config.name.clone();
+            let Some((run, error)) = blocking(move || room::culprit(&workplaces, &machine)).await else { continue };
+            let any_node = |hosted: &Hosted| hosted.processes.values().next().map(|(process, _)| process.instance);
+            let speaker = self.state.lock().hosted.get(&run).and_then(any_node);
+            if let Some(speaker) = speaker {
+                self.clone().note(run, Event::Report(speaker, Report::Failed { error, bad_input: false }));
+            }
+        }
+    }
+
     /// Kills all nodes, and waits for their deaths. Their folders stay.
     pub async fn dismiss_all(&self) {
         let dead: Vec<_> = self.state.lock().hosted.drain().map(|(_, hosted)| hosted.crew.dismiss()).collect();
@@ -208,13 +230,21 @@ impl Runs {
     async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
         let store = &self.agent.store;
         match ask {
-            Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held(blob)),
-            Ask::Adopt(run, node) => {
+            Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held),
+            Ask::Adopt(run, node, mut room) => {
                 // The held copy is what is checked, since the hash vouches for those bytes from here on.
                 let blob = store.adopt(host::node_dir(&self.dir(run), node).join(PART_FILE)).await?;
                 let held = store.path(blob);
-                blocking(move || ledgerline_results::check_part(&held)).await?;
-                Ok(Answer::Held(blob))
+                let mut contents = Contents::default();
+                let check = move || {
+                    let note = |name: String| {
+                        room = room.saturating_sub(name.len() + 1);
+                        contents.tiles += 1;
+                        contents.names.extend((room > 0).then_some(name));
+                    };
+                    ledgerline_results::check_part(&held, note).map(|()| contents)
+                };
+                Ok(Answer::Adopted(blob, blocking(check).await?))
             }
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
@@ -238,7 +268,14 @@ impl Runs {
             }
             blocking(move || {
                 create_durably(&dir).map_err(about(&dir))?;
-                let (exec, pins) = spec.package.lay_out(&dir.join("files"), &agent.store)?;
+                let files = dir.join("files");
+                // Inputs that don't fit must not keep the room that they did get.
+                let laid_out = spec.package.lay_out(&files, &agent.store);
+                let (exec, pins) = laid_out.inspect_err(|_| drop(std::fs::remove_dir_all(&files)))?;
+                let workplace = Workplace::new(run, files, Disk::of(&dir)?);
+                if let Some(runs) = runs.upgrade() {
+                    runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));
+                }
                 // An agent that offers other than its machine's cores shares them with something.
                 let has_machine = agent.config.size.cores == Size::of_this_machine().cores;
                 let cores = if has_machine { Cores::Spare } else { Cores::Shared };
@@ -272,6 +309,9 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
         }
         let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
         if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
+            if found.iter().any(|location| location.gone) {
+                return Err(Unready::Run("no machine has a copy of it any more: submit the run again".into()));
+            }
             sources = found.pop().map(|location| location.put_on).unwrap_or_default();
         }
     }

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use ledgerline_blobs::Disk;
 use ledgerline_wire::link::Service;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::runs::Runs;
-use super::{Agent, Memory, log};
+use super::{Agent, Memory, log, room};
 use crate::client::Search;
 use crate::disk::{self, blocking};
 use crate::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
@@ -108,8 +109,20 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
     };
     let list = async {
         loop {
-            sleep(INVENTORY).await;
+            sleep(HEARTBEAT).await;
+            let _ = timeout(INVENTORY, agent.store.missed()).await;
             let _ = up.send(Up::Files(agent.files().await));
+        }
+    };
+    let measure = async {
+        let mut told = None;
+        loop {
+            sleep(room::GLANCE).await;
+            let is_news = |disk: &Disk| told.is_none_or(|told: u64| told.abs_diff(disk.free) > told / 16);
+            if let Some(disk) = agent.disk().await.ok().filter(is_news) {
+                told = Some(disk.free);
+                let _ = up.send(Up::Room(disk));
+            }
         }
     };
     tokio::select! {
@@ -117,6 +130,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         broken = obey => broken,
         leader = watch => Ok(leader),
         never = list => never,
+        never = measure => never,
     }
 }
 

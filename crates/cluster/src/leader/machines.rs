@@ -249,6 +249,7 @@ impl Leader {
                 empty: machine.standing != Standing::Active && settled && live.is_empty(registry, &voters, id),
                 size: machine.profile.size,
                 used: live.used_of(id),
+                disk_free: live.files.disk(id).map(|disk| disk.free),
                 silence_seconds: live.members.get(&id).map_or(0.0, |it| it.limit(self.policy.silence).as_secs_f64()),
             };
             let mut machines: Vec<_> = registry.members().map(view).collect();

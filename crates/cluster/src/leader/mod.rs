@@ -1,10 +1,12 @@
 //! What an agent does while its member of the registry leads: it watches the machines, starts queued runs, drives
-//! their coordinators, keeps two copies of every file, and answers clients.
+//! their coordinators, keeps the copies of every file, and answers clients.
 //!
 //! All that a leader knows beyond the registry, it learns again from the agents' rolls. So on any doubt it simply
 //! ends its reign, and the next one, here or elsewhere, starts afresh.
 
+mod collection;
 mod files;
+mod losses;
 mod machines;
 mod names;
 mod reach;

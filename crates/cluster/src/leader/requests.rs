@@ -91,7 +91,7 @@ impl Leader {
                 let held = !put_on.is_empty();
                 let homes = live.homes(registry, blob, &[]).into_iter().map(|home| home.profile.address);
                 put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
-                Location { held, put_on }
+                Location { held, gone: live.out_of_reach(blob).is_some_and(|down| down.is_empty()), put_on }
             };
             Ok(Reply::Located(blobs.iter().map(locate).collect()))
         })
@@ -130,6 +130,9 @@ impl Leader {
     fn results(&self, id: RunId) -> Verdict {
         self.with_run(id, |live, registry, run| {
             let view = live.run_view(registry, id, run, true);
+            if view.results_lost {
+                return Ok(Reply::Run(view.into()));
+            }
             let complete = run.ending().filter(|ending| ending.outcome == Outcome::Complete);
             let ending = complete.ok_or_else(|| format!("run {id} has no results: it is {}", view.state()))?;
             let parts: Vec<_> = ending.parts.iter().map(|&part| (part, live.sources(part))).collect();
@@ -226,7 +229,7 @@ impl Live {
         if !whole {
             (view.nodes, view.missing_tiles) = Default::default();
         }
-        RunView {
+        let mut shown = RunView {
             id,
             name: run.name.clone(),
             owner: run.owner.clone(),
@@ -237,8 +240,15 @@ impl Live {
             ended: ending.map(|ending| ending.at),
             waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
             outcome: ending.map(|ending| ending.outcome.clone()),
+            results_lost: false,
+            inputs_lost: None,
             view,
+        };
+        self.show_losses(registry, run, &mut shown);
+        if !whole {
+            shown.view.missing_tiles.clear();
         }
+        shown
     }
 }
 

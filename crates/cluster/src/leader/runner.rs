@@ -4,19 +4,20 @@ use std::collections::{HashMap, HashSet};
 use std::mem::replace;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, sleep};
+use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::files::{AT_ONCE, COPIES, Pinned, Uncopied};
+use super::collection::{Collected, Collection};
+use super::files::Pinned;
 use super::sessions::Session;
 use super::{Leader, TICK, schedule};
 use crate::agent::hold_among;
@@ -24,13 +25,11 @@ use crate::drive::{self, Once, Step};
 use crate::host::{self, Command};
 use crate::protocol::{Line, RunId};
 use crate::queue::{Allotment, Demand};
-use crate::registry::{Edit, Ending, Log, Registry, Spec, machine_id};
-use crate::session::{Answer, Ask, Down, Opening, Presence};
+use crate::registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
+use crate::session::{Down, Opening, Presence};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
-/// The pause before trying again to give a part of the results its copies.
-const RECOLLECT: Duration = Duration::from_millis(500);
 /// Tiles of up to one in this many parts of a node's memory fit in what an agent does not offer to runs.
 const SLIGHT_MEMORY: u64 = 16;
 
@@ -94,6 +93,7 @@ pub fn launch(
     let mut runner = Runner {
         leader: leader.clone(),
         id,
+        collection: Arc::new(Collection::new(leader.clone(), id, run)),
         spec,
         coordinator,
         allotment: allotment.clone(),
@@ -118,8 +118,6 @@ pub fn launch(
     Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, made_way: false, inputs }
 }
 
-type Collected = Result<Vec<Pinned>, (Instance, String)>;
-
 struct Runner {
     leader: Arc<Leader>,
     id: RunId,
@@ -137,7 +135,8 @@ struct Runner {
     persisting: Option<BoxFuture<'static, ()>>,
     collecting: Option<AbortOnDropHandle<Collected>>,
     logging: Option<BoxFuture<'static, ()>>,
-    parts: Vec<Pinned>,
+    collection: Arc<Collection>,
+    parts: Vec<(Pinned, Contents)>,
     /// The lines that have yet to be committed.
     log: Log,
     once: Once,
@@ -265,7 +264,7 @@ impl Runner {
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
-                    let collect = collect(self.leader.clone(), self.id, parts, self.spec.plan.stall_timeout);
+                    let collect = self.collection.clone().collect(parts);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
                 Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
@@ -340,41 +339,19 @@ impl Runner {
         OptionFuture::from(self.logging.take()).await;
         // After a crash, the view may be what crashed.
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
-        let parts = self.parts.iter().map(|part| part.blob).collect();
+        let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
+        let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };
         let log = std::mem::take(&mut self.log);
-        self.leader.commit(Edit::End(self.id, Ending::new(outcome, view, parts).into(), log)).await;
+        self.leader.commit(Edit::End(self.id, ending.into(), log)).await;
+        drop(pinned);
+        if let Some(collecting) = self.collecting.take() {
+            collecting.abort();
+            let _ = collecting.await;
+        }
+        self.collection.delete_leftovers();
         self.leader.live.lock().files.touch();
         self.leader.retire(self.id);
     }
-}
-
-/// Gives every node's part of the results two copies. It waits out a lost machine, whose nodes the coordinator
-/// restarts before it asks for a new collection. A part that other machines fail to copy for `patience` is made again,
-/// in the end elsewhere.
-async fn collect(leader: Arc<Leader>, run: RunId, parts: Vec<(MachineId, Instance)>, patience: Duration) -> Collected {
-    let leader = &leader;
-    let collect_one = |(machine, instance): (MachineId, Instance)| async move {
-        let mut failing_since = None;
-        loop {
-            let session = leader.live.lock().session(machine).cloned();
-            let answer = OptionFuture::from(session.as_ref().map(|it| it.ask(Ask::Adopt(run, instance.node)))).await;
-            if let Some(Answer::Held(blob)) = answer.flatten().transpose().map_err(|error| (instance, error))? {
-                leader.live.lock().files.set(machine, blob, true);
-                let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
-                match leader.replicate(blob, &[]).await {
-                    Ok(pinned) => return Ok(pinned),
-                    Err(Uncopied::Short(why)) if has_company => {
-                        if failing_since.get_or_insert_with(Instant::now).elapsed() > patience {
-                            return Err((instance, format!("no other machine can copy its results. {why}")));
-                        }
-                    }
-                    Err(_) => failing_since = None,
-                }
-            }
-            sleep(RECOLLECT).await;
-        }
-    };
-    futures_util::stream::iter(parts).map(collect_one).buffered(AT_ONCE).try_collect().await
 }
 
 fn text_of(line: &[u8]) -> String {

@@ -123,6 +123,7 @@ impl Leader {
                             run.tell(Input::Events(session.id, events));
                         }
                     }
+                    Up::Room(disk) => live.files.measured(session.id, disk),
                     Up::Fetched(blob) => live.files.set(session.id, blob, true),
                     Up::Files(files) => live.files.listed(session.id, files),
                     Up::Answer(number, answer) => {

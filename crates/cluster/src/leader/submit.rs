@@ -20,7 +20,7 @@ const TEXT_BYTES: usize = 200;
 const QUEUED: usize = 10_000;
 
 impl Leader {
-    /// Confirms a submission once its files are on two machines and a majority of the registry has it.
+    /// Confirms a submission once its files have their copies and a majority of the registry has it.
     pub(super) async fn submit(self: &Arc<Self>, owner: &str, submission: Submission) -> Result<Reply, String> {
         check(&submission)?;
         let (token, fingerprint) = (submission.token.clone(), fingerprint(&submission));
@@ -42,9 +42,19 @@ impl Leader {
         let is_member = |address: &_| self.live.lock().sessions().any(|session| session.profile.address == *address);
         let hints: Vec<_> = submission.sources.iter().copied().filter(is_member).collect();
         let run = self.group.peek(|registry| admit(registry, owner, submission))?;
+        let misfit = |room| {
+            let mut files = run.spec.package.files.iter().filter(|file| !file.shared);
+            let file = self.with(|live, registry| files.find(|file| live.lacks_room(registry, file.blob, room)))?;
+            Some(format!("{} ({})", file.path.display(), ByteSize(file.blob.bytes)))
+        };
+        if let Some(file) = misfit(|disk| disk.total) {
+            return Err(format!("no two machines have a disk that could hold {file}: give it with --shared"));
+        } else if let Some(file) = misfit(|disk| disk.free) {
+            return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
+        }
         let copy = |blob: Blob| {
-            let hints = &hints;
-            async move { (blob, self.replicate(blob, hints).await) }
+            let (hints, copies) = (&hints, run.copies());
+            async move { (blob, self.replicate(blob, copies, hints).await) }
         };
         let copies: Vec<_> =
             futures_util::stream::iter(run.needs()).map(copy).buffer_unordered(AT_ONCE).collect().await;
@@ -53,7 +63,7 @@ impl Leader {
             match copied {
                 Ok(_) => {}
                 Err(Uncopied::Lacking) => lacking.push(*blob),
-                Err(Uncopied::Short(why)) => return Ok(Reply::Later(format!("a file has no second copy: {why}"))),
+                Err(Uncopied::Short(why)) => return Ok(Reply::Later(format!("a file is short of a copy: {why}"))),
             }
         }
         if !lacking.is_empty() {

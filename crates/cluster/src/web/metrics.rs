@@ -12,14 +12,15 @@ use crate::protocol::{ClusterView, MachineView, RunView};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-const STATES: [&str; 8] = ["queued", "starting", "running", "recovering", "stalled", "complete", "failed", "cancelled"];
+const STATES: [&str; 9] =
+    ["queued", "starting", "running", "recovering", "stalled", "complete", "failed", "cancelled", "lost"];
 
 type Labels = Vec<(&'static str, String)>;
 /// A name, its meaning, and its value if it has one. A name that ends in `_total` is a counter's.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 const OF_THE_CLUSTER: &[Metric<ClusterView>] = &[
-    ("files_short_of_copies", "Programs, inputs and results with fewer than two copies", |cluster| {
+    ("files_short_of_copies", "Programs, inputs and results that are short of a copy", |cluster| {
         Some(cluster.short_of_copies as f64)
     }),
     ("registry_leaders_total", "Leaders that the registry has had", |cluster| Some(cluster.reign as f64)),
@@ -34,6 +35,7 @@ const OF_A_MACHINE: &[Metric<MachineView>] = &[
     ("machine_cores", "Cores that it offers", |machine| Some(machine.size.cores.into())),
     ("machine_used_cores", "Cores that runs have taken", |machine| Some(machine.used.cores.into())),
     ("machine_memory_bytes", "Memory that it offers", |machine| Some(machine.size.memory as f64)),
+    ("machine_disk_free_bytes", "Free room on its disk", |machine| machine.disk_free.map(|free| free as f64)),
     ("machine_used_memory_bytes", "Memory that runs have taken", |machine| Some(machine.used.memory as f64)),
 ];
 

@@ -40,7 +40,7 @@ function showRuns({ runs, older_runs, now }, chosen) {
     run.owner,
     badge(run.state),
     number(run.node_count),
-    run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
+    run.inputs_lost ?? run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
     duration((run.ended ?? now) - (run.started ?? run.submitted)),
     timeLeft(run),
   ];
@@ -60,7 +60,7 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
     `${number(up.length)} of ${count(machines.length, "machine")} up`,
     `${cores("used")} of ${cores("size")} cores taken`,
     `${count(queued, "run")} queued`,
-    short_of_copies && `${count(short_of_copies, "file")} short of a second copy`,
+    short_of_copies && `${count(short_of_copies, "file")} short of a copy`,
   ];
   fill("summary", facts.filter(Boolean).join(" · "));
   const row = (machine) => [
@@ -70,9 +70,10 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
     machine.leader ? "leader" : machine.voter && "voter",
     `${machine.used.cores} of ${machine.size.cores}`,
     `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,
+    machine.disk_free !== null && bytes(machine.disk_free),
   ];
   const downFirst = [...machines.filter((machine) => !machine.up), ...up];
-  fill("machines", table(["machine", "address", "state", "registry", "cores", "memory"], downFirst.map(row)));
+  fill("machines", table(["machine", "address", "state", "registry", "cores", "memory", "free disk"], downFirst.map(row)));
 }
 
 function showStanding(run) {

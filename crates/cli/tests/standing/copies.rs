@@ -1,0 +1,112 @@
+//! How many machines hold a run's inputs and results, and what is said when none does.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use ledgerline_blobs::Blob;
+
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, is_alive, wait_for};
+
+/// The machines that are alive and hold `file`.
+fn holders(cluster: &StandIn, file: &str) -> Vec<usize> {
+    let holds = |&machine: &usize| cluster.machines[machine].dir.join("files/v1").join(file).exists();
+    (0..cluster.machines.len()).filter(|&machine| is_alive(cluster.machines[machine].pid)).filter(holds).collect()
+}
+
+/// The parts of results that any machine holds, by name.
+fn parts(cluster: &StandIn) -> BTreeSet<String> {
+    let files = cluster.machines.iter().flat_map(|it| fs::read_dir(it.dir.join("files/v1"))).flatten().flatten();
+    let is_part = |file: &fs::DirEntry| fs::read(file.path()).is_ok_and(|bytes| bytes.starts_with(b"LLPART"));
+    files.filter(is_part).map(|file| file.file_name().into_string().unwrap()).collect()
+}
+
+fn name_of(file: &Path) -> String {
+    Blob::of_file(file).unwrap().to_string()
+}
+
+/// Kills machines and takes their files, but leaves them the registry.
+fn destroy(cluster: &StandIn, machines: &[usize]) {
+    cluster.kill(machines);
+    machines.iter().for_each(|&machine| fs::remove_dir_all(cluster.machines[machine].dir.join("files")).unwrap());
+}
+
+#[test]
+fn three_copies_of_inputs_and_results_outlast_any_two_machines_and_are_made_again() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 50));
+    let cluster = StandIn::up(&scene, "--machines 5");
+    scene.model("done", &list, u64::MAX, "");
+    scene.model("held", &list, 0, "");
+    cluster.ask("ana", "submit --nodes 4 --copies 3 --wait ./done").says(0, &[]);
+    let parts = parts(&cluster);
+    assert!(parts.len() == 4 && parts.iter().all(|part| holders(&cluster, part).len() == 3));
+
+    // The second run has all the cores, so the third stays in the queue.
+    cluster.json("ana", "submit --nodes 10 ./held");
+    fs::write(scene.path("rain.csv"), "rain").unwrap();
+    cluster.json("ana", "submit --nodes 4 --copies 3 --input rain.csv ./done");
+    let input = name_of(&scene.path("rain.csv"));
+    let three = holders(&cluster, &input);
+    assert_eq!(three.len(), 3);
+
+    destroy(&cluster, &three[..2]);
+    cluster.ask("ana", "fetch 1 --out out").right(&list);
+    let has_three = |file: &String| holders(&cluster, file).len() == 3;
+    wait_for("three copies again", || parts.iter().chain([&input]).all(has_three).then_some(()));
+    cluster.ask("ana", "cancel 2").says(0, &[]);
+    cluster.ask("ana", "wait 3 --out out").right(&list);
+    assert!((1..=3).all(|run| cluster.json("ana", &format!("ps {run} --json"))["short_of_copies"] == 0));
+}
+
+#[test]
+fn results_that_no_machine_has_are_lost_by_name_until_one_returns() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
+    let mut cluster = StandIn::up(&scene, "--machines 5");
+    scene.model("model", &list, u64::MAX, "");
+    cluster.ask("ana", "submit --nodes 1 --wait ./model").says(0, &[]);
+    let both = holders(&cluster, parts(&cluster).first().unwrap());
+    let names = both.iter().map(|&machine| cluster.machines[machine].name.clone()).collect::<Vec<_>>().join(", ");
+    let says = |cluster: &StandIn, words: &str| {
+        let is_told =
+            |run: &serde_json::Value| run["state"] == "lost" && run["error"].as_str().unwrap().contains(words);
+        let run = wait_for("the loss to show", || Some(cluster.json("ana", "ps 1 --json")).filter(is_told));
+        assert_eq!(run["missing_tiles"], serde_json::json!(["t0", "t1", "t2", "t3"]));
+        cluster.ask("ana", "ps").says(0, &["lost", "node 0", "\"t3\"", words]);
+        for command in ["wait 1", "fetch 1 --out out"] {
+            assert!(cluster.ask("ana", command).says(3, &["node 0", "\"t3\"", words]).tiles.is_none());
+        }
+    };
+    cluster.kill(&both);
+    says(&cluster, &format!("Bring back {names}"));
+
+    cluster.restart(both[0]);
+    wait_for("the results to return", || (cluster.json("ana", "ps 1 --json")["state"] == "complete").then_some(()));
+    wait_for("a second copy", || (cluster.json("ana", "ps 1 --json")["short_of_copies"] == 0).then_some(()));
+    cluster.restart(both[1]);
+    wait_for("all machines", || (cluster.count_machines("up") == 5).then_some(()));
+    // The copies vanish under agents that are alive, so that only asking for them shows it.
+    let part = parts(&cluster).pop_first().unwrap();
+    for machine in holders(&cluster, &part) {
+        fs::remove_file(cluster.machines[machine].dir.join("files/v1").join(&part)).unwrap();
+    }
+    cluster.ask("ana", "fetch 1 --out out").says(3, &["no machine has a copy"]);
+    says(&cluster, "no machine has a copy");
+    cluster.ask("ana", "rm 1").says(0, &[]);
+}
+
+#[test]
+fn a_queued_run_whose_input_is_gone_says_so_and_fails_by_its_name() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 50));
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    scene.model("held", &list, 0, "");
+    cluster.json("ana", "submit --nodes 6 ./held");
+    fs::write(scene.path("rain.csv"), "rain").unwrap();
+    cluster.json("ana", "submit --nodes 2 --stall-timeout 100000 --input rain.csv ./held");
+    let both = holders(&cluster, &name_of(&scene.path("rain.csv")));
+    destroy(&cluster, &both);
+    both.iter().for_each(|&machine| cluster.restart(machine));
+    wait_for("the loss to show", || cluster.ask("ana", "ps").output.contains("rain.csv are lost").then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "wait 2").says(1, &["rain.csv", "no machine has a copy"]);
+}

@@ -1,0 +1,117 @@
+//! Machines with small disks, and runs or strangers that fill them.
+
+use std::fs::{self, File};
+use std::io;
+
+use crate::stand_in::StandIn;
+use crate::support::{List, MIB, Scene, SmallDisks, Task, size_of_tree, wait_for};
+
+const DISK: u64 = 64 * MIB;
+
+fn small_cluster(scene: &Scene) -> Option<(StandIn<'_>, SmallDisks<'_>)> {
+    let disks = SmallDisks::new(scene, &["cluster/m0", "cluster/m1", "cluster/m2"], DISK)?;
+    Some((StandIn::up_within(scene, &disks.enter(), "--machines 3 --cores 4"), disks))
+}
+
+/// Fills a machine's disk to the last byte, as another user of it might.
+fn fill(disks: &SmallDisks, machine: usize) {
+    let path = disks.path(&format!("cluster/m{machine}/stranger"));
+    let mut file = File::options().create(true).append(true).open(path).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(1), &mut file).unwrap_err().kind(), io::ErrorKind::StorageFull);
+}
+
+/// Tiles of `mib` MiB in all, which three nodes keep rewriting, each in turn.
+fn large(mib: u64, rounds: usize) -> List {
+    let mut list = List::default();
+    let tiles = Vec::from_iter((0..mib).map(|group| list.tile(MIB, group)));
+    for &tile in (0..rounds).flat_map(|_| &tiles) {
+        list.task(Task::update(tile, &[(tile + tiles.len() - 3) % tiles.len()]));
+    }
+    list
+}
+
+/// Submits a run that does not fit beside a small one. The large one must fail with `words`, and the small one not.
+fn only_the_large_run_fails(prepare: impl FnOnce(&Scene), options: &str, words: &[&str]) {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    scene.model("small", &list, 100, "");
+    prepare(&scene);
+    let patience = "--nodes 3 --save-every 0.2 --stall-timeout 5";
+    cluster.json("ana", &format!("submit {patience} ./small"));
+    cluster.json("ben", &format!("submit {patience} {options} ./large").replace("  ", " "));
+    cluster.ask("ben", "wait 2").says(1, words);
+
+    let saves = || cluster.json("ana", "ps 1 --json")["saves"].as_u64().unwrap();
+    let before = saves();
+    wait_for("the small run to save again", || (saves() > before + 1).then_some(()));
+    fs::remove_dir(scene.path("small.d/brake")).unwrap();
+    cluster.ask("ana", "wait 1 --out out").right(&list);
+    cluster.ask("ben", "rm 2").says(0, &[]);
+    let taken = |machine| ["runs", "files"].map(|it| size_of_tree(&disks.path(&format!("cluster/m{machine}/{it}"))));
+    wait_for("its room to be free", || (0..3).flat_map(taken).all(|bytes| bytes < MIB).then_some(()));
+}
+
+#[test]
+fn saves_that_do_not_fit_fail_only_their_run() {
+    only_the_large_run_fails(|scene| scene.model("large", &large(120, 50), 120, ""), "", &["No space left"]);
+}
+
+#[test]
+fn spills_that_do_not_fit_fail_only_their_run() {
+    let prepare = |scene: &Scene| scene.model("large", &large(300, 2), u64::MAX, "");
+    only_the_large_run_fails(prepare, "--memory 8MiB", &["No space left"]);
+}
+
+#[test]
+fn results_that_do_not_fit_fail_only_their_run() {
+    let prepare = |scene: &Scene| scene.model("large", &large(240, 1), u64::MAX, "");
+    only_the_large_run_fails(prepare, "--dump", &["No space left"]);
+}
+
+#[test]
+fn results_whose_copies_do_not_fit_fail_only_their_run() {
+    let prepare = |scene: &Scene| scene.model("large", &large(120, 1), u64::MAX, "");
+    only_the_large_run_fails(prepare, "--dump", &["results"]);
+}
+
+#[test]
+fn an_input_that_fits_only_once_fails_only_its_run() {
+    let prepare = |scene: &Scene| {
+        scene.model("large", &large(3, 1), u64::MAX, "");
+        fs::write(scene.path("terrain"), vec![1; 36 * MIB as usize]).unwrap();
+    };
+    only_the_large_run_fails(prepare, "--input terrain", &["terrain", "No space left"]);
+}
+
+#[test]
+fn an_input_that_is_larger_than_the_disks_is_refused() {
+    let scene = Scene::new();
+    let Some((cluster, _disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    scene.model("model", &large(3, 1), u64::MAX, "");
+    File::create(scene.path("terrain")).unwrap().set_len(2 * DISK).unwrap();
+    let is_known = |machine: &serde_json::Value| machine["disk_free"].is_u64();
+    let machines = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().clone();
+    wait_for("the disks' sizes", || machines().iter().all(is_known).then_some(()));
+    cluster.ask("ana", "submit --input terrain ./model").says(2, &["terrain", "--shared"]);
+}
+
+#[test]
+fn one_full_disk_fails_no_run() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 200));
+    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    scene.model("model", &list, u64::MAX, "yes | head -c 100000\nyes | head -c 100000 >&2");
+    fill(&disks, 1);
+    cluster.ask("ana", "submit --nodes 3 --out out ./model").right(&list);
+}
+
+#[test]
+fn on_one_machine_prints_need_no_room_and_saves_that_do_not_fit_leave_a_report() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 20));
+    let Some(disks) = SmallDisks::new(&scene, &["small"], DISK) else { return eprintln!("skipped: no small disks") };
+    let run = |line: &str| disks.ledgerline(&format!("run --nodes 3 --out small/out --state small/{line}"));
+    scene.model("noisy", &list, u64::MAX, "yes | head -c 100000000 >&2");
+    run("noisy ./noisy").says(0, &["0 recoveries"]);
+    scene.model("large", &large(60, 50), 60, "");
+    run("large --save-every 0.2 --stall-timeout 5 ./large").says(1, &["No space left"]);
+    assert!(fs::read_to_string(disks.path("small/out/report.json")).unwrap().contains("No space left"));
+}
