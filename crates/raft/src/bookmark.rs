@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 
 use twox_hash::XxHash3_64;
 
-/// The hash of a file up to the end of one record.
+/// The hash of a file up to the end of one frame.
 pub(crate) type Mark = u64;
 
-/// The mark after one more record.
+/// The mark after one more frame.
 pub(crate) fn advance(mark: Mark, body: &[u8]) -> Mark {
     XxHash3_64::oneshot_with_seed(mark, body)
 }

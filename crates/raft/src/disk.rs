@@ -1,12 +1,12 @@
-//! A member's durable state: its vote, log and snapshot. All of it is in memory, and each change goes to one file.
+//! A member's durable state: its identity and its log. All of it is in memory, and each change goes to one file.
 
-use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
+use ledgerline_files::about;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -14,112 +14,87 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::bookmark::Bookmark;
-use crate::encoding::upgrade;
-use crate::records::{self, Job, Placement, Writer};
-use crate::survey::{Standing, Trust};
-use crate::{Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
+use crate::file::{self, Job, Loaded, Writer};
+use crate::log::{Change, Log};
+use crate::{Entry, LogId, Machine, Membership, RaftId, Snapshot, Types, Vote};
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Change {
-    Vote(Vote),
-    Append(Vec<Entry>),
-    TruncateAfter(Option<LogId>),
-    Purge(LogId),
-    Snapshot(SnapshotMeta, SnapshotBytes),
-    /// Records that the member has caught up.
-    Trust,
+/// What is known about whether a disk has forgotten anything that its Raft id has promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trust {
+    /// It is damaged, a copy, or behind its bookmark.
+    #[default]
+    Unsound,
+    /// It looks sound, as an old image would too. Its machine has rebooted, so there is no bookmark.
+    InDoubt,
+    /// It would be in doubt, but the admin says that it is no image.
+    Vouched,
+    /// It has reached its bookmark, has recovered since it was opened, or has a new Raft id.
+    Proven,
 }
 
-impl Change {
-    fn replaces_file(&self) -> bool {
-        match self {
-            // The first record always has the newest membership. Otherwise a file cut short by damage could make its
-            // member believe in an earlier one, such as the founder's, in which it needs nobody's vote.
-            Self::Append(entries) => entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_))),
-            Self::Vote(_) | Self::TruncateAfter(_) => false,
-            Self::Purge(_) | Self::Snapshot(..) | Self::Trust => true,
-        }
-    }
+/// What a member tells others of its disk.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub machine: u64,
+    pub id: RaftId,
+    pub former_id: Option<RaftId>,
+    pub trust: Trust,
+    pub group: Option<u64>,
+    pub vote: Option<Vote>,
+    pub end: Option<LogId>,
+    pub membership: Option<Membership>,
+    pub bytes: u64,
 }
 
-/// The file holds one of these, and then the changes made since.
-#[derive(Default, Serialize, Deserialize)]
+pub(crate) fn random_id() -> io::Result<RaftId> {
+    getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
+}
+
+/// The file holds `machine`, the ids and `log`, and then the changes made since.
 struct State {
-    /// A random number from the group's founding. Two groups' logs have the same ids, so they must never meet.
-    group: Option<u64>,
-    vote: Option<Vote>,
-    purged: Option<LogId>,
-    entries: BTreeMap<u64, Entry>,
-    snapshot: Option<(SnapshotMeta, SnapshotBytes)>,
-    #[serde(skip)]
+    machine: u64,
+    id: RaftId,
+    /// The id that this disk gave up when it recovered, if it did.
+    former_id: Option<RaftId>,
+    log: Log,
     trust: Trust,
     /// Whether this process has written the file, so that it may append to it.
-    #[serde(skip)]
     written: bool,
 }
 
 impl State {
-    fn parse(bytes: &[u8]) -> postcard::Result<Self> {
-        if bytes.is_empty() {
-            return Ok(Self::default());
-        }
-        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        while !rest.is_empty() {
-            let (change, after) = postcard::take_from_bytes(rest)?;
-            state.apply(change);
-            rest = after;
-        }
-        Ok(state)
+    fn read<M: Machine>(loaded: &Loaded, machine: u64) -> io::Result<Self> {
+        let (owner, id, former_id, log) = if loaded.bytes.is_empty() {
+            (machine, 0, None, Log::default())
+        } else if loaded.format < file::FORMAT {
+            (machine, machine, None, Log::parse_old::<M>(&loaded.bytes)?)
+        } else {
+            let ((owner, id, former_id), rest) = postcard::take_from_bytes(&loaded.bytes).map_err(io::Error::other)?;
+            (owner, id, former_id, Log::parse(rest)?)
+        };
+        // With no membership, the founding or joining was cut short.
+        let (id, log, trust) = match log.membership() {
+            None => (random_id()?, Log::default(), Trust::Proven),
+            // The disk has been cloned, or its machine renamed.
+            Some(_) if owner != machine => (random_id()?, log, Trust::Proven),
+            Some(_) => (id, log, loaded.trust),
+        };
+        Ok(Self { machine, id, former_id, log, trust, written: false })
     }
+}
 
-    fn upgrade<M: Machine>(&mut self) -> io::Result<()> {
-        for entry in self.entries.values_mut() {
-            if let EntryPayload::Normal(command) = &mut entry.payload {
-                command.0 = upgrade::<M::OldCommand, M::Command>(&command.0)?;
-            }
-        }
-        if let Some((_, bytes)) = &mut self.snapshot {
-            *bytes = upgrade::<M::OldState, M>(bytes)?.into();
-        }
-        Ok(())
-    }
-
-    fn apply(&mut self, change: Change) {
-        match change {
-            Change::Vote(vote) => self.vote = Some(vote),
-            Change::Append(entries) => {
-                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
-            }
-            Change::TruncateAfter(last) => drop(self.entries.split_off(&last.map_or(0, |id| id.index + 1))),
-            Change::Purge(last) => {
-                self.entries = self.entries.split_off(&(last.index + 1));
-                self.purged = self.purged.max(Some(last));
-            }
-            Change::Snapshot(meta, bytes) => {
-                // A snapshot built here can finish after a newer one has arrived from the leader.
-                if self.snapshot.as_ref().is_none_or(|(held, _)| held.last_log_id <= meta.last_log_id) {
-                    self.snapshot = Some((meta, bytes));
-                }
-            }
-            Change::Trust => self.trust = Trust::Proven,
-        }
-    }
-
-    fn last_log_id(&self) -> Option<LogId> {
-        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
-    }
-
-    fn membership(&self) -> Option<Membership> {
-        let logged = self.entries.values().rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some(Membership::new(Some(entry.log_id), membership.clone())),
-            _ => None,
-        });
-        let snapshotted = self.snapshot.as_ref().map(|(meta, _)| meta.last_membership.clone());
-        logged.into_iter().chain(snapshotted).max_by_key(|membership| *membership.log_id())
+fn replaces_file(change: &Change) -> bool {
+    match change {
+        // The first frame always has the newest membership, so a file cut short by damage still says whom to ask.
+        Change::Append(entries) => entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_))),
+        Change::Vote(_) | Change::TruncateAfter(_) => false,
+        Change::Purge(_) | Change::Snapshot(..) => true,
     }
 }
 
 /// A handle to the state. It meets openraft's storage contract: writes are in order, and readable at once.
+///
+/// Nothing is written until the disk is proven.
 #[derive(Clone)]
 pub(crate) struct Disk {
     state: Arc<Mutex<State>>,
@@ -128,40 +103,53 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// Reads the file in `dir`. With `vouched`, one that shows no sign of being old is taken not to be.
-    pub fn open<M: Machine>(dir: &Path, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
-        let load = || {
-            let loaded = records::load(dir, &bookmark)?;
-            let mut state = State::parse(&loaded.bytes).map_err(io::Error::other)?;
-            if loaded.format < records::FORMAT {
-                state.upgrade::<M>()?;
-            }
-            state.trust = if vouched && loaded.trust == Trust::Plausible { Trust::Proven } else { loaded.trust };
-            // With no entry the founding or joining was cut short. Any vote is recovered by the survey.
-            io::Result::Ok((if state.membership().is_some() { state } else { State::default() }, loaded.mark))
-        };
-        let (state, mark) =
-            load().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
-        let writer = records::spawn_writer(Writer::new(dir.to_owned(), mark, bookmark))?;
+    pub fn open<M: Machine>(dir: &Path, machine: u64, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
+        let loaded = file::load(dir, &bookmark).map_err(about(dir))?;
+        let mut state = State::read::<M>(&loaded, machine).map_err(about(dir))?;
+        if vouched && state.trust == Trust::InDoubt {
+            state.trust = Trust::Vouched;
+        }
+        // Until the first write is in place, the bookmark admits the old file too, but only if that was proven.
+        let mark = (loaded.trust == Trust::Proven).then_some(loaded.mark);
+        let writer = file::spawn_writer(Writer::new(dir.to_owned(), mark, bookmark))?;
         Ok(Self { state: Arc::new(Mutex::new(state)), writer })
     }
 
-    pub fn standing(&self, id: u64) -> Standing {
-        let state = self.state.lock();
-        let last = state.last_log_id().max(state.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id));
-        Standing { id, group: state.group, vote: state.vote, last, membership: state.membership(), trust: state.trust }
+    pub fn summary(&self) -> Summary {
+        let State { machine, id, former_id, trust, ref log, .. } = *self.state.lock();
+        let Log { group, vote, .. } = *log;
+        Summary {
+            machine,
+            id,
+            former_id,
+            trust,
+            group,
+            vote,
+            end: log.end(),
+            membership: log.membership(),
+            bytes: log.bytes(),
+        }
+    }
+
+    pub fn id(&self) -> RaftId {
+        self.state.lock().id
+    }
+
+    pub fn log(&self) -> Log {
+        self.state.lock().log.clone()
     }
 
     /// Joins `group` unless the disk already belongs to one, and says whether it now belongs to `group`.
     pub fn join(&self, group: u64) -> bool {
-        *self.state.lock().group.get_or_insert(group) == group
+        *self.state.lock().log.group.get_or_insert(group) == group
     }
 
     pub fn group(&self) -> Option<u64> {
-        self.state.lock().group
+        self.state.lock().log.group
     }
 
     pub fn snapshot(&self) -> Option<Snapshot> {
-        self.state.lock().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot })
+        self.state.lock().log.snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot })
     }
 
     /// Makes a change, and waits until it is durable.
@@ -171,18 +159,27 @@ impl Disk {
         durable.await.map_err(io::Error::other)?
     }
 
+    /// Replaces all that the disk holds, in one step, with what is known to lack nothing that `id` has promised.
+    pub async fn restore(&self, id: RaftId, log: Log) -> io::Result<()> {
+        {
+            let mut state = self.state.lock();
+            let former_id = if id == state.id { state.former_id } else { Some(state.id) };
+            *state = State { machine: state.machine, id, former_id, log, trust: Trust::Proven, written: false };
+        }
+        self.rewrite().await
+    }
+
     /// Makes durable what was read at the start. The last process may have died before its sync, or seen it fail,
     /// and openraft acknowledges the entries that it finds without writing them again.
     pub async fn rewrite(&self) -> io::Result<()> {
-        let is_empty = self.state.lock().membership().is_none();
+        let is_empty = self.state.lock().log.membership().is_none();
         if is_empty { Ok(()) } else { self.commit(Change::Append(Vec::new())).await }
     }
 
     /// Waits for the writes that have been started, whether or not they succeed.
     pub async fn settle(&self) {
         let (sender, settled) = oneshot::channel();
-        let job =
-            Job { bytes: Vec::new(), placement: Placement::Append, done: Box::new(|result| drop(sender.send(result))) };
+        let job = Job { bytes: Vec::new(), replaces: false, done: Box::new(|result| drop(sender.send(result))) };
         if self.writer.send(job).is_ok() {
             drop(settled.await);
         }
@@ -191,15 +188,12 @@ impl Disk {
     fn start(&self, change: Change, done: Box<dyn FnOnce(io::Result<()>) + Send>) -> io::Result<()> {
         // The lock is held until the job is queued, so that the file has the changes in memory's order.
         let mut state = self.state.lock();
-        let replace = !state.written || change.replaces_file();
-        let appended = (!replace).then(|| postcard::to_stdvec(&change));
-        state.apply(change);
-        state.written = true;
-        let (bytes, placement) = match appended {
-            Some(bytes) => (bytes, Placement::Append),
-            None => (postcard::to_stdvec(&*state), Placement::Replace(state.trust)),
-        };
-        let job = Job { bytes: bytes.map_err(io::Error::other)?, placement, done };
+        let replaces = !std::mem::replace(&mut state.written, true) || replaces_file(&change);
+        let appended = (!replaces).then(|| postcard::to_stdvec(&change));
+        state.log.apply(change);
+        let bytes =
+            appended.unwrap_or_else(|| postcard::to_stdvec(&(state.machine, state.id, state.former_id, &state.log)));
+        let job = Job { bytes: bytes.map_err(io::Error::other)?, replaces, done };
         self.writer.send(job).map_err(|_| io::Error::other("the thread that writes the registry's file has died"))
     }
 }
@@ -211,12 +205,12 @@ impl RaftLogReader<Types> for Disk {
     ) -> io::Result<Vec<Entry>> {
         // `BTreeMap::range` panics on a backward range, so only the start is given to it.
         let state = self.state.lock();
-        let from_start = state.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        let from_start = state.log.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
         Ok(from_start.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.state.lock().vote)
+        Ok(self.state.lock().log.vote)
     }
 }
 
@@ -225,7 +219,7 @@ impl RaftLogStorage<Types> for Disk {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let state = self.state.lock();
-        Ok(LogState { last_purged_log_id: state.purged, last_log_id: state.last_log_id() })
+        Ok(LogState { last_purged_log_id: state.log.purged, last_log_id: state.log.last_entry() })
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -1,17 +1,19 @@
 //! A small state machine, replicated among agents by openraft. It knows nothing of what the state means.
 //!
-//! Raft assumes that a disk never forgets. Real ones get wiped, damaged and restored from backups, so a member that
-//! starts asks the others what it may have forgotten before it takes part. `survey.rs` has the rule.
+//! Raft assumes that a disk never forgets. Real ones get wiped, damaged and restored from backups. So a Raft id belongs
+//! to a disk, not to a machine, and a disk that may be old is brought up to date before it takes part: see `recovery.rs`.
 
 mod bookmark;
 mod disk;
 mod encoding;
+mod file;
 mod group;
+mod log;
 mod machine;
 mod member;
 mod network;
-mod records;
-mod survey;
+mod recovery;
+mod voters;
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -41,7 +43,7 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
 /// One agent in a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
-    /// Its name, which should stay the same when its disk is wiped.
+    /// Its machine's id, which stays the same when its disk is wiped.
     pub id: u64,
     /// Its agent's port.
     pub address: SocketAddr,
@@ -58,11 +60,11 @@ pub struct Config {
     pub dir: PathBuf,
     /// A folder in memory, which outlives a process but not a reboot, and is never restored with `dir`.
     pub bookmarks: PathBuf,
-    /// Whether someone has made sure that `dir` was not restored from an image.
+    /// Whether someone has made sure that `dir` was not restored from an image, and that what is missing is gone for good.
     pub trust_disk: bool,
     /// A dialer with a machine's credentials.
     pub dialer: Dialer,
-    /// Other agents, which may know the group better than this disk does.
+    /// Other agents, which may know the group better than this disk does. If no voter can vouch for it, all must answer.
     pub seeds: Vec<SocketAddr>,
 }
 
@@ -77,7 +79,9 @@ pub struct Status {
     pub leading: bool,
     /// The voters. During a change, the old and the new.
     pub voters: Vec<Member>,
-    /// Whether this member has made up for anything that its disk forgot, and so may vote freely and lead.
+    /// On the leader, the voters that took no part when it last called: they are silent, recovering, or on a new disk.
+    pub absent: Vec<u64>,
+    /// Whether this member has made up for anything that its disk forgot, and is a voter.
     pub caught_up: bool,
     /// Why it has stopped for good, if it has: a failed disk, say. Opening it again may help.
     pub stopped: Option<String>,
@@ -107,20 +111,16 @@ impl fmt::Display for Encoded {
     }
 }
 
-/// A member's address, as openraft stores it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Address(SocketAddr);
+/// A disk's name in Raft. It is drawn at random when the disk is empty, and stored on it.
+type RaftId = u64;
 
-openraft::declare_raft_types!(Types: D = Encoded, R = Encoded, Node = Address);
+openraft::declare_raft_types!(Types: D = Encoded, R = Encoded, Node = Member);
 
-type Entry = openraft::alias::EntryOf<Types>;
+type LeaderId = openraft::alias::CommittedLeaderIdOf<Types>;
+type Entry<N = Member> = openraft::Entry<LeaderId, openraft::EntryPayload<Encoded, openraft::Membership<RaftId, N>>>;
 type LogId = openraft::alias::LogIdOf<Types>;
 type Vote = openraft::alias::VoteOf<Types>;
 type Membership = openraft::alias::StoredMembershipOf<Types>;
-type SnapshotMeta = openraft::alias::SnapshotMetaOf<Types>;
+type SnapshotMeta<N = Member> = openraft::storage::SnapshotMeta<LeaderId, openraft::Membership<RaftId, N>>;
 type SnapshotBytes = std::sync::Arc<Vec<u8>>;
 type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotBytes>;
-
-fn voters(membership: &Membership) -> Vec<Member> {
-    membership.voter_ids().filter_map(|id| Some(Member { id, address: membership.get_node(&id)?.0 })).collect()
-}

@@ -8,8 +8,9 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 
-use crate::disk::{Change, Disk};
+use crate::disk::Disk;
 use crate::encoding::{decode, encode};
+use crate::log::Change;
 use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
 
 /// A machine, and how much of the log it has seen.
@@ -112,7 +113,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
-    use crate::Address;
+    use crate::Member;
 
     impl Machine for () {
         type Command = ();
@@ -123,9 +124,9 @@ mod tests {
         fn apply(&mut self, (): ()) {}
     }
 
-    impl Default for Address {
+    impl Default for Member {
         fn default() -> Self {
-            Self(([127, 0, 0, 1], 0).into())
+            Self { id: 0, address: ([127, 0, 0, 1], 0).into() }
         }
     }
 
@@ -134,9 +135,13 @@ mod tests {
     impl StoreBuilder<Types, Disk, Replica<()>, TempDir> for Fresh {
         async fn build(&self) -> Result<(TempDir, Disk, Replica<()>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
-            let disk =
-                Disk::open::<()>(dir.path(), crate::bookmark::Bookmark::new(dir.path(), 0, dir.path()).unwrap(), false)
-                    .unwrap();
+            let disk = Disk::open::<()>(
+                dir.path(),
+                0,
+                crate::bookmark::Bookmark::new(dir.path(), 0, dir.path()).unwrap(),
+                false,
+            )
+            .unwrap();
             Ok((dir, disk.clone(), Replica::new(disk)))
         }
     }

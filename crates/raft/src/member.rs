@@ -1,46 +1,42 @@
-//! One member's life: it waits to belong to a group, surveys the others, runs Raft, catches up, and reports.
+//! One member's life: it proves its disk, runs Raft, answers the others, and reports.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::error::Error;
+use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_wire::link::Link;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{StreamAppendResult, VoteRequest};
-use openraft::{Instant, RaftMetrics, SnapshotPolicy};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::raft::StreamAppendResult;
+use openraft::{Instant, RaftMetrics, ReadPolicy, SnapshotPolicy};
+use serde::Serialize;
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
 
-use crate::disk::{Change, Disk};
+use crate::disk::{Disk, Trust};
 use crate::machine::Replica;
-use crate::network::{Network, REQUEST_LIMIT, Request, Rpc};
-use crate::survey::{Floor, RETRY, Trust, survey};
-use crate::{Address, Config, LogId, Machine, Snapshot, Status, Types, Vote, voters};
+use crate::network::{MESSAGE_LIMIT, Network, Refusal, Request, Rpc};
+use crate::recovery::Recovery;
+use crate::{Config, Error, Machine, Member, Snapshot, Status, Types};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(4);
+/// How long a request waits for a majority.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
-type Failure = Box<dyn Error + Send + Sync>;
+type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Local<M: Machine> {
     pub config: Config,
     pub disk: Disk,
-    pub replica: Replica<M>,
     pub network: Network,
-    /// Set once the survey is over.
-    pub raft: OnceLock<Raft<M>>,
+    /// `None` while the disk recovers.
+    pub running: watch::Sender<Option<(Raft<M>, Replica<M>)>>,
     pub status: watch::Sender<Status>,
-    /// The log that a candidate must have, until this member has it too.
-    floor: Mutex<Option<LogId>>,
-    /// The members that have called. An empty or old disk may know of none of them.
-    callers: Mutex<BTreeSet<SocketAddr>>,
-    joined: Notify,
-    founder: AtomicBool,
+    pub changing_voters: Mutex<()>,
 }
 
 fn settings() -> openraft::Config {
@@ -50,9 +46,9 @@ fn settings() -> openraft::Config {
         election_timeout_min: 800,
         election_timeout_max: 1200,
         enable_pre_vote: Some(true),
-        // Both would let a member stand before it has caught up.
-        enable_elect: false,
+        // A member that restarts must not go on as the leader that it was: it may have lost entries that it had sent.
         enable_leader_restore: Some(false),
+        // A member that recovers without the leader can hold less than it once acknowledged.
         allow_log_reversion: Some(true),
         backoff: Some("50ms 100ms ...400ms".into()),
         install_snapshot_timeout: 600_000,
@@ -67,156 +63,171 @@ impl<M: Machine> Local<M> {
     pub fn new(mut config: Config, disk: Disk) -> Self {
         config.seeds.retain(|&seed| seed != config.address);
         Self {
-            replica: Replica::new(disk.clone()),
-            network: Network::new(config.address, config.dialer.clone(), disk.clone()),
-            raft: OnceLock::new(),
+            network: Network::new(
+                Member { id: config.id, address: config.address },
+                config.dialer.clone(),
+                disk.clone(),
+            ),
+            running: watch::Sender::new(None),
             status: watch::Sender::default(),
-            floor: Mutex::default(),
-            callers: Mutex::default(),
-            joined: Notify::new(),
-            founder: AtomicBool::new(false),
+            changing_voters: Mutex::default(),
             config,
             disk,
         }
     }
 
-    /// Makes this member the founder of a new group, unless it has joined another meanwhile.
-    pub fn found(&self, group: u64) -> bool {
-        let founder = self.disk.join(group);
-        self.founder.fetch_or(founder, Ordering::SeqCst);
-        self.joined.notify_one();
-        founder
-    }
-
     /// Runs until something fails.
-    pub async fn run(&self) -> Result<(), Failure> {
-        if self.disk.group().is_none() {
-            self.joined.notified().await;
+    pub async fn run(&self) -> Result<Infallible, Failure> {
+        let recovery = Recovery { config: &self.config, disk: &self.disk, network: &self.network };
+        match self.disk.summary().trust {
+            Trust::Proven => self.disk.rewrite().await?,
+            _ => recovery.prove_disk().await?,
         }
-        let founder = self.founder.load(Ordering::SeqCst);
-        if !founder {
-            self.disk.rewrite().await?;
-            self.adopt(self.survey().await).await?;
-        }
-        let (id, settings) = (self.config.id, Arc::new(settings().validate()?));
-        let raft = Raft::new(id, settings, self.network.clone(), self.disk.clone(), self.replica.clone()).await?;
-        let raft = self.raft.get_or_init(|| raft);
-        if founder {
-            raft.initialize(BTreeMap::from([(id, Address(self.config.address))])).await?;
-        }
-        tokio::try_join!(self.catch_up(raft, founder), self.report(raft))?;
-        Ok(())
-    }
-
-    async fn survey(&self) -> Floor {
-        let contacts = || self.config.seeds.iter().copied().chain(self.callers.lock().clone()).collect();
-        survey(&self.network, self.disk.standing(self.config.id), contacts).await
-    }
-
-    async fn adopt(&self, floor: Floor) -> io::Result<()> {
-        *self.floor.lock() = floor.last;
-        let own = self.disk.standing(self.config.id).vote.map(|vote| vote.leader_id);
-        match floor.vote.filter(|vote| Some(vote.leader_id) > own) {
-            // Uncommitted, because the vote may be for this member, which must not take itself for that leader.
-            Some(vote) => self.disk.commit(Change::Vote(Vote { committed: false, ..vote })).await,
-            None => Ok(()),
+        loop {
+            let raft = self.start().await?;
+            let (id, answers) = tokio::select! {
+                failed = self.report(&raft) => return failed,
+                never = self.replace_lost_disks(&raft) => never,
+                needed = recovery.until_needed() => needed,
+            };
+            self.running.send_replace(None);
+            self.status.send_replace(Status::default());
+            raft.shutdown().await?;
+            recovery.restore(id, &answers).await?;
         }
     }
 
-    async fn catch_up(&self, raft: &Raft<M>, founder: bool) -> Result<(), Failure> {
-        let reached = async {
-            while self.disk.standing(self.config.id).last < *self.floor.lock() {
-                tokio::time::sleep(RETRY / 10).await;
-            }
-        };
-        // The floor may be an entry that never committed, on a machine that has since died. Any survey's floor is safe.
-        let lower = async {
-            loop {
-                tokio::time::sleep(10 * RETRY).await;
-                let last = self.survey().await.last;
-                let mut floor = self.floor.lock();
-                *floor = last.min(*floor);
-            }
-        };
-        tokio::select! { () = reached => {}, () = lower => {} }
-        let standing = self.disk.standing(self.config.id);
-        if standing.trust != Trust::Proven {
-            self.disk.commit(Change::Trust).await?;
-        }
-        *self.floor.lock() = None;
-        self.status.send_modify(|status| status.caught_up = true);
-        raft.runtime_config().elect(true);
-        if founder || standing.membership.is_some_and(|membership| membership.voter_ids().eq([self.config.id])) {
+    async fn start(&self) -> Result<Raft<M>, Failure> {
+        let (own, replica) = (self.disk.summary(), Replica::new(self.disk.clone()));
+        let settings = Arc::new(settings().validate()?);
+        let raft = Raft::new(own.id, settings, self.network.clone(), self.disk.clone(), replica.clone()).await?;
+        self.running.send_replace(Some((raft.clone(), replica)));
+        if own.membership.is_some_and(|membership| membership.voter_ids().eq([own.id])) {
             // With nobody to wait for, an election time-out would only delay the start.
             raft.trigger().elect(false).await?;
         }
-        Ok(())
+        Ok(raft)
     }
 
-    async fn report(&self, raft: &Raft<M>) -> Result<(), Failure> {
+    /// Starts the group that this member's empty disk has just joined, with this member alone.
+    pub async fn found(&self) -> io::Result<()> {
+        drop(self.running.subscribe().wait_for(Option::is_some).await);
+        let own = Member { id: self.config.id, address: self.config.address };
+        let raft = self.raft().map_err(io::Error::other)?;
+        raft.initialize(BTreeMap::from([(self.disk.id(), own)])).await.map_err(io::Error::other)
+    }
+
+    pub fn raft(&self) -> Result<Raft<M>, Error> {
+        if let Some(why) = &self.status.borrow().stopped {
+            return Err(stopped(why));
+        }
+        self.running.borrow().as_ref().map(|(raft, _)| raft.clone()).ok_or(Error::NotLeader(None))
+    }
+
+    /// Returns once a majority has confirmed that this member leads, and it has applied all that was committed.
+    pub async fn confirm_lead(&self, raft: &Raft<M>) -> Result<(), Error> {
+        match timeout(REQUEST_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(RaftError::Fatal(fatal))) => Err(stopped(fatal)),
+            Ok(Err(error)) if error.forward_to_leader().is_some() => Err(self.not_leader()),
+            _ => Err(Error::Unknown),
+        }
+    }
+
+    pub async fn write<T>(
+        &self,
+        write: impl Future<Output = Result<T, RaftError<Types, ClientWriteError<Types>>>>,
+    ) -> Result<T, Error> {
+        timeout(REQUEST_TIMEOUT, write).await.map_err(|_| Error::Unknown)?.map_err(|error| match error {
+            RaftError::Fatal(fatal) => stopped(fatal),
+            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => self.not_leader(),
+            // An entry that was discarded here may still commit through another member.
+            RaftError::APIError(_) => Error::Unknown,
+        })
+    }
+
+    fn not_leader(&self) -> Error {
+        Error::NotLeader(self.status.borrow().leader.filter(|leader| leader.id != self.config.id))
+    }
+
+    async fn report(&self, raft: &Raft<M>) -> Result<Infallible, Failure> {
         let mut metrics = raft.metrics();
         loop {
             let now = metrics.borrow_watched().clone();
             now.running_state.clone()?;
-            self.status.send_if_modified(|status| {
-                let new = Status { caught_up: status.caught_up, ..describe(&now) };
-                std::mem::replace(status, new) != *status
-            });
+            let new = self.describe(&now);
+            self.status.send_if_modified(|status| std::mem::replace(status, new) != *status);
             // Silence changes the status too.
-            if let Ok(changed) = tokio::time::timeout(OUT_OF_TOUCH / 8, metrics.changed()).await {
+            if let Ok(changed) = timeout(OUT_OF_TOUCH / 8, metrics.changed()).await {
                 metrics.borrow_watched().running_state.clone()?;
                 changed?;
             }
         }
     }
 
-    pub async fn serve(&self, mut link: Link) -> io::Result<()> {
-        loop {
-            match link.recv(REQUEST_LIMIT).await? {
-                Request::Survey { from } => {
-                    self.callers.lock().insert(from);
-                    link.send(&Some(self.disk.standing(self.config.id))).await?;
-                }
-                Request::Raft { from, to, group, rpc } => {
-                    if to != self.config.id || !self.disk.join(group) {
-                        return Err(io::Error::other("the request is for another member, or another group"));
-                    }
-                    self.callers.lock().insert(from);
-                    self.joined.notify_one();
-                    self.answer(*rpc, &mut link).await?;
-                }
-            }
+    fn describe(&self, metrics: &RaftMetrics<Types>) -> Status {
+        let membership = &metrics.membership_config;
+        let by_id: BTreeMap<_, _> =
+            membership.voter_ids().filter_map(|id| Some((id, *membership.get_node(&id)?))).collect();
+        let elected = metrics.state.is_leader();
+        let heard = if elected { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+        let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH);
+        let leader = metrics.current_leader.filter(|_| in_touch).and_then(|id| by_id.get(&id).copied());
+        let applied_own_entry = metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
+        let absent = by_id.iter().filter(|&(&id, _)| elected && id != metrics.id && self.network.refusal(id).is_some());
+        Status {
+            leader,
+            term: metrics.current_term,
+            leading: elected && leader.is_some() && applied_own_entry,
+            voters: Vec::from_iter(BTreeSet::from_iter(by_id.values().copied())),
+            absent: absent.map(|(_, member)| member.id).collect(),
+            caught_up: by_id.contains_key(&metrics.id) && membership.get_joint_config().len() == 1,
+            stopped: None,
         }
     }
 
-    async fn answer(&self, rpc: Rpc, link: &mut Link) -> io::Result<()> {
-        let worthy = |candidate: &VoteRequest<Types>| candidate.last_log_id >= *self.floor.lock();
-        let Some(raft) = self.raft.get() else { return link.send(&None::<()>).await };
-        match rpc {
-            Rpc::Append(rpc) => {
-                let reply = raft.append_entries(rpc).await.ok();
-                link.send(&reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) })).await
+    pub async fn serve(&self, mut link: Link) -> io::Result<()> {
+        loop {
+            let (caller, request): (Member, _) = link.recv(MESSAGE_LIMIT).await?;
+            self.network.callers.lock().insert(caller.address);
+            match request {
+                Request::Summary => reply(&mut link, Some(self.disk.summary())).await?,
+                Request::Log => reply(&mut link, Some(self.disk.log())).await?,
+                Request::Raft { machine, group, .. } if machine != self.config.id || !self.disk.join(group) => {
+                    return Err(io::Error::other("the request is for another machine, or another group"));
+                }
+                Request::Raft { id, .. } if id != self.disk.id() => {
+                    self.network.called_by_former_id.notify_one();
+                    link.send(&Err::<(), _>(Refusal::OtherDisk)).await?;
+                }
+                Request::Raft { id, rpc, .. } => match self.raft() {
+                    Ok(raft) if *raft.node_id() == id => answer(&raft, *rpc, &mut link).await?,
+                    _ => reply(&mut link, None::<()>).await?,
+                },
             }
-            Rpc::Snapshot(vote, meta, snapshot) => {
-                link.send(&raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()).await
-            }
-            Rpc::Vote(rpc) if worthy(&rpc) => link.send(&raft.vote(rpc).await.ok()).await,
-            Rpc::PreVote(rpc) if worthy(&rpc) => link.send(&raft.pre_vote(rpc).await.ok()).await,
-            Rpc::Transfer(rpc) if self.status.borrow().caught_up => {
-                link.send(&raft.handle_transfer_leader(rpc).await.ok()).await
-            }
-            Rpc::Vote(_) | Rpc::PreVote(_) | Rpc::Transfer(_) => link.send(&None::<()>).await,
         }
     }
 }
 
-fn describe(metrics: &RaftMetrics<Types>) -> Status {
-    let voters = voters(&metrics.membership_config);
-    let elected = metrics.state.is_leader();
-    let heard = if elected { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-    let in_touch = (elected && voters.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH);
-    let leader = voters.iter().copied().find(|voter| in_touch && Some(voter.id) == metrics.current_leader);
-    let applied_own_entry = metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
-    let leading = elected && leader.is_some() && applied_own_entry;
-    Status { leader, term: metrics.current_term, leading, voters, ..Status::default() }
+async fn answer<M: Machine>(raft: &Raft<M>, rpc: Rpc, link: &mut Link) -> io::Result<()> {
+    match rpc {
+        Rpc::Append(rpc) => {
+            let appended = raft.append_entries(rpc).await.ok();
+            reply(link, appended.map(|it| -> StreamAppendResult<Types> { it.map_err(Into::into) })).await
+        }
+        Rpc::Snapshot(vote, meta, snapshot) => {
+            reply(link, raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()).await
+        }
+        Rpc::Vote(rpc) => reply(link, raft.vote(rpc).await.ok()).await,
+        Rpc::PreVote(rpc) => reply(link, raft.pre_vote(rpc).await.ok()).await,
+        Rpc::Transfer(rpc) => reply(link, raft.handle_transfer_leader(rpc).await.ok()).await,
+    }
+}
+
+async fn reply(link: &mut Link, answer: Option<impl Serialize>) -> io::Result<()> {
+    link.send(&answer.ok_or(Refusal::Absent)).await
+}
+
+pub(crate) fn stopped(why: impl ToString) -> Error {
+    Error::Stopped(why.to_string())
 }

@@ -1,7 +1,6 @@
 //! Requests between members, one at a time on each link.
 
-use std::collections::HashMap;
-use std::io;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,25 +16,34 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
-use crate::disk::Disk;
-use crate::survey::Standing;
-use crate::{Address, Member, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
+use crate::disk::{Disk, Summary};
+use crate::log::Log;
+use crate::{Member, RaftId, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote};
 
-/// The largest request, which is a whole snapshot. Only machines may send one.
-pub(crate) const REQUEST_LIMIT: usize = 1 << 30;
-const REPLY_LIMIT: usize = 1 << 20;
+/// The largest message, which is a whole snapshot or log. Only machines may send one.
+pub(crate) const MESSAGE_LIMIT: usize = 1 << 30;
 /// openraft suggests the heartbeat interval, which one sync of a busy disk can exceed.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A large request gets time to cross a link this slow.
+/// A large message gets time to cross a link this slow.
 const BYTES_PER_SECOND_MIN: u64 = 100_000;
 const IDLE_LINKS_MAX: usize = 4;
 
-/// Each is answered with an `Option` of its reply: `None` means that the member won't take part yet.
+/// It is sent after the caller's [`Member`], and answered with its reply or a [`Refusal`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Survey { from: SocketAddr },
-    Raft { from: SocketAddr, to: u64, group: u64, rpc: Box<Rpc> },
+    Summary,
+    Log,
+    Raft { machine: u64, id: RaftId, group: u64, rpc: Box<Rpc> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("the member is down or recovering")]
+    Absent,
+    #[error("the machine's disk has another Raft id now")]
+    OtherDisk,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,25 +57,47 @@ pub(crate) enum Rpc {
 
 #[derive(Clone)]
 pub(crate) struct Network {
-    address: SocketAddr,
+    own: Member,
     dialer: Dialer,
     disk: Disk,
     /// openraft makes a client for each vote, and a handshake each time would slow elections on a long link.
     idle: Arc<Mutex<HashMap<SocketAddr, Vec<Link>>>>,
+    /// The members whose last call from Raft failed.
+    refusals: Arc<Mutex<HashMap<RaftId, Refusal>>>,
+    /// The members that have called. An old disk may know of none of them.
+    pub callers: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    /// Signalled when a call is for this machine, but for a disk that it no longer has.
+    pub called_by_former_id: Arc<Notify>,
 }
 
 impl Network {
-    pub fn new(address: SocketAddr, dialer: Dialer, disk: Disk) -> Self {
-        Self { address, dialer, disk, idle: Arc::default() }
+    pub fn new(own: Member, dialer: Dialer, disk: Disk) -> Self {
+        let (idle, refusals, callers, called_by_former_id) = Default::default();
+        Self { own, dialer, disk, idle, refusals, callers, called_by_former_id }
     }
 
-    pub async fn ask(&self, address: SocketAddr) -> Option<Standing> {
-        self.call(address, &Request::Survey { from: self.address }).await.ok()
+    pub async fn ask(&self, address: SocketAddr) -> Option<Summary> {
+        self.call(address, &Request::Summary, 0).await.ok()
+    }
+
+    /// A member's whole log, which has about this many bytes.
+    pub async fn copy_log(&self, address: SocketAddr, bytes: u64) -> Option<Log> {
+        self.call(address, &Request::Log, bytes).await.ok()
+    }
+
+    pub fn refusal(&self, id: RaftId) -> Option<Refusal> {
+        self.refusals.lock().get(&id).copied()
     }
 
     /// A link goes back to the pool only after a whole exchange, so a dropped call leaves nothing half sent.
-    async fn call<T: DeserializeOwned>(&self, address: SocketAddr, request: &Request) -> io::Result<T> {
-        let bytes = postcard::experimental::serialized_size(request).map_err(io::Error::other)? as u64;
+    async fn call<T: DeserializeOwned>(
+        &self,
+        address: SocketAddr,
+        request: &Request,
+        reply_bytes: u64,
+    ) -> Result<T, Refusal> {
+        let request = &(self.own, request);
+        let bytes = postcard::experimental::serialized_size(request).unwrap_or(0) as u64 + reply_bytes;
         let timeout = CALL_TIMEOUT + Duration::from_secs(bytes / BYTES_PER_SECOND_MIN);
         let exchange = async {
             loop {
@@ -77,7 +107,7 @@ impl Network {
                     Some(link) => link,
                     None => self.dialer.dial(address, Service::Raft).await?,
                 };
-                match link.call::<Option<T>>(request, REPLY_LIMIT, timeout).await {
+                match link.call::<Result<T, Refusal>>(request, MESSAGE_LIMIT, timeout).await {
                     Ok(reply) => return Ok((link, reply)),
                     // The other end may have restarted since the link was last used.
                     Err(_) if reused => {}
@@ -88,23 +118,24 @@ impl Network {
         let outcome = within(timeout, exchange).await;
         let mut idle = self.idle.lock();
         let links = idle.entry(address).or_default();
-        let (link, reply) = outcome.inspect_err(|_| links.clear())?;
+        let (link, reply) = outcome.inspect_err(|_| links.clear()).map_err(|_| Refusal::Absent)?;
         links.truncate(IDLE_LINKS_MAX - 1);
         links.push(link);
-        reply.ok_or_else(|| io::Error::other("the member has not caught up yet"))
+        reply
     }
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, id: u64, address: &Address) -> Client {
-        Client { network: self.clone(), target: Member { id, address: address.0 } }
+    async fn new_client(&mut self, id: RaftId, target: &Member) -> Client {
+        Client { network: self.clone(), id, target: *target }
     }
 }
 
 pub(crate) struct Client {
     network: Network,
+    id: RaftId,
     target: Member,
 }
 
@@ -113,8 +144,14 @@ type Reply<T> = Result<T, RPCError<Types>>;
 impl Client {
     async fn send<T: DeserializeOwned>(&self, rpc: Rpc) -> Result<T, Unreachable<Types>> {
         let group = self.network.disk.group().expect("Raft starts only on a disk that belongs to a group");
-        let request = Request::Raft { from: self.network.address, to: self.target.id, group, rpc: Box::new(rpc) };
-        self.network.call(self.target.address, &request).await.map_err(|error| Unreachable::new(&error))
+        let request = Request::Raft { machine: self.target.id, id: self.id, group, rpc: Box::new(rpc) };
+        let reply = self.network.call(self.target.address, &request, 0).await;
+        let mut refusals = self.network.refusals.lock();
+        match reply {
+            Ok(_) => refusals.remove(&self.id),
+            Err(refusal) => refusals.insert(self.id, refusal),
+        };
+        reply.map_err(|refusal| Unreachable::new(&refusal))
     }
 }
 

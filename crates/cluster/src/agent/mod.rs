@@ -274,8 +274,9 @@ impl Agent {
         let dir = self.config.dir.join("registry");
         // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
         let founding = self.config.found && self.memory.borrow().cluster.is_none();
-        let mut seeds = self.memory.borrow().voters.clone();
-        for seed in &self.config.join {
+        // A disk in doubt may wait for every seed. A sole voter has no other to hear of, and may have had another address.
+        let mut seeds = Some(self.memory.borrow().voters.clone()).filter(|voters| voters.len() > 1).unwrap_or_default();
+        for seed in self.config.join.iter().filter(|_| founding || self.config.policy.voters > 1) {
             match resolve(seed).await {
                 Ok(found) if found.contains(&address) => {}
                 Ok(found) => seeds.extend(found.iter().min_by_key(|seed| seed.is_ipv4() != address.is_ipv4())),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_coordinator::MachineId;
-use ledgerline_raft::Member as Voter;
+use ledgerline_raft::{Member as Voter, Status};
 use tokio::time::sleep;
 
 use super::runner::Input;
@@ -236,7 +236,7 @@ impl Leader {
     }
 
     pub(super) fn cluster_view(&self) -> ClusterView {
-        let voters = self.voters();
+        let Status { voters, absent, .. } = self.group.status().borrow().clone();
         self.with(|live, registry| {
             let settled = live.is_settled();
             let view = |(id, machine): (MachineId, &crate::registry::Enrolled)| MachineView {
@@ -244,7 +244,9 @@ impl Leader {
                 address: machine.profile.address,
                 standing: machine.standing,
                 up: live.session(id).is_some(),
-                voter: voters.iter().any(|voter| voter.id == id),
+                // A machine that is back on an empty or old disk has no vote until it has caught up.
+                voter: voters.iter().any(|voter| voter.id == id)
+                    && !(absent.contains(&id) && live.session(id).is_some()),
                 leader: id == self.id,
                 empty: machine.standing != Standing::Active && settled && live.is_empty(registry, &voters, id),
                 size: machine.profile.size,

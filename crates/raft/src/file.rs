@@ -1,7 +1,7 @@
-//! One file of checksummed records, and the thread that writes it.
+//! One file of checksummed frames, and the thread that writes it.
 //!
-//! A record is a magic word, the body's length, its XXH3, and the body. Each sync covers exactly one record, so a
-//! power loss can tear only the last. A bad record with a good one after it is therefore damage.
+//! A frame is a magic word, the body's length, its XXH3, and the body. Each sync covers exactly one frame, so a
+//! power loss can tear only the last. A bad frame with a good one after it is therefore damage.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -14,11 +14,11 @@ use ledgerline_files::{create_durably, if_present, sync};
 use twox_hash::XxHash3_64;
 
 use crate::bookmark::{Bookmark, Mark, advance};
-use crate::survey::Trust;
+use crate::disk::Trust;
 
 const FILE: &str = "raft.log";
 const MAGIC: &[u8; 4] = b"LLrf";
-/// The version of the file and of all that is in it. It opens the first record, under that record's checksum.
+/// The version of the file and of all that is in it. It opens the first frame, under that frame's checksum.
 pub(crate) const FORMAT: u8 = 3;
 /// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.
 const OLDEST_FORMAT: u8 = 1;
@@ -26,10 +26,10 @@ const OLDEST_FORMAT: u8 = 1;
 /// What a file held.
 #[derive(Default)]
 pub(crate) struct Loaded {
-    /// The bodies of the good records before the first bad one, joined.
+    /// The bodies of the good frames before the first bad one, joined.
     pub bytes: Vec<u8>,
     pub format: u8,
-    /// The mark after those records.
+    /// The mark after those frames.
     pub mark: Mark,
     pub trust: Trust,
 }
@@ -39,13 +39,13 @@ pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     let Some(file) = if_present(fs::read(&path))? else { return Ok(Loaded::default()) };
     let marks = bookmark.read(fs::metadata(&path)?.uid());
     let (mut bodies, mut rest, mut mark, mut reached) = (Vec::new(), &file[..], 0, false);
-    while let Some((body, after)) = split_record(rest) {
+    while let Some((body, after)) = split_frame(rest) {
         bodies.extend_from_slice(body);
         (rest, mark) = (after, advance(mark, body));
         reached |= marks.is_some_and(|marks| marks.contains(&mark));
     }
-    // The first record is never torn, as it is synced before the file gets its name.
-    let damaged = bodies.is_empty() || (1..rest.len()).any(|start| split_record(&rest[start..]).is_some());
+    // The first frame is never torn, as it is synced before the file gets its name.
+    let damaged = bodies.is_empty() || (1..rest.len()).any(|start| split_frame(&rest[start..]).is_some());
     if damaged {
         fs::copy(&path, path.with_extension("damaged"))?;
         eprintln!(
@@ -63,7 +63,7 @@ pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     let looks_sound = !damaged && stamp == Some(birth(&File::open(path)?)?);
     let trust = match (looks_sound, marks) {
         (true, Some(_)) if reached => Trust::Proven,
-        (true, None) => Trust::Plausible,
+        (true, None) => Trust::InDoubt,
         _ => Trust::Unsound,
     };
     Ok(Loaded { bytes: bytes.to_vec(), format, mark, trust })
@@ -75,29 +75,24 @@ fn birth(file: &File) -> io::Result<u128> {
     Ok(born.map_or(0, |age| age.as_nanos()))
 }
 
-fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
     (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some((body, rest))
 }
 
-fn write_record(mut file: &File, body: &[u8]) -> io::Result<()> {
+fn write_frame(mut file: &File, body: &[u8]) -> io::Result<()> {
     let (length, checksum) = (body.len() as u64, XxHash3_64::oneshot(body));
     file.write_all(&[MAGIC, &length.to_le_bytes()[..], &checksum.to_le_bytes(), body].concat())?;
     file.sync_data()
 }
 
-/// How a [`Job`]'s bytes relate to the file.
-pub(crate) enum Placement {
-    Append,
-    Replace(Trust),
-}
-
 /// One write. The first of a process must replace the file, which also drops a torn tail.
 pub(crate) struct Job {
     pub bytes: Vec<u8>,
-    pub placement: Placement,
+    /// Whether the bytes are a whole file, or follow what it has.
+    pub replaces: bool,
     /// Called once the bytes are durable, or can't be made so.
     pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
@@ -119,57 +114,54 @@ pub(crate) fn spawn_writer(mut writer: Writer) -> io::Result<mpsc::Sender<Job>> 
     Ok(sender)
 }
 
-/// Writes the file, and moves the bookmark once the file is proven to have forgotten nothing.
+/// Writes the file, and moves the bookmark.
 pub(crate) struct Writer {
     dir: PathBuf,
     file: Option<File>,
-    mark: Mark,
+    mark: Option<Mark>,
     bookmark: Bookmark,
-    proven: bool,
 }
 
 impl Writer {
-    /// A writer of the file in `dir`, which ends at `mark`.
-    pub fn new(dir: PathBuf, mark: Mark, bookmark: Bookmark) -> Self {
-        Self { dir, file: None, mark, bookmark, proven: false }
+    /// A writer of the file in `dir`, which ends at `mark` if it is proven.
+    pub fn new(dir: PathBuf, mark: Option<Mark>, bookmark: Bookmark) -> Self {
+        Self { dir, file: None, mark, bookmark }
     }
 
     fn write(&mut self, batch: &[Job]) -> io::Result<()> {
-        let (mut body, mut replacement) = (Vec::new(), None);
+        let (mut body, mut replaces) = (Vec::new(), false);
         for job in batch {
-            if let Placement::Replace(trust) = job.placement {
+            if job.replaces {
                 body.clear();
-                replacement = Some(trust);
+                replaces = true;
             }
             body.extend_from_slice(&job.bytes);
         }
-        match replacement {
-            Some(trust) => self.replace(&body, trust),
-            None if body.is_empty() => Ok(()),
-            None => self.append(&body),
+        match replaces {
+            true => self.replace(&body),
+            false if body.is_empty() => Ok(()),
+            false => self.append(&body),
         }
     }
 
     fn append(&mut self, body: &[u8]) -> io::Result<()> {
-        let unwritten = || io::Error::other("a record was appended before the file was written");
-        write_record(self.file.as_ref().ok_or_else(unwritten)?, body)?;
-        self.reach(advance(self.mark, body));
+        let unwritten = || io::Error::other("a frame was appended before the file was written");
+        let (file, mark) = self.file.as_ref().zip(self.mark).ok_or_else(unwritten)?;
+        write_frame(file, body)?;
+        self.reach(advance(mark, body));
         Ok(())
     }
 
-    fn replace(&mut self, body: &[u8], trust: Trust) -> io::Result<()> {
+    fn replace(&mut self, body: &[u8]) -> io::Result<()> {
         let dir = &self.dir;
         create_durably(dir)?;
         let draft = dir.join(FILE).with_extension("new");
         let file = File::create(&draft)?;
-        let stamp = (trust != Trust::Unsound).then_some(birth(&file)?);
+        let stamp = Some(birth(&file)?);
         let body = [&postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?, body].concat();
-        write_record(&file, &body)?;
+        write_frame(&file, &body)?;
         let mark = advance(0, &body);
-        self.proven = trust == Trust::Proven;
-        if self.proven {
-            self.bookmark.write([self.mark, mark]);
-        }
+        self.bookmark.write([self.mark.unwrap_or(mark), mark]);
         fs::rename(draft, dir.join(FILE))?;
         sync(dir)?;
         self.file = Some(file);
@@ -178,10 +170,8 @@ impl Writer {
     }
 
     fn reach(&mut self, mark: Mark) {
-        self.mark = mark;
-        if self.proven {
-            self.bookmark.write([mark, mark]);
-        }
+        self.mark = Some(mark);
+        self.bookmark.write([mark, mark]);
     }
 }
 
@@ -197,19 +187,23 @@ mod tests {
         super::load(dir, &bookmark(dir))
     }
 
-    /// Writes the records "first", "second" and "third", and returns the file's bytes.
-    fn three_records(dir: &Path, trust: Trust) -> Vec<u8> {
-        let mut writer = Writer::new(dir.into(), 0, bookmark(dir));
-        writer.replace(b"first", trust).unwrap();
+    /// Writes the frames "first", "second" and "third", and returns the file's bytes.
+    fn three_frames(dir: &Path, trust: Trust) -> Vec<u8> {
+        let mut writer = Writer::new(dir.into(), None, bookmark(dir));
+        writer.replace(b"first").unwrap();
         writer.append(b"second").unwrap();
         writer.append(b"third").unwrap();
+        if trust == Trust::InDoubt {
+            let others = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+            others.filter(|path| !path.ends_with(FILE)).for_each(|bookmark| fs::remove_file(bookmark).unwrap());
+        }
         fs::read(dir.join(FILE)).unwrap()
     }
 
     #[test]
-    fn the_bookmark_tells_a_torn_write_from_a_lost_record() {
+    fn the_bookmark_tells_a_torn_write_from_a_lost_frame() {
         let dir = tempfile::tempdir().unwrap();
-        let whole = three_records(dir.path(), Trust::Proven);
+        let whole = three_frames(dir.path(), Trust::Proven);
         let torn = [&whole[..], MAGIC].concat();
         for (bytes, trust) in
             [(&whole[..], Trust::Proven), (&torn, Trust::Proven), (&whole[..whole.len() - 25], Trust::Unsound)]
@@ -220,15 +214,15 @@ mod tests {
     }
 
     #[test]
-    fn a_bookmark_that_is_deleted_comes_back_with_the_next_record() {
+    fn a_bookmark_that_is_deleted_comes_back_with_the_next_frame() {
         let dir = tempfile::tempdir().unwrap();
         let memory = dir.path().join("memory");
         let bookmark = || Bookmark::new(&memory, 1, dir.path()).unwrap();
         let trust = || super::load(dir.path(), &bookmark()).unwrap().trust;
-        let mut writer = Writer::new(dir.path().into(), 0, bookmark());
-        writer.replace(b"first", Trust::Proven).unwrap();
+        let mut writer = Writer::new(dir.path().into(), None, bookmark());
+        writer.replace(b"first").unwrap();
         for _ in 0..2 {
-            assert_eq!(trust(), Trust::Plausible);
+            assert_eq!(trust(), Trust::InDoubt);
             fs::create_dir(&memory).unwrap();
             writer.append(b"more").unwrap();
             assert_eq!(trust(), Trust::Proven);
@@ -237,20 +231,20 @@ mod tests {
     }
 
     #[test]
-    fn a_torn_last_record_is_dropped_and_the_file_stays_trusted() {
+    fn a_torn_last_frame_is_dropped_and_the_file_stays_trusted() {
         let dir = tempfile::tempdir().unwrap();
-        let whole = three_records(dir.path(), Trust::Plausible);
+        let whole = three_frames(dir.path(), Trust::InDoubt);
         for cut in 1..=25 {
             fs::write(dir.path().join(FILE), &whole[..whole.len() - cut]).unwrap();
             let loaded = load(dir.path()).unwrap();
-            assert_eq!((&loaded.bytes[..], loaded.trust), (&b"firstsecond"[..], Trust::Plausible));
+            assert_eq!((&loaded.bytes[..], loaded.trust), (&b"firstsecond"[..], Trust::InDoubt));
         }
     }
 
     #[test]
-    fn a_flipped_bit_before_the_last_record_loses_trust_and_never_changes_a_byte() {
+    fn a_flipped_bit_before_the_last_frame_loses_trust_and_never_changes_a_byte() {
         let dir = tempfile::tempdir().unwrap();
-        let whole = three_records(dir.path(), Trust::Plausible);
+        let whole = three_frames(dir.path(), Trust::InDoubt);
         for at in 0..whole.len() - 25 {
             let mut damaged = whole.clone();
             damaged[at] ^= 4;
@@ -263,9 +257,9 @@ mod tests {
     #[test]
     fn another_format_is_an_error_and_not_damage() {
         let dir = tempfile::tempdir().unwrap();
-        write_record(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
+        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
         assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 4"));
-        write_record(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7]).unwrap();
+        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7]).unwrap();
         assert_eq!(load(dir.path()).unwrap().bytes, [7]);
     }
 }

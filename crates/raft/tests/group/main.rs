@@ -1,170 +1,17 @@
 //! Groups on real sockets and files, with members that stop, restart and lose their disks.
 
+mod faults;
+mod support;
+
 use std::fs;
-use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_raft::{Config, Error, Group, Machine, Member};
-use ledgerline_wire::credentials::{Credentials, Role};
-use ledgerline_wire::link::{self, Dialer};
-use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
-use tokio::sync::watch;
+use ledgerline_raft::Error;
 use tokio::time::sleep;
 
-#[derive(Default, Serialize, Deserialize)]
-struct List(Vec<u32>);
-
-impl Machine for List {
-    type Command = u32;
-    type Reply = usize;
-    type OldState = Self;
-    type OldCommand = u32;
-
-    fn apply(&mut self, item: u32) -> usize {
-        self.0.push(item);
-        self.0.len()
-    }
-}
-
-/// A machine keeps its port while its member is down, so that no other test can take it.
-struct Host {
-    address: SocketAddr,
-    member: Arc<watch::Sender<Option<Group<List>>>>,
-}
-
-struct Cluster {
-    dir: tempfile::TempDir,
-    credentials: Credentials,
-    hosts: Vec<Host>,
-}
-
-impl Cluster {
-    /// Starts `count` members. The first founds the group, and the first `voters` vote.
-    async fn new(count: usize, voters: usize) -> Self {
-        let credentials = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
-        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), credentials, hosts: Vec::new() };
-        for id in 0..count {
-            cluster.add_host().await;
-            cluster.start(id).await;
-        }
-        cluster.group(0).found().await.unwrap();
-        cluster.set_voters(&Vec::from_iter(0..voters)).await;
-        cluster
-    }
-
-    async fn add_host(&mut self) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let host = Host { address: listener.local_addr().unwrap(), member: Arc::default() };
-        let (member, credentials) = (host.member.clone(), self.credentials.clone());
-        // As in an agent, a link stays with the member that was open when it came.
-        let handle = move |_, link| {
-            let member = member.borrow().clone();
-            async move {
-                let Some(group) = member else { return Ok(()) };
-                group.serve(link).await
-            }
-        };
-        tokio::spawn(async move { link::serve(listener, &credentials, handle).await });
-        self.hosts.push(host);
-    }
-
-    fn file(&self, id: usize) -> PathBuf {
-        self.dir.path().join(id.to_string()).join("raft.log")
-    }
-
-    fn group(&self, id: usize) -> Group<List> {
-        self.hosts[id].member.borrow().clone().unwrap()
-    }
-
-    async fn start(&self, id: usize) {
-        self.start_with(id, &[], false).await;
-    }
-
-    fn bookmarks(&self, id: usize) -> PathBuf {
-        self.dir.path().join(format!("memory-{id}"))
-    }
-
-    /// Empties a stopped member's machine's memory.
-    fn reboot(&self, id: usize) {
-        fs::remove_dir_all(self.bookmarks(id)).unwrap();
-    }
-
-    async fn start_with(&self, id: usize, seeds: &[usize], trust_disk: bool) {
-        fs::create_dir_all(self.bookmarks(id)).unwrap();
-        let config = Config {
-            id: id as u64,
-            address: self.hosts[id].address,
-            dir: self.file(id).parent().unwrap().into(),
-            bookmarks: self.bookmarks(id),
-            trust_disk,
-            dialer: Dialer::new(&self.credentials).unwrap(),
-            seeds: seeds.iter().map(|&seed| self.hosts[seed].address).collect(),
-        };
-        self.hosts[id].member.send_replace(Some(Group::open(config).await.unwrap()));
-    }
-
-    async fn stop(&self, id: usize) {
-        self.hosts[id].member.send_replace(None).unwrap().shutdown().await;
-    }
-
-    fn leader_now(&self) -> Option<usize> {
-        self.hosts
-            .iter()
-            .position(|host| host.member.borrow().as_ref().is_some_and(|group| group.status().borrow().leading))
-    }
-
-    async fn leader(&self) -> usize {
-        eventually(async || self.leader_now()).await
-    }
-
-    async fn set_voters(&self, ids: &[usize]) {
-        let voters = Vec::from_iter(ids.iter().map(|&id| Member { id: id as u64, address: self.hosts[id].address }));
-        eventually(async || self.group(self.leader().await).set_voters(voters.clone()).await.ok()).await;
-        for &id in ids {
-            eventually(async || self.group(id).status().borrow().caught_up.then_some(())).await;
-        }
-    }
-
-    async fn push(&self, item: u32) {
-        eventually(async || self.group(self.leader().await).propose(item).await.ok()).await;
-    }
-
-    /// The leader's list, without the repeats that a retried push can leave.
-    async fn list(&self) -> Vec<u32> {
-        let mut list =
-            eventually(async || self.group(self.leader().await).read(|list| list.0.clone()).await.ok()).await;
-        list.dedup();
-        list
-    }
-
-    async fn holds(&self, id: usize, item: u32) {
-        eventually(async || self.group(id).peek(|list| list.0.contains(&item)).then_some(())).await;
-    }
-
-    async fn stays_leaderless(&self, seconds: u32) {
-        for _ in 0..seconds * 20 {
-            assert_eq!(self.leader_now(), None);
-            sleep(Duration::from_millis(50)).await;
-        }
-    }
-}
-
-/// The limit only turns a hang into a failure.
-async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
-    let tries = async {
-        loop {
-            match attempt().await {
-                Some(value) => return value,
-                None => sleep(Duration::from_millis(10)).await,
-            }
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(90), tries).await.expect("it never happened")
-}
+use self::support::{Cluster, eventually};
 
 #[tokio::test]
 async fn one_member_keeps_its_state_through_snapshots_and_restarts() {
@@ -249,7 +96,7 @@ async fn forgetful_voter(rebooted: bool, spoil: impl Fn(PathBuf, Vec<u8>)) {
     cluster.stays_leaderless(PAST_THE_GRACE).await;
     cluster.start(0).await;
     assert_eq!(cluster.list().await, [1, 2, 3]);
-    eventually(async || cluster.group(1).status().borrow().caught_up.then_some(())).await;
+    cluster.caught_up(1).await;
     cluster.stop(0).await;
     assert_eq!(cluster.list().await, [1, 2, 3], "once it has caught up, it counts as a voter again");
 }
@@ -317,6 +164,75 @@ async fn a_wiped_founder_neither_founds_again_nor_leads_its_first_membership() {
     cluster.push(2).await;
     cluster.holds(0, 2).await;
     assert_eq!(cluster.group(0).peek(|list| list.0[0]), 1);
+}
+
+/// It is left alone as soon as it knows of any voters, which may be the founding membership, in which it voted alone.
+#[tokio::test]
+async fn a_wiped_founder_does_not_lead_alone() {
+    let cluster = Cluster::new(3, 1).await;
+    for item in 0..3 {
+        cluster.push(item).await;
+    }
+    cluster.set_voters(&[0, 1, 2]).await;
+    cluster.push(9000).await;
+    cluster.stop(0).await;
+    cluster.push(9001).await;
+    fs::remove_dir_all(cluster.file(0).parent().unwrap()).unwrap();
+    cluster.reboot(0);
+    cluster.start_with(0, &[1, 2], false).await;
+    cluster.group(0).status().wait_for(|status| !status.voters.is_empty()).await.unwrap();
+    tokio::join!(cluster.stop(1), cluster.stop(2));
+    cluster.stays_leaderless(25).await;
+}
+
+#[tokio::test]
+async fn one_of_two_voters_is_wiped_and_then_the_other() {
+    let cluster = Cluster::new(2, 2).await;
+    for id in 0..2 {
+        cluster.push(id as u32).await;
+        cluster.stop(id).await;
+        fs::remove_file(cluster.file(id)).unwrap();
+        cluster.start(id).await;
+        cluster.caught_up(id).await;
+    }
+    assert_eq!(cluster.list().await, [0, 1]);
+}
+
+/// The survivor can't tell this from having been replaced long ago, by voters that go on elsewhere.
+#[tokio::test]
+async fn with_two_of_three_voters_wiped_the_group_goes_on_only_when_the_admin_says_so() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    cluster.holds(2, 1).await;
+    for id in 0..3 {
+        cluster.stop(id).await;
+    }
+    (0..2).for_each(|id| fs::remove_file(cluster.file(id)).unwrap());
+    for id in 0..3 {
+        cluster.start(id).await;
+    }
+    cluster.stays_leaderless(PAST_THE_GRACE).await;
+    cluster.stop(0).await;
+    cluster.start_with(0, &[], true).await;
+    cluster.caught_up(1).await;
+    assert_eq!(cluster.list().await, [1]);
+}
+
+#[tokio::test]
+async fn a_founder_restored_to_when_it_was_alone_waits_for_its_silent_seeds() {
+    let cluster = Cluster::new(3, 1).await;
+    let old = fs::read(cluster.file(0)).unwrap();
+    cluster.set_voters(&[0, 1, 2]).await;
+    cluster.push(1).await;
+    for id in 0..3 {
+        cluster.stop(id).await;
+    }
+    fs::write(cluster.file(0), old).unwrap();
+    cluster.reboot(0);
+    cluster.start_with(0, &[1, 2], false).await;
+    cluster.stays_leaderless(PAST_THE_GRACE).await;
+    tokio::join!(cluster.start(1), cluster.start(2));
+    cluster.holds(0, 1).await;
 }
 
 #[tokio::test]
@@ -400,7 +316,7 @@ async fn random_faults(voters: usize) {
                 sleep(Duration::from_millis(rng.u64(..300))).await;
             }
             cluster.leader().await;
-            eventually(async || cluster.group(victim).status().borrow().caught_up.then_some(())).await;
+            cluster.caught_up(victim).await;
         }
         done.set(true);
     };

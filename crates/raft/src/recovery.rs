@@ -1,0 +1,265 @@
+//! What a member does when its disk may have forgotten something, which Raft assumes never happens.
+//!
+//! An empty disk has a new Raft id, so it has promised nothing, and the leader swaps it for the old id. A disk that may
+//! be old has a Raft id that may have promised more than it remembers. Whoever received those promises knows of them,
+//! so the member stays out of Raft until it has asked the others. In one write it then takes their highest vote and
+//! their most advanced log. Members answer even while they recover, so a group whose machines all reboot comes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::disk::{Disk, Summary, Trust, random_id};
+use crate::network::Network;
+use crate::{Config, Membership, RaftId, Vote};
+
+/// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
+const GRACE: Duration = Duration::from_secs(10);
+/// How long a sole voter listens for callers. A leader or a recovering member calls more often than this.
+const LISTEN: Duration = Duration::from_secs(1);
+pub(crate) const RETRY: Duration = Duration::from_millis(100);
+
+/// One round of answers, which includes the asker's own.
+pub(crate) struct Answers {
+    own: Summary,
+    /// By machine.
+    heard: BTreeMap<u64, (SocketAddr, Summary)>,
+    /// The newest that any of them holds.
+    membership: Membership,
+    /// The members and seeds that did not answer.
+    silent: Vec<SocketAddr>,
+}
+
+/// What a member with an unproven disk does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    /// It keeps its Raft id, once the verdict has stood for this long.
+    KeepId(Duration),
+    NewId,
+    Wait,
+}
+
+/// A Raft id whose disk is gone, and without which the group has no majority.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Vacancy {
+    id: RaftId,
+    /// Whether the group can't have committed anything, or changed its voters, unknown to the disks that are left.
+    is_safe: bool,
+}
+
+pub(crate) struct Recovery<'a> {
+    pub config: &'a Config,
+    pub disk: &'a Disk,
+    pub network: &'a Network,
+}
+
+impl Recovery<'_> {
+    /// Returns once the disk is proven.
+    pub async fn prove_disk(&self) -> io::Result<()> {
+        let (mut last_verdict, mut since, mut explained) = (Verdict::Wait, Instant::now(), false);
+        loop {
+            let answers = self.ask().await;
+            let verdict = answers.verdict(self.config.trust_disk);
+            if verdict != last_verdict {
+                (last_verdict, since) = (verdict, Instant::now());
+            }
+            let id = match verdict {
+                Verdict::KeepId(wait) if since.elapsed() >= wait => Some(answers.own.id),
+                Verdict::NewId => Some(random_id()?),
+                _ => None,
+            };
+            if let Some(id) = id
+                && self.restore(id, &answers).await?
+            {
+                return Ok(());
+            }
+            if verdict == Verdict::Wait && since.elapsed() >= GRACE && !std::mem::replace(&mut explained, true) {
+                eprintln!(
+                    "the registry waits for the agents at {:?}. Only they can show that this disk was not put back from \
+                     an older image. Bring them back. If they are gone for good and this disk was not put back, restart \
+                     this agent once with --trust-disk",
+                    answers.silent
+                );
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Returns only if this member must stand in for its machine's former disk, as when one of two voters is wiped.
+    /// No leader can be elected to swap the two, so this is the one case in which a Raft id passes to another disk.
+    pub async fn until_needed(&self) -> (RaftId, Answers) {
+        let mut explained = false;
+        loop {
+            self.network.called_by_former_id.notified().await;
+            let answers = self.ask().await;
+            match answers.vacancy() {
+                Some(Vacancy { id, is_safe }) if is_safe || self.config.trust_disk => return (id, answers),
+                Some(_) if !std::mem::replace(&mut explained, true) => eprintln!(
+                    "the registry waits, because most of its voters have lost their disks, this one among them. Bring \
+                     one of those disks back. To go on from the disks that are left, which may lack the last \
+                     submissions, restart this agent once with --trust-disk"
+                ),
+                _ => {}
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Makes the disk that of `id`, with the best of `answers`. `false` means that the log could not be copied.
+    pub async fn restore(&self, id: RaftId, answers: &Answers) -> io::Result<bool> {
+        let mut log = self.disk.log();
+        let mut votes = Vec::from_iter(answers.heard.values().map(|(_, answer)| answer.vote).chain([log.vote]));
+        let ahead = answers.heard.values().filter(|(_, answer)| answer.end > log.end());
+        if let Some((address, best)) = ahead.max_by_key(|(_, answer)| answer.end) {
+            match self.network.copy_log(*address, best.bytes).await {
+                Some(copy) if copy.group == log.group && copy.end() >= best.end => log = copy,
+                _ => return Ok(false),
+            }
+            votes.push(log.vote);
+        }
+        // Uncommitted, because the vote may be for this member, which must not take itself for that leader.
+        let highest = votes.into_iter().flatten().max_by_key(|vote| vote.leader_id);
+        log.vote = highest.map(|vote| Vote { committed: false, ..vote });
+        self.disk.restore(id, log).await.map(|()| true)
+    }
+
+    /// Asks the seeds, the callers, and the members of the newest membership that any answer shows.
+    async fn ask(&self) -> Answers {
+        let own = self.disk.summary();
+        let mut heard = BTreeMap::from([(own.machine, (self.config.address, own.clone()))]);
+        let mut asked = BTreeSet::from([self.config.address]);
+        let mut answered = asked.clone();
+        loop {
+            let memberships = heard.values().filter_map(|(_, answer)| answer.membership.as_ref());
+            let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
+            let unheard = membership.nodes().filter(|(_, member)| !heard.contains_key(&member.id));
+            let needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).chain(self.config.seeds.clone()).collect();
+            let next = &(&needed | &self.network.callers.lock()) - &asked;
+            if next.is_empty() {
+                return Answers { own, heard, membership, silent: Vec::from_iter(&needed - &answered) };
+            }
+            for (&address, answer) in next.iter().zip(join_all(next.iter().map(|&it| self.network.ask(it))).await) {
+                if let Some(answer) = answer.filter(|it| it.group.is_none_or(|group| Some(group) == own.group)) {
+                    answered.insert(address);
+                    heard.entry(answer.machine).or_insert((address, answer));
+                }
+            }
+            asked.extend(next);
+        }
+    }
+}
+
+impl Answers {
+    /// The trust of the disk that has this Raft id, if it has answered.
+    fn trust(&self, id: RaftId) -> Option<Trust> {
+        self.heard.values().find(|(_, answer)| answer.id == id).map(|(_, answer)| answer.trust)
+    }
+
+    fn count(&self, voters: &BTreeSet<RaftId>, trusts: &[Trust]) -> usize {
+        voters.iter().filter_map(|&id| self.trust(id)).filter(|trust| trusts.contains(trust)).count()
+    }
+
+    fn all_members_answered(&self) -> bool {
+        self.membership.nodes().all(|(_, member)| self.heard.contains_key(&member.id))
+    }
+
+    fn is_voter(&self) -> bool {
+        self.membership.voter_ids().any(|id| id == self.own.id)
+    }
+
+    fn verdict(&self, trust_disk: bool) -> Verdict {
+        use Trust::{InDoubt, Proven, Unsound, Vouched};
+        let configs = || self.membership.get_joint_config().iter();
+        // Whichever one disk in doubt is an old image, every majority has another that has answered and remembers.
+        let is_witnessed = configs().all(|voters| {
+            let sound = self.count(voters, &[Proven, Vouched]) + self.count(voters, &[InDoubt]).saturating_sub(1);
+            2 * sound >= voters.len()
+        });
+        let is_dispensable = configs().all(|voters| 2 * self.count(voters, &[Proven]) > voters.len());
+        // Without witnesses the membership itself may be old, and a seed may know of a newer one.
+        let is_complete = self.all_members_answered() && (is_witnessed || trust_disk || self.silent.is_empty());
+        if !self.is_voter() {
+            if is_dispensable || self.all_members_answered() { Verdict::NewId } else { Verdict::Wait }
+        } else if is_complete && self.membership.voter_ids().count() == 1 {
+            Verdict::KeepId(if self.own.trust == Unsound { GRACE } else { LISTEN })
+        } else if is_complete {
+            Verdict::KeepId(Duration::ZERO)
+        } else if is_dispensable {
+            // The silent voter may still count on a promise of the old id's. A new id has made none.
+            Verdict::NewId
+        } else if is_witnessed {
+            Verdict::KeepId(GRACE)
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    fn vacancy(&self) -> Option<Vacancy> {
+        if self.is_voter() || !self.all_members_answered() {
+            return None;
+        }
+        let configs = || self.membership.get_joint_config().iter();
+        let left = |voters: &BTreeSet<RaftId>| voters.iter().filter(|&&id| self.trust(id).is_some()).count();
+        let is_mine = |id: &RaftId| self.membership.get_node(id).is_some_and(|member| member.id == self.own.machine);
+        let id = configs().filter(|voters| 2 * left(voters) <= voters.len()).flatten().copied().find(is_mine)?;
+        // Every change of voters is first stored by a majority of the old ones, so half of their disks can't all miss it.
+        let is_kept = |id: &&RaftId| self.heard.values().any(|(_, it)| it.id == **id || it.former_id == Some(**id));
+        Some(Vacancy { id, is_safe: configs().all(|voters| 2 * voters.iter().filter(is_kept).count() >= voters.len()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    /// One letter for each voter, of which the first is asking: `p` proven, `v` vouched for, `d` in doubt, `u` unsound,
+    /// `e` emptied, `-` silent. A `?` at the end is a silent seed.
+    fn answers(letters: &str) -> Answers {
+        let address = Member::default().address;
+        let summary = |(machine, letter)| {
+            let (id, trust) = match letter {
+                'p' => (machine, Trust::Proven),
+                'e' => (machine + 100, Trust::Proven),
+                'v' => (machine, Trust::Vouched),
+                'd' => (machine, Trust::InDoubt),
+                'u' => (machine, Trust::Unsound),
+                _ => return None,
+            };
+            Some((machine, (address, Summary { machine, id, trust, ..Summary::default() })))
+        };
+        let heard: BTreeMap<_, _> = (0..).zip(letters.chars()).filter_map(summary).collect();
+        let voters = 0..letters.trim_end_matches('?').len() as u64;
+        let nodes: BTreeMap<_, _> = voters.map(|id| (id, Member { id, address })).collect();
+        let silent = vec![address; letters.matches(['-', '?']).count()];
+        Answers { own: heard[&0].1.clone(), heard, membership: Membership::new(None, nodes.into()), silent }
+    }
+
+    #[test]
+    fn no_majority_rests_on_one_disk_that_may_be_old() {
+        let cases: [(Verdict, &[&str]); 5] = [
+            (Verdict::KeepId(Duration::ZERO), &["upp", "uup", "ddd", "ddd?", "dde", "de"]),
+            (Verdict::KeepId(LISTEN), &["d", "v?"]),
+            (Verdict::KeepId(GRACE), &["u", "vp-", "vv-", "dddd-", "ddpp-"]),
+            (Verdict::NewId, &["uppp-", "dppp-"]),
+            (Verdict::Wait, &["d?", "dde?", "d--", "up-", "dp-", "dd-", "de-", "upp--", "dpp--", "uupp-", "uddd-"]),
+        ];
+        for (verdict, all) in cases {
+            all.iter().for_each(|letters| assert_eq!(answers(letters).verdict(false), verdict, "{letters}"));
+        }
+    }
+
+    #[test]
+    fn an_empty_disk_stands_in_only_for_a_majority_that_is_gone_for_good() {
+        for letters in ["epp", "ep-", "e-", "eeppp", "eeep-", "pe"] {
+            assert_eq!(answers(letters).vacancy(), None, "{letters}");
+        }
+        for (letters, is_safe) in [("ep", true), ("eepp", true), ("eep", false), ("eeepp", false)] {
+            assert_eq!(answers(letters).vacancy(), Some(Vacancy { id: 0, is_safe }), "{letters}");
+        }
+    }
+}
