@@ -21,6 +21,8 @@ pub type Item = engine::Item<Arc<Spilled>>;
 /// A save reads back the first this many segments of the log of reads, half of the next as many, a third of the next,
 /// and so on. Reading all of a growing log at every save would take quadratic time.
 const SEGMENTS_CHECKED: u64 = 64;
+/// The kernel drops only whole pages from its cache, and its largest are of this size.
+const CACHE_REGION: u64 = 2 << 20;
 
 /// A blob that is arriving in pieces.
 struct Arriving {
@@ -43,6 +45,8 @@ pub struct Draft {
     arriving: Option<Arriving>,
     writer: Writer,
     scratch: Vec<u8>,
+    /// The regions of the tiles file that this save has dropped from the page cache.
+    uncached: BTreeSet<u64>,
 }
 
 impl Draft {
@@ -58,6 +62,7 @@ impl Draft {
             failure: None,
             arriving: None,
             scratch: Vec::new(),
+            uncached: BTreeSet::new(),
         }
     }
 
@@ -113,8 +118,21 @@ impl Draft {
         if self.blobs.contains_key(&key) || key.is_zeros() {
             return true;
         }
+        self.uncache(key);
         let found = self.shelf.verified(key, &mut self.scratch);
         found.map(|blob| self.blobs.insert(key, blob)).is_some()
+    }
+
+    /// Drops the copies of `key` from the page cache, which would hide rot on the disk. Each region is dropped once a
+    /// save, so that small tiles are still read many at a time.
+    fn uncache(&mut self, key: Key) {
+        let heap = &self.shelf.heap;
+        for extent in self.shelf.copies(key).iter().flat_map(|blob| &blob.extents) {
+            let regions = extent.offset / CACHE_REGION..(extent.offset + u64::from(extent.len)).div_ceil(CACHE_REGION);
+            for region in regions.filter(|&region| self.uncached.insert(region)) {
+                heap.fs.uncache(&heap.name, region * CACHE_REGION, CACHE_REGION);
+            }
+        }
     }
 
     /// Writes pieces from another disk, whose bytes are `data` end to end. A blob counts once all of its pieces have

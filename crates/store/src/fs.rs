@@ -25,6 +25,9 @@ pub trait Fs: Send + Sync {
     /// Fills `into`, or fails.
     fn read_at(&self, name: &str, offset: u64, into: &mut [u8]) -> io::Result<()>;
 
+    /// Makes the next read of these bytes come from the disk and not from the page cache, if they have been synced.
+    fn uncache(&self, _name: &str, _offset: u64, _len: u64) {}
+
     /// The open file behind a name, if there is a real one, for the kernel to send from.
     fn descriptor(&self, _name: &str) -> Option<Arc<File>> {
         None

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_files::{about, if_present, sync};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::{BLOCK, Fs};
 
@@ -64,6 +65,11 @@ impl Fs for RealFs {
 
     fn read_at(&self, name: &str, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.on(name, || self.file(name, false)?.read_exact_at(into, offset))
+    }
+
+    fn uncache(&self, name: &str, offset: u64, len: u64) {
+        // If the file can't be used, the read that follows says so.
+        let _ = self.file(name, false).map(|file| fadvise(&*file, offset, NonZero::new(len), Advice::DontNeed));
     }
 
     fn descriptor(&self, name: &str) -> Option<Arc<File>> {

@@ -310,3 +310,22 @@ fn a_failed_sync_spoils_every_draft_that_was_open() {
     assert_eq!(owner.saves(), [3]);
     assert!(owner.tiles(id(3)).unwrap() == big);
 }
+
+/// The build folder is used since it is on a disk, which the temporary folder may not be.
+#[test]
+fn bytes_that_a_save_reuses_are_checked_on_the_disk_and_not_in_the_page_cache() {
+    let read_from_disks = || {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse::<usize>().unwrap()
+    };
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let me = Caller { epoch: EPOCH, node: OWNER, incarnation: 1 };
+    let store = Store::open(std::sync::Arc::new(RealFs::new(dir.path().join("saves"))), me, Rules::ALL).unwrap();
+    let tiles = Vec::from_iter((1..1000).map(|seed| tile(seed, 1000)).chain([tile(1000, 5 << 20)]));
+    for number in 1..=3 {
+        let (before, mut draft) = (read_from_disks(), store.draft());
+        let entries = items(number, &tiles).into_iter().map(|item| draft.put(item).unwrap()).collect();
+        store.seal(draft, manifest(id(number), entries)).unwrap();
+        assert!(number == 1 || read_from_disks() - before >= tiles.iter().map(Vec::len).sum(), "save {number}");
+    }
+}
