@@ -32,6 +32,23 @@ class Volume:
         # The journal is committed only when a program asks for that.
         self.network.shell(f"mount -o loop,commit=600,noinit_itable '{self.image}' '{self.folder}'")
 
+    @contextlib.contextmanager
+    def slow(self, bytes_a_second: int) -> Iterator[None]:
+        """Meanwhile its device moves only so many bytes. Nothing may be using it at the start. It needs nbdfuse."""
+        device = self.image.with_suffix(".device")
+        device.touch()
+        self.network.shell(f"umount '{self.folder}'")
+        serve = ["nbdkit", "--single", "--exit-with-parent", "--filter=rate", "file", str(self.image), f"rate={8 * bytes_a_second}"]
+        server = subprocess.Popen([*self.network.prefix(), "nbdfuse", device, "--command", *serve])
+        try:
+            self.network.shell(f"timeout 300 sh -c \"until [ -s '{device}' ]; do sleep 0.05; done\"")
+            self.network.shell(f"mount -o loop,noinit_itable '{device}' '{self.folder}'")
+            yield
+        finally:
+            self.network.shell(f"umount --lazy '{self.folder}' || true")
+            server.kill()
+            server.wait()
+
     def cut_power(self) -> None:
         inside = self.network.inside(self.folder)
         descriptor = os.open(inside, os.O_RDONLY)

@@ -1,39 +1,54 @@
 //! Notices a disk that hangs. It gives no error, and its agent would go on sending heartbeats while every run that
 //! touches the machine waits for it. It also notices a folder that is emptied under its agent.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 const PROBE_FILE: &str = "probe";
-/// How long a probe may take, in multiples of the time for which a machine may be silent, and at the least. A busy
-/// disk can take many seconds over a sync.
+/// How long a probe may wait on a device that writes nothing, in multiples of the time for which a machine may be
+/// silent, and at the least.
 const LIMIT_IN_SILENCES: u32 = 10;
 const SHORTEST_LIMIT: Duration = Duration::from_secs(20);
+/// A device that writes less than this within the limit is as good as hung.
+const PROGRESS_BYTES: u64 = 256 << 10;
 
-/// Writes and syncs a file in `dir` after each `silence`, until one takes too long. Returns that write, still under way.
+/// Writes and syncs a file in `dir` after each `silence`, until one hangs. Returns that write, still under way.
+///
+/// On a slow disk a sync can wait for minutes behind a save. That is no hang, for as long as the device goes on writing.
 ///
 /// It fails if the file vanishes. Only an agent that starts afresh can tell what else has.
 pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<io::Result<()>>> {
     // The time is counted in steps, so that a pause of this whole process is not taken for the disk's.
     let step = (silence * LIMIT_IN_SILENCES).max(SHORTEST_LIMIT) / LIMIT_IN_SILENCES;
-    let mut exists = false;
+    let folder = dir.to_owned();
+    let (device, mut exists) = (spawn_blocking(move || device_counters(&folder)).await?, false);
+    let written = || device.as_deref().and_then(bytes_written).unwrap_or(0);
     'probing: loop {
         let path = dir.join(PROBE_FILE);
-        let mut probe = spawn_blocking(move || write(&path, !exists));
-        for _ in 0..LIMIT_IN_SILENCES {
-            let Ok(written) = timeout(step, &mut probe).await else { continue };
-            match written? {
+        let (sync_begins, syncing) = watch::channel(false);
+        let mut probe = spawn_blocking(move || write(&path, !exists, &sync_begins));
+        let (mut before, mut idle_steps) = (written(), 0);
+        while idle_steps < LIMIT_IN_SILENCES {
+            let Ok(outcome) = timeout(step, &mut probe).await else {
+                // Only a sync waits for other writes, so before it they are no excuse.
+                let now = if *syncing.borrow() { written() } else { before };
+                (before, idle_steps) = if now >= before + PROGRESS_BYTES { (now, 0) } else { (before, idle_steps + 1) };
+                continue;
+            };
+            match outcome? {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     let why = "has been emptied or replaced under its agent: start the agent again";
                     return Err(io::Error::other(format!("{} {why}", dir.display())));
                 }
                 // Another error is an answer too. Saves report those by themselves.
-                written => exists |= written.is_ok(),
+                outcome => exists |= outcome.is_ok(),
             }
             sleep(silence).await;
             continue 'probing;
@@ -42,8 +57,30 @@ pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<
     }
 }
 
-fn write(path: &Path, create: bool) -> io::Result<()> {
+/// The kernel's file of counters for the block device under `dir`, if it has one.
+fn device_counters(dir: &Path) -> Option<PathBuf> {
+    let counters = |device| {
+        let path = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
+        Some(PathBuf::from(path)).filter(|path| path.exists())
+    };
+    // Btrfs gives its files device numbers of its own, but its mount names the real device.
+    let mounted_from = || {
+        let (dir, mounts) = (dir.canonicalize().ok()?, fs::read_to_string("/proc/self/mounts").ok()?);
+        let mounts = mounts.lines().filter_map(|line| line.split(' ').next().zip(line.split(' ').nth(1)));
+        let (source, _) = mounts.filter(|(_, place)| dir.starts_with(place)).max_by_key(|(_, place)| place.len())?;
+        counters(fs::metadata(source).ok()?.rdev())
+    };
+    counters(fs::metadata(dir).ok()?.dev()).or_else(mounted_from)
+}
+
+/// The seventh counter is of sectors, which are always of 512 bytes there.
+fn bytes_written(counters: &Path) -> Option<u64> {
+    Some(fs::read_to_string(counters).ok()?.split_whitespace().nth(6)?.parse::<u64>().ok()? * 512)
+}
+
+fn write(path: &Path, create: bool, sync_begins: &watch::Sender<bool>) -> io::Result<()> {
     let mut file = File::options().write(true).create(create).truncate(false).open(path)?;
     file.write_all(b"\n")?;
+    sync_begins.send_replace(true);
     file.sync_data()
 }

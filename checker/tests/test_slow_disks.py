@@ -1,0 +1,41 @@
+"""Disks that work, but take a minute over a save."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+
+from .. import lists
+from ..stand_in import StandIn, send, wait_for
+
+TILE, BYTES_A_SECOND = 60 << 20, 1_000_000
+
+
+@pytest.mark.skipif(not (shutil.which("nbdfuse") and shutil.which("nbdkit")), reason="this needs nbdfuse and nbdkit")
+def test_when_all_disks_are_slow_none_is_taken_for_hung_and_a_save_commits(powered: StandIn) -> None:
+    cluster, client = powered, powered.client("ana", patience=300)
+    cluster.all, cluster.addresses = cluster.all[:3], cluster.addresses[:3]
+    lines = lists.ring(3, 10_000, TILE, sleep_us=1_000_000)
+    (cluster.folder / "list.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    # A script is shipped in no time.
+    program = cluster.folder / "program"
+    program.write_text(f'#!/bin/sh\nexec {cluster.build.programs} watched "$1" 30000 {cluster.folder}\n')
+    program.chmod(0o755)
+    with contextlib.ExitStack() as slowed:
+        for machine in cluster.all:
+            slowed.enter_context(cluster.volumes.pop(machine).slow(BYTES_A_SECOND))
+        slowed.callback(lambda: send(list(cluster.processes(*cluster.all)), signal.SIGKILL))
+        cluster.until_whole()
+        words = ["--json", "--nodes=3", "--memory=1GiB", "--save-every=5", "./program", "list.jsonl"]
+        run = client.ask("submit", *words, cwd=cluster.folder)["reply"]["run"]
+
+        def saved() -> bool:
+            logs = "".join(log.read_text() for log in cluster.folder.glob("m?.log"))
+            assert "hangs" not in logs and " is lost" not in logs, logs
+            view = cluster.client("ana", patience=1).about("ps", run)["reply"]
+            assert not view or (view["state"] != "failed" and not view["recoveries"]), view
+            return bool(view and view["tasks_saved"])
+
+        wait_for("a save", saved)
