@@ -38,7 +38,15 @@ class Volume:
         device = self.image.with_suffix(".device")
         device.touch()
         self.network.shell(f"umount '{self.folder}'")
-        serve = ["nbdkit", "--single", "--exit-with-parent", "--filter=rate", "file", str(self.image), f"rate={8 * bytes_a_second}"]
+        serve = [
+            "nbdkit",
+            "--single",
+            "--exit-with-parent",
+            "--filter=rate",
+            "file",
+            str(self.image),
+            f"rate={8 * bytes_a_second}",
+        ]
         server = subprocess.Popen([*self.network.prefix(), "nbdfuse", device, "--command", *serve])
         try:
             self.network.shell(f"timeout 300 sh -c \"until [ -s '{device}' ]; do sleep 0.05; done\"")

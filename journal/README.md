@@ -32,6 +32,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | --- | --- |
 | [agents](agents.md) | what counts as silence, the leader's load, and machines that are half alive |
 | [forgetful-voters](forgetful-voters.md) | keeping Raft safe when a voter's disk comes back empty or old |
+| [disk-identities](disk-identities.md) | two leaders after a wipe, a Raft id for each disk, and seeded faults |
+| [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
+| [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
 | [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
 | [revoking](revoking.md) | shutting a modeler out by name |

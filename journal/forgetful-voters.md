@@ -1,5 +1,7 @@
 # A voter whose disk has forgotten
 
+This is the design of release 0.1.0. It allowed two leaders, and [a Raft id for each disk](disk-identities.md) replaced its floor.
+
 ## The problem
 
 Raft's proof assumes that a synced write stays. Say an entry commits on voters A and B, B's disk is wiped, and A goes
@@ -46,7 +48,7 @@ time, which is stamped inside it. Trust returns, durably, when the member reache
 
 ## Evidence
 
-`crates/raft/tests/group.rs` plays the A, B, C story with an empty disk, a flipped bit, a file copy and an in-place
+`crates/raft/tests/group` plays the A, B, C story with an empty disk, a flipped bit, a file copy and an in-place
 restore. With the survey switched off all four fail: C, which lacks the entry, is elected. The storage passes openraft's
 own suite.
 

@@ -56,8 +56,9 @@ waiting for the pinned versions, and a run must go on without its coordinator. I
 ## Reading back unchanged bytes
 
 If a save trusted its index, rot in a tile that never changes would pass into every later save unseen. Each disk therefore
-reads and hashes what it reuses. The read may be served by the page cache, in which case it says nothing of the medium
-until those pages are evicted.
+reads and hashes what it reuses. At first the page cache could serve that read, which then said nothing of the medium.
+Now each save first drops the 2 MiB regions that it is about to check. `O_DIRECT` would have cost a device read for each of 80,000
+tiny tiles. Dropping the whole file would also have dropped the free room that the save is about to overwrite. Neither was built.
 
 ## What a save costs the keeper
 
