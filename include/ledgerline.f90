@@ -83,6 +83,19 @@ module ledgerline
       type(c_ptr), value :: flow
     end function
 
+    integer(c_int64_t) function ll_group(flow, tile) bind(c)
+      import
+      type(c_ptr), value :: flow
+      integer(ll_tile), value :: tile
+    end function
+
+    subroutine ll_place(flow, group, node) bind(c)
+      import
+      type(c_ptr), value :: flow
+      integer(c_int64_t), value :: group
+      integer(c_size_t), value :: node
+    end subroutine
+
     integer(ll_tile) function ll_declare(flow, name, bytes, group, recipe, arg, arg_bytes) bind(c)
       import
       type(c_ptr), value :: flow, arg
@@ -123,6 +136,13 @@ module ledgerline
       type(ll_placement), intent(in) :: placement
       type(c_funptr), value :: recipe
       integer(c_size_t), value :: arg_bytes
+    end subroutine
+
+    subroutine ll_balance(flow, array, costs) bind(c)
+      import
+      type(c_ptr), value :: flow
+      type(ll_array), intent(in) :: array
+      real(c_double), intent(in) :: costs(*)
     end subroutine
 
     pure integer(ll_tile) function ll_at(array, i, j) bind(c)

@@ -149,7 +149,15 @@ void ll_fail(struct ll_flow *flow, const char *message);
 // How many nodes the run has. Use it for placement only: the list must not depend on it.
 size_t ll_nodes(const struct ll_flow *flow);
 
-// Declares a tile on node `group` mod N. It starts as zeros, and then as what `recipe` writes, unless that is null.
+// The number of a tile's group, or 0 if the run has failed.
+uint64_t ll_group(struct ll_flow *flow, ll_tile tile);
+
+// Moves a group to `node` mod N: later tasks whose first output is in the group run there. Each tile follows when it
+// is next written. Results don't change. Every node must make the same moves, so never work one out from a clock.
+void ll_place(struct ll_flow *flow, uint64_t group, size_t node);
+
+// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved. The tile starts as zeros, and
+// then as what `recipe` writes, unless that is null.
 // The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 ll_tile ll_declare(struct ll_flow *flow,
                    const char *name,
@@ -159,7 +167,7 @@ ll_tile ll_declare(struct ll_flow *flow,
                    const void *arg,
                    size_t arg_bytes);
 
-// Adds a task. It runs on the owner of its outputs, which must all be in one group. The argument's bytes are hashed
+// Adds a task. It runs at the home of its first output's group, wherever the others are. The argument is hashed
 // into the walk, so they must be the same on every node: no pointers, and no padding that isn't zeroed.
 void ll_task(struct ll_flow *flow,
              const char *name,
@@ -185,6 +193,10 @@ void ll_declare_array(struct ll_flow *flow,
                       ll_recipe recipe,
                       const void *arg,
                       size_t arg_bytes);
+
+// Moves a few of an array's tiles, with their groups, so that each node has one compact patch with about its share of
+// `costs`. That has one cost for each tile, row by row, and must be the same on every node.
+void ll_balance(struct ll_flow *flow, const struct ll_array *array, const double *costs);
 
 // The tile in row `i` and column `j` of an array, counted from 0, or LL_NO_TILE if there is none.
 ll_tile ll_at(const struct ll_array *array, size_t i, size_t j);

@@ -122,6 +122,17 @@ pub unsafe extern "C" fn ll_declare_array(
     unsafe { attempt(flow, declare) };
 }
 
+/// Moves a few of an array's tiles, with their groups, so that each node has one compact patch with about its share of
+/// `costs`. That has one cost for each tile, row by row, and must be the same on every node.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_balance(flow: *mut ll_flow, array: *const ll_array, costs: *const f64) {
+    let balance = |flow: &mut Flow| {
+        let array = unsafe { array.as_ref() }.context("the array is null")?.raw();
+        flow.balance_raw(array, unsafe { items(costs, array.tiling.tiles()) }?)
+    };
+    unsafe { attempt(flow, balance) };
+}
+
 /// The tile in row `i` and column `j` of an array, counted from 0, or LL_NO_TILE if there is none.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_at(array: *const ll_array, i: usize, j: usize) -> ll_tile {

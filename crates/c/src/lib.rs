@@ -116,7 +116,25 @@ pub unsafe extern "C" fn ll_nodes(flow: *const ll_flow) -> usize {
     unsafe { flow.as_ref() }.map_or(1, |flow| flow.flow.nodes())
 }
 
-/// Declares a tile on node `group` mod N. It starts as zeros, and then as what `recipe` writes, unless that is null.
+/// The number of a tile's group, or 0 if the run has failed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_group(flow: *mut ll_flow, tile: ll_tile) -> u64 {
+    unsafe { attempt(flow, |flow| flow.group_raw(tile)) }.map_or(0, Group::id)
+}
+
+/// Moves a group to `node` mod N: later tasks whose first output is in the group run there. Each tile follows when it
+/// is next written. Results don't change. Every node must make the same moves, so never work one out from a clock.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_place(flow: *mut ll_flow, group: u64, node: usize) {
+    let place = |flow: &mut Flow| {
+        flow.place(group, node);
+        Ok(())
+    };
+    unsafe { attempt(flow, place) };
+}
+
+/// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved. The tile starts as zeros, and
+/// then as what `recipe` writes, unless that is null.
 /// The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_declare(
@@ -139,7 +157,7 @@ pub unsafe extern "C" fn ll_declare(
     unsafe { attempt(flow, declare) }.unwrap_or(LL_NO_TILE)
 }
 
-/// Adds a task. It runs on the owner of its outputs, which must all be in one group. The argument's bytes are hashed
+/// Adds a task. It runs at the home of its first output's group, wherever the others are. The argument is hashed
 /// into the walk, so they must be the same on every node: no pointers, and no padding that isn't zeroed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_task(

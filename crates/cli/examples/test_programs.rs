@@ -41,6 +41,7 @@ fn main() -> ExitCode {
             ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
             ["bad-task", how] => bad_task(flow, how.into()),
             ["declared-late"] => declared_late(flow)?,
+            ["moved"] => moved(flow),
             ["lone-owner"] => lone_owner(flow)?,
             ["hash-map"] => hash_map(flow),
             ["hoard", what, rounds] => hoard(flow, what, rounds.parse()?)?,
@@ -198,6 +199,18 @@ fn declared_late(flow: &mut Flow) -> Result<()> {
     Ok(())
 }
 
+/// Node 0 declares every tile, and node 1 then writes `t0` slowly and for ever.
+fn moved(flow: &mut Flow) {
+    let tile = flow.tile::<u64>("t0", 1, 0);
+    flow.place(0, 1);
+    for _ in 0..1_000_000 {
+        flow.task("crawl", tile.update(), |tile| {
+            tile[0] += 1;
+            sleep(Duration::from_millis(20));
+        });
+    }
+}
+
 /// Node 0 counts, and all nodes read each count. Node 1 owns a tile that no task writes. Tasks dawdle while
 /// `brake` exists.
 fn lone_owner(flow: &mut Flow) -> Result<()> {
@@ -213,7 +226,7 @@ fn lone_owner(flow: &mut Flow) -> Result<()> {
     Ok(())
 }
 
-/// Goes through a MiB in each round: in a `read`, an `argument` or a `capture`. It dawdles in its last tenth while
+/// Goes through a MiB in each round: in a `read`, an `argument`, a `capture` or a `file`. It dawdles in its last tenth while
 /// `brake` exists.
 fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
     const WORDS: usize = 1 << 17;
@@ -227,6 +240,9 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
         match what {
             "argument" => flow.task_with("step", ones, tile.update(), move |ones, big| step(big, &ones)),
             _ => flow.task("step", tile.update(), move |big| step(big, &ones)),
+        }
+        if what == "file" {
+            flow.write_file(&format!("{round}.bin"), vec![round as u8; 8 * WORDS]);
         }
         if what == "read" {
             assert_eq!(flow.read(tile)?[WORDS - 1], round);

@@ -182,6 +182,15 @@ fn lost_tiles_are_named_though_they_were_declared_after_a_read() {
 }
 
 #[test]
+fn a_lost_tile_is_named_though_another_node_declared_it() {
+    let scene = Scene::new();
+    let mut run = scene.start("--nodes 4 --save-every 0.2 --stall-timeout 1", "./program moved");
+    let nodes = run.until_saved(5).nodes;
+    run.destroy(&[&nodes[1], &nodes[nodes[1].backups[0]]]);
+    assert_eq!(run.wait().failed(3, &["t0"]).report["missing_tiles"], serde_json::json!(["t0"]));
+}
+
+#[test]
 fn nodes_that_have_written_no_tile_may_be_lost_with_their_backups() {
     for recovery in ["replay", "roll-back"] {
         let scene = Scene::new();

@@ -19,7 +19,7 @@ fn assert_all_stayed_small() {
 }
 
 #[test]
-fn reads_stay_within_memory_through_saves_and_a_lost_disk_and_are_saved_once() {
+fn reads_stay_within_memory_through_saves_and_a_lost_disk() {
     let (scene, what) = (Scene::new(), "./program hoard read 300");
     std::fs::create_dir(scene.path("brake")).unwrap();
     let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), what);
@@ -28,11 +28,22 @@ fn reads_stay_within_memory_through_saves_and_a_lost_disk_and_are_saved_once() {
     run.destroy(&[&status.nodes[1]]);
     run.until_recovered(1);
     scene.release();
-    let ended = run.wait().complete();
-    // Each node's log goes to its backup, and both go to the emptied disk again. Each save adds the tile.
-    assert!(ended.count("backup_bytes") <= (4 * 301 + 4 * ended.count("saves")) * MIB, "{}", ended.report);
+    run.wait().complete();
     scene.ledgerline(&format!("verify out {what}")).says(0, &[]);
     assert_all_stayed_small();
+}
+
+#[test]
+fn each_value_read_goes_to_a_backup_once_however_many_saves_there_are() {
+    let scene = Scene::new();
+    std::fs::create_dir(scene.path("brake")).unwrap();
+    let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), "./program hoard read 100");
+    let saved = run.until_saved(90).tasks_saved;
+    run.until_saved(saved + 2);
+    scene.release();
+    let ended = run.wait().complete();
+    // Two nodes log a little over 100 MiB each, and each save has at most two versions of the tile.
+    assert!(ended.count("backup_bytes") <= (2 * 101 + 2 * (ended.count("saves") + 1)) * MIB, "{}", ended.report);
 }
 
 #[test]
@@ -47,6 +58,16 @@ fn reads_stay_within_memory_alone() {
 fn arguments_and_captured_values_stay_within_memory() {
     for what in ["argument", "capture"] {
         Scene::new().run(&format!("--nodes 2 {OPTIONS}"), &format!("./program hoard {what} 600")).complete();
+        assert_all_stayed_small();
+    }
+}
+
+#[test]
+fn files_that_the_program_writes_stay_within_memory() {
+    for options in ["--sequential", "--nodes 2 --memory 32MiB"] {
+        let scene = Scene::new();
+        scene.run(options, "./program hoard file 250").complete();
+        assert!(std::fs::read(scene.path("out/249.bin")).unwrap() == vec![249; MIB as usize]);
         assert_all_stayed_small();
     }
 }

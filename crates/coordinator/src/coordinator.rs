@@ -346,7 +346,7 @@ impl Coordinator {
             Report::Gone { owner, tile } => self.failures.version_gone(run, node, owner, tile),
             Report::Names(names) => {
                 self.names.learn(&names);
-                self.partition.named(node, names);
+                self.partition.named(names);
             }
             Report::Computed => {
                 run.nodes.edit(node, |state| state.computed = true);

@@ -21,8 +21,8 @@ pub(crate) struct Partition {
     moves: u32,
     /// Whether there is nowhere left to move them to.
     stalled: bool,
-    /// The names of the tiles that they wait for, by owner.
-    names: BTreeMap<NodeId, Vec<String>>,
+    /// The names of the tiles that they wait for.
+    names: BTreeMap<TileId, String>,
 }
 
 impl Partition {
@@ -45,14 +45,14 @@ impl Partition {
         self.cut_off.values_mut().for_each(|since| *since = now);
     }
 
-    pub fn named(&mut self, owner: NodeId, names: Vec<(TileId, String)>) {
+    pub fn named(&mut self, names: Vec<(TileId, String)>) {
         if self.stalled {
-            self.names.insert(owner, names.into_iter().map(|(_, name)| name).collect());
+            self.names.extend(names);
         }
     }
 
     pub fn tiles(&self) -> impl Iterator<Item = &String> {
-        self.names.values().flatten()
+        self.names.values()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -115,15 +115,16 @@ impl Partition {
         true
     }
 
-    fn ask_for_names(&self, run: &mut Run) {
-        let mut wanted: BTreeMap<NodeId, BTreeSet<TileId>> = BTreeMap::new();
+    fn ask_for_names(&mut self, run: &mut Run) {
+        let mut wanted = BTreeSet::new();
         for (reader, owner) in self.broken_links(run).flat_map(|(node, peer)| [(node, peer), (peer, node)]) {
-            for &(_, tile) in run.nodes[reader].status.waits_for.iter().filter(|&&(from, _)| from == owner) {
-                wanted.entry(owner).or_default().insert(tile);
-            }
+            let waits = run.nodes[reader].status.waits_for.iter();
+            wanted.extend(waits.filter(|&&(from, _)| from == owner).map(|&(_, tile)| tile));
         }
-        for (owner, tiles) in wanted {
-            run.order(owner, Order::Name(tiles.into_iter().collect()));
+        self.names.retain(|tile, _| wanted.contains(tile));
+        // Only the node that declared a tile knows its name, and after a move that is not its owner.
+        if !wanted.is_empty() {
+            run.broadcast(Order::Name(wanted.into_iter().collect()));
         }
     }
 

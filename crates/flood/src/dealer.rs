@@ -4,7 +4,7 @@
 //! each can go to the node that has the least work by then, which makes up for earlier blocks that turned out wetter or
 //! drier than expected.
 
-use ledgerline::{Flow, Group};
+use ledgerline::{Flow, Group, Shares};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
@@ -30,6 +30,7 @@ pub struct Dealer {
     dealt: Vec<Dealt>,
     /// The work that each node is expected to have.
     loads: Vec<f64>,
+    shares: Shares,
     batch: usize,
 }
 
@@ -37,10 +38,10 @@ impl Dealer {
     /// A dealer for the model's placement.
     pub fn new(flow: &Flow, model: &Model) -> Self {
         let fixed = match model.settings.placement {
-            Placement::Compact => model.settings.layout.patches(flow.nodes()),
+            Placement::Compact => model.settings.layout.patches(flow.shares()),
             Placement::Scattered => Vec::new(),
         };
-        Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], batch: 0 }
+        Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], shares: flow.shares(), batch: 0 }
     }
 
     /// Takes the nodes' loads from a new survey.
@@ -55,12 +56,13 @@ impl Dealer {
     /// The group of a block that wakes with a share `load` of its cells wet.
     pub fn deal(&mut self, block: usize, load: f64) -> Group {
         if let Some(&node) = self.fixed.get(block) {
-            return Group::on(block as u64, node);
+            return self.shares.group(block as u64, node);
         }
-        let node = (0..self.loads.len()).min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b])).unwrap_or(0);
+        let time = |node: usize| self.loads[node] / self.shares.of_node(node);
+        let node = (0..self.loads.len()).min_by(|&a, &b| time(a).total_cmp(&time(b))).unwrap_or(0);
         self.loads[node] += expected(load, 0);
         self.dealt.push(Dealt { block, node, batch: self.batch });
-        Group::on(block as u64, node)
+        self.shares.group(block as u64, node)
     }
 }
 

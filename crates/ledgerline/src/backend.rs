@@ -1,5 +1,7 @@
 //! What a [`Flow`](crate::Flow) hands the calls that concern this process to.
 
+use std::path::Path;
+
 use ledgerline_core::TileId;
 use ledgerline_core::walk::{Group, Step, Walk};
 pub use ledgerline_node_io::WaitWrapper;
@@ -55,6 +57,11 @@ pub(crate) trait Backend: Send {
     /// See [`Flow::wrap_waits`](crate::Flow::wrap_waits).
     fn wrap_waits(&mut self, _wrapper: WaitWrapper) -> bool {
         false
+    }
+
+    /// A folder for large temporary files, if it has one.
+    fn disk(&self) -> Option<&Path> {
+        None
     }
 
     /// Ends the list, and delivers the results.

@@ -1,6 +1,8 @@
 //! The results that a program asks for, and the writing of this process's part of them.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -8,9 +10,11 @@ use foldhash::HashMap;
 use ledgerline_core::walk::Walk;
 use ledgerline_core::{Buffer, Digest, Name, NodeId, TileId};
 use ledgerline_results::{PartWriter, check_field_name, check_file_name, dump_file};
+use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::arg::fold_bytes;
+use crate::spool::Spool;
 use crate::{Arg, Result};
 
 /// Evenly spaced runs of a tile's bytes, and how far apart they lie in a file.
@@ -42,20 +46,23 @@ impl Rows {
     }
 }
 
-/// The results that this process is to write: its own tiles' exports and, on node 0, what all nodes know.
-#[derive(Clone, Default)]
+/// The results that this process is to write: the exports of the tiles that it declared and, on node 0, what all nodes know.
+#[derive(Clone)]
 pub(crate) struct Exports {
     node: NodeId,
     /// The files that the program has named, whichever node writes them.
     names: BTreeSet<Arc<str>>,
     tiles: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
-    files: Vec<(String, u64, Vec<u8>)>,
+    /// The program's own files, each with its offset and its place in `contents`.
+    files: Vec<(Arc<str>, u64, Range<u64>)>,
+    contents: Arc<Mutex<Spool>>,
     fields: Vec<(String, Value)>,
 }
 
 impl Exports {
-    pub fn of(node: NodeId) -> Self {
-        Self { node, ..Self::default() }
+    pub fn of(node: NodeId, disk: Option<&Path>) -> Self {
+        let (names, tiles, files, fields) = Default::default();
+        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields }
     }
 
     /// Checks a file's name the first time that it is used.
@@ -90,10 +97,12 @@ impl Exports {
     }
 
     pub fn write(&mut self, walk: &mut Walk, file: &str, offset: u64, bytes: Vec<u8>) -> Result<()> {
-        self.name(file)?;
+        let name = self.name(file)?;
         walk.note(fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0));
         if self.node == 0 {
-            self.files.push((file.to_owned(), offset, bytes));
+            let place =
+                self.contents.lock().append(&bytes).with_context(|| format!("can't keep the bytes of {file}"))?;
+            self.files.push((name, offset, place));
         }
         Ok(())
     }
@@ -131,7 +140,7 @@ impl Exports {
             return Ok(());
         }
         for (file, offset, bytes) in &self.files {
-            part.piece(file, *offset, bytes)?;
+            self.contents.lock().deliver(bytes.clone(), part, file, *offset)?;
         }
         for (key, value) in &self.fields {
             part.field(key, value.clone())?;
@@ -146,7 +155,7 @@ mod tests {
 
     #[test]
     fn a_name_is_a_file_or_a_folder_but_not_both() {
-        let (mut exports, mut walk) = (Exports::of(0), Walk::new(0, 1, None));
+        let (mut exports, mut walk) = (Exports::of(0, None), Walk::new(0, 1, None));
         let mut write = |file| exports.write(&mut walk, file, 0, vec![1]).map_err(|error| error.to_string());
         for file in ["maps/a/depth", "maps.csv", "maps/a.tif", "maps/a/depth", "map"] {
             assert_eq!(write(file), Ok(()));

@@ -52,8 +52,8 @@ impl Flow {
     pub(crate) fn with(walk: Walk, node: NodeId, nodes: NodeId, backend: Box<dyn Backend>) -> Self {
         Self {
             walk,
+            exports: Exports::of(node, backend.disk()),
             backend,
-            exports: Exports::of(node),
             planning: false,
             calls: Default::default(),
             snapshots: Default::default(),
@@ -77,7 +77,7 @@ impl Flow {
         self.nodes
     }
 
-    /// A tile's group, in which to declare others that must share its owner.
+    /// A tile's group, in which to declare others that are to share its home.
     pub fn group<T: Pod>(&mut self, tile: Tile<T>) -> Group {
         self.attempt(|flow| flow.group_raw(tile.id())).unwrap_or(0.into())
     }
@@ -100,7 +100,7 @@ impl Flow {
         self.declare(name.fold(1), len, group.into(), || (name.to_owned(), Some(Kernel::recipe(recipe))))
     }
 
-    /// Adds a task. It runs on the owner of its outputs, which must all be in one group.
+    /// Adds a task. It runs at the home of its first output's group, and that node then owns all its outputs.
     ///
     /// Whatever `kernel` captures must be the same on every node. Use [`Flow::task_with`] to have that checked.
     #[inline(always)]

@@ -1,5 +1,6 @@
 //! The backend of a program that runs as a node. It passes the calls on, and writes the node's part of the results.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_core::TileId;
@@ -84,6 +85,10 @@ impl Backend for OnNode {
 
     fn progress(&mut self, share: f64) {
         self.0.progress(share);
+    }
+
+    fn disk(&self) -> Option<&Path> {
+        Some(&self.0.launch().dir)
     }
 
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {

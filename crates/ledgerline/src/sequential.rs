@@ -197,6 +197,10 @@ impl Backend for Sequential {
         }
     }
 
+    fn disk(&self) -> Option<&Path> {
+        self.folder.as_ref().map(Folder::staging)
+    }
+
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let summary = self.summary(walk);
         if self.keep_files && exports.has_files() {
@@ -219,7 +223,7 @@ impl Backend for Sequential {
             }
         }
         exports.deliver_rest(&part)?;
-        self.reads.take().map_or(Ok(()), |log| log.deliver(&part, READS_FILE))?;
+        self.reads.take().map_or(Ok(()), |mut log| log.deliver(log.all(), &part, READS_FILE, 0))?;
         part.finish()?;
         folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
         Ok(())

@@ -30,7 +30,7 @@ impl Shares {
 
     /// A node's part of all the work, from 0 to 1.
     pub fn of_node(&self, node: usize) -> f64 {
-        self.before(node + 1) - self.before(node)
+        (self.before[node + 1] - self.before[node]) / self.before[self.nodes()]
     }
 
     /// Group `id` on a `node` that was chosen by these shares.

@@ -57,10 +57,8 @@ impl<K: Named> Node<K> {
 
     pub(crate) fn take_in_roll_call(&mut self, found: &mut Findings<K>) {
         let walked = self.started().walked;
-        for (_, tile, name) in found.names.drain(..).filter(|&(position, ..)| position <= walked) {
-            self.roll_call().tiles.insert(tile);
-            self.names.push((tile, name));
-        }
+        let declared = found.names.drain(..).filter(|&(position, ..)| position <= walked);
+        self.names.extend(declared.map(|(_, tile, name)| (tile, name)));
         let written = found.written.drain(..).filter(|&(position, _)| position <= walked);
         self.roll_call().tiles.extend(written.map(|(_, tile)| tile));
         found.batch.clear();
@@ -123,8 +121,7 @@ impl<K: Named> Node<K> {
         }
     }
 
-    /// Names `tiles`, or all of this node's. One that another node declared, or that the walk could not get to, is
-    /// known only by its number.
+    /// Names `tiles`, or all of this node's. One that the walk could not get to is known only by its number.
     pub(crate) fn report_missing(&mut self, tiles: Option<Vec<TileId>>, all_answered: bool) {
         let tiles = tiles.unwrap_or_else(|| self.roll_call().tiles.iter().copied().collect());
         let name = |tile| self.name_of(tile).map_or_else(|| format!("tile {tile}"), str::to_owned);

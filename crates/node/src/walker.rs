@@ -45,9 +45,9 @@ pub struct Diverged {
 /// What the program's calls have found, and the node has yet to take in.
 pub struct Findings<K> {
     pub(crate) batch: Batch<K>,
-    /// The node's new tiles, each with the position after which it was declared.
+    /// The node's new tiles, each with the position after which it was declared. A listing walker notes every node's.
     pub(crate) names: Vec<(Position, TileId, String)>,
-    /// The outputs of its tasks, each with its task's position. Only a listing walker notes them.
+    /// The tiles that it declares or writes, each with that position. Only a listing walker notes them.
     pub(crate) written: Vec<(Position, TileId)>,
     pub(crate) marks: Vec<Mark>,
     pub(crate) position: Position,
@@ -98,12 +98,12 @@ impl Walker {
         Self { me, holds_first_step, lists_outputs: false, lane: Lane::Workers, has_share: false }
     }
 
-    /// For a node that runs no tasks, and only learns which tiles are its own.
+    /// For a node that runs no tasks, and only learns which tiles are its own, and what they are called.
     pub(crate) fn listing(me: NodeId) -> Self {
         Self { lists_outputs: true, ..Self::computing(me, false) }
     }
 
-    /// Declares the next tile. `local` gives its name and recipe, and is called only if this node owns it.
+    /// Declares the next tile. `local` gives its name and recipe, and is called only if this node needs them.
     pub fn declare<K>(
         &mut self,
         walk: &mut Walk,
@@ -113,12 +113,21 @@ impl Walker {
     ) -> Result<TileId, WalkError> {
         let (position, tile) = (walk.position(), walk.tiles());
         found.batch.lane = self.lane;
+        let mut local = Some(local);
         walk.declare(bytes, group, fingerprint, &mut found.batch, || {
-            let (name, recipe) = local();
+            let (name, recipe) = local.take()?();
             found.names.push((position, tile, name));
             self.has_share |= self.lane == Lane::Program && recipe.is_some();
             recipe
-        })
+        })?;
+        if self.lists_outputs {
+            match local {
+                // The tile may move here later.
+                Some(local) => found.names.push((position, tile, local().0)),
+                None => found.written.push((position, tile)),
+            }
+        }
+        Ok(tile)
     }
 
     /// Ask this before each task, read, stop and end.
