@@ -1,63 +1,90 @@
 """The list that a script writes."""
 
+import atexit
 import contextlib
 import json
 import operator
+import os
 import sys
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, Self, SupportsIndex, TypeAlias, overload
+from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _process
-from ._capture import Captures
+from . import _effects, _outputs, _process, _script, _values
 from ._native import Array, Error, Grid, Placement, Session, Tile, Tiles
+from ._source import number_of
 
 Shape: TypeAlias = SupportsIndex | Sequence[SupportsIndex]
 Block: TypeAlias = tuple[slice, ...]
 Recipe: TypeAlias = Callable[[NDArray[Any], Block], None]
 
 _BLOCKS = Placement.blocks()
+_SECOND_FLOW = (
+    "the script opens a second flow, and a run has one. Put all the work in one flow, or start a run for each"
+)
+_AFTER_THE_BLOCK = (
+    "the script went on after its flow, since it may open another, and failed. The results don't exist yet"
+)
+
+
+class _Code(NamedTuple):
+    """A function that the runtime calls, a number that tells it from others, and whether it may run at any time."""
+
+    function: Callable[..., None]
+    number: int
+    pure: bool
 
 
 class Flow:
     """A script's one sequential list of tiles and tasks. Use it in a `with` block.
 
-    Under the `ledgerline` command every node runs the script, and the process ends with the block.
+    Under the `ledgerline` command every node runs the script, which has one flow and ends with its block.
     """
+
+    _first: ClassVar["Flow | None"] = None
 
     def __init__(self) -> None:
         self._opened: Session | None = None
-        self._captures = Captures()
         self._settings = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
         if self._opened is not None:
             raise Error("a flow is opened once")
+        if _process.LAUNCHED and Flow._first:
+            Flow._first._session.close(_SECOND_FLOW)
+            raise Error(_SECOND_FLOW)
         self._settings.enter_context(_process.one_thread_each())
         self._settings.enter_context(_process.catching_compiled_errors())
-        self._opened = Session(self._captures.freeze)
+        self._settings.enter_context(_effects.script_reading(_script.names_read_in_block(sys._getframe(1))))
+        self._opened = Session()
+        Flow._first = self if _process.LAUNCHED else None
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         sys.stdout.flush()
+        if error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1)):
+            # To end here might pass the first of several flows off as the whole script.
+            atexit.register(self._close_at_exit)
+            return
         with self._settings:
             if error is None or (isinstance(error, SystemExit) and not error.code):
-                self._finish()
+                self._session.close(None)
+                if _process.LAUNCHED:
+                    raise SystemExit
             else:
                 # The script's own exception goes on its way.
                 with contextlib.suppress(Error):
                     self._session.close(_process.describe(error))
 
-    def _finish(self) -> None:
+    def _close_at_exit(self) -> None:
+        uncaught = getattr(sys, "last_value", None)
         try:
-            self._captures.check()
+            self._session.close(uncaught and f"{_AFTER_THE_BLOCK}\n{_process.describe(uncaught)}")
         except Error as error:
-            self._session.close(str(error))
-        self._session.close(None)
-        if _process.LAUNCHED:
-            raise SystemExit
+            print(error, file=sys.stderr)
+            os._exit(1)
 
     @property
     def _session(self) -> Session:
@@ -85,9 +112,10 @@ class Flow:
         """
         sizes = _sizes(shape)
         if callable(init):
-            return self._session.tile(name, sizes, _dtype(dtype), group, self._captures.freeze(init))
-        recipe = self._recipe(name, sizes, dtype, init)
-        return self._session.tile(name, sizes, _dtype(dtype), group, recipe and (lambda tile: recipe(tile, ())))
+            return self._session.tile(name, sizes, _dtype(dtype), group, _scripts_own(init))
+        fill = self._recipe(name, sizes, dtype, init)
+        whole = fill and _Code(lambda tile: fill.function(tile, ()), fill.number, fill.pure)
+        return self._session.tile(name, sizes, _dtype(dtype), group, whole)
 
     def array(
         self,
@@ -130,18 +158,20 @@ class Flow:
             raise ValueError("a grid's shape is (rows, columns) or (2 or more layers, rows, columns)")
         *layers, rows, cols = sizes
         inside = self._recipe(name, sizes, dtype, init, leading=len(layers))
-        outside = self._captures.freeze(boundary) if callable(boundary) else boundary
+        what = f"the `boundary` of `{name}`"
+        fixed = None if callable(boundary) else np.array(_values.unmasked(what, boundary))
 
         def recipe(cells: NDArray[Any], window: Block) -> None:
-            cells[...] = outside(*np.ogrid[window]) if callable(outside) else outside
+            cells[...] = _values.unmasked(what, boundary(*np.ogrid[window])) if callable(boundary) else fixed
             within = tuple(slice(max(s.start, 0), min(s.stop, n)) for s, n in zip(window, (rows, cols), strict=True))
             down, across = (slice(a.start - s.start, a.stop - s.start) for a, s in zip(within, window, strict=True))
             part = cells[..., down, across]
             part[...] = 0
-            return inside(part, within) if inside else None
+            return inside.function(part, within) if inside else None
 
         layout = (rows, cols), (blocks[0], blocks[1]), halo, layers[0] if layers else 1
-        return self._session.grid(name, layout, _dtype(dtype), placement, recipe)
+        code = _Code(recipe, number_of(recipe, name), not callable(boundary) and (inside is None or inside.pure))
+        return self._session.grid(name, layout, _dtype(dtype), placement, code)
 
     def reduction(
         self, name: str, beside: Array | Grid | Iterable[Tile], shape: Shape = 1, dtype: DTypeLike = np.float64
@@ -167,9 +197,19 @@ class Flow:
         return whole
 
     def export(self, data: Tile | Array | Grid, name: str | None = None) -> None:
-        """Makes the value that `data` has when the list ends the result `name`.npy. The owners write it."""
-        file = (data.name if name is None else name).removesuffix(".npy") + ".npy"
-        self._session.export(data, ascii(np.lib.format.dtype_to_descr(data.dtype)), file)
+        """Makes the value that `data` has when the list ends the result `name`.npy. The owners write it.
+
+        Call it before the first task that writes `data`, or after the last.
+        """
+        self._export(data, data.name if name is None else name, now=False)
+
+    def snapshot(self, data: Tile | Array | Grid, name: str) -> None:
+        """Makes the value that `data` has now the result `name`.npy. The owners keep a copy until the list ends."""
+        self._export(data, name, now=True)
+
+    def _export(self, data: Tile | Array | Grid, name: str, now: bool) -> None:
+        file = name.removesuffix(".npy") + ".npy"
+        self._session.export(data, ascii(np.lib.format.dtype_to_descr(data.dtype)), file, now)
 
     def write_file(self, name: str, content: bytes | str) -> None:
         """Writes a small result file that the script itself has made, the same on every node."""
@@ -185,25 +225,31 @@ class Flow:
 
     def _recipe(
         self, name: str, sizes: list[int], dtype: DTypeLike, init: ArrayLike | Recipe | None, leading: int = 0
-    ) -> Recipe | None:
+    ) -> _Code | None:
         if init is None:
             return None
         if callable(init):
-            return self._captures.freeze(init)
-        values = np.asanyarray(init)
-        _check_fit(name, values, _dtype(dtype))
-        self._captures.watch(f"the first value of `{name}`", values)
+            return _scripts_own(init, name)
+        what = f"the `init` of `{name}`"
+        values = _values.fitting(what, init, _dtype(dtype))
+        self._session.note_data(_values.checksum(values))
+        # One number is cheap to keep, and then the tiles need no memory until they are used.
+        pure = values.size == 1
         try:
-            whole = np.broadcast_to(values, sizes)
+            whole = np.broadcast_to(values.copy() if pure else values, sizes)
         except ValueError:
             raise ValueError(f"`{name}` has the shape {tuple(sizes)}, and its `init` has {values.shape}") from None
-        return lambda tile, block: np.copyto(tile, whole[*[slice(None)] * leading, *block], casting="unsafe")
+
+        def copy(tile: NDArray[Any], block: Block) -> None:
+            _values.store(what, tile, whole[*[slice(None)] * leading, *block])
+
+        return _Code(copy, number_of(copy), pure)
 
 
 class Reduction:
     """Parts that tasks fill, and a tree of tasks that combines them in an order that the node count can't change.
 
-    Each way to combine them returns the same tile every time, and leaves the parts as they are.
+    Each way to combine them has one tile for its total, which it overwrites. The parts are left as they are.
     """
 
     def __init__(self, flow: Flow, parts: Array) -> None:
@@ -221,8 +267,7 @@ class Reduction:
 
     def combine(self, fold: Callable[[NDArray[Any], NDArray[Any]], None]) -> Tile:
         """Adds tasks that combine the parts' current values. `fold(total, part)` changes `total` in place."""
-        name = getattr(fold, "__name__", "combine")
-        return self._flow._session.combine_with(self.parts, name, self._flow._captures.freeze(fold))
+        return self._flow._session.combine_with(self.parts, getattr(fold, "__name__", "combine"), _scripts_own(fold))
 
     def sum(self) -> Tile:
         """Combines the parts by adding them, item by item."""
@@ -241,7 +286,13 @@ class Reduction:
             op(total, part, out=total)
 
         session = self._flow._session
-        return session.combine_floats(self.parts, name) or session.combine_with(self.parts, name, fold)
+        floats = session.combine_floats(self.parts, name)
+        return floats or session.combine_with(self.parts, name, _Code(fold, number_of(fold), pure=True))
+
+
+def _scripts_own(function: Callable[..., None], label: str = "") -> _Code:
+    """For a function of the script's that writes into its first argument."""
+    return _Code(_effects.guard(_outputs.guard_first(function), function), number_of(function, label), pure=False)
 
 
 def _sizes(shape: Shape, axes: int = 1) -> list[int]:
@@ -257,15 +308,6 @@ def _dtype(given: DTypeLike) -> np.dtype[Any]:
     if dtype.hasobject or dtype.shape or dtype.kind == "T":
         raise TypeError(f"a tile holds plain items of a fixed size, and {dtype} is not that")
     return dtype
-
-
-def _check_fit(name: str, values: NDArray[Any], dtype: np.dtype[Any]) -> None:
-    """Refuses first values that would lose more than rounding. Python's whole numbers are signed, and often fit."""
-    if values.dtype.kind in "iu" and dtype.kind in "iu" and not np.can_cast(values.dtype, dtype):
-        if values.min() < np.iinfo(dtype).min or values.max() > np.iinfo(dtype).max:
-            raise ValueError(f"`{name}` holds {dtype}, and its `init` has numbers that don't fit that")
-    elif not np.can_cast(values.dtype, dtype, "same_kind"):
-        raise TypeError(f"`{name}` holds {dtype}, and its `init` of {values.dtype} can't be cast to that safely")
 
 
 def _plain(value: object) -> object:

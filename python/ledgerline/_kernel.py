@@ -1,19 +1,20 @@
 """Turns Python functions and compiled ones into kernels."""
 
-import ast
 import ctypes
 import enum
 import functools
 import inspect
-import textwrap
 import typing
 from collections.abc import Callable, Iterable
-from typing import Annotated, Any, TypeAlias
+from typing import Annotated, Any, TypeAlias, overload
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _effects, _outputs
 from ._native import Each, Kernel
+from ._source import inner, name_of, number_of
+from ._values import unmasked
 
 
 class Mode(enum.IntEnum):
@@ -35,29 +36,41 @@ Fill: TypeAlias = Annotated[NDArray[Any], Mode.FILL]
 """The kernel gets arbitrary contents, and must set every item."""
 
 
-def kernel(function: Callable[..., None]) -> Kernel:
-    """Makes a kernel of a deterministic function. Calling the kernel adds a task.
+@overload
+def kernel(function: Callable[..., None], *, pure: bool = False) -> Kernel: ...
+@overload
+def kernel(*, pure: bool) -> Callable[[Callable[..., None]], Kernel]: ...
+def kernel(function: Callable[..., None] | None = None, *, pure: bool = False) -> Any:
+    """Makes a kernel of a deterministic function. Calling the kernel adds a task, which its node runs within the call.
 
     Parameters annotated as `Read`, `Update`, `Write` or `Fill` take tiles, and the function gets NumPy views of them.
     `Read | None` and `list[Read]` work too. Other parameters take any value that can be pickled.
+
+    `pure` declares that the function depends on its arguments alone, and that several threads may run it at once. Its
+    tasks then run after the call, in any order that their tiles allow, on all of a node's workers.
     """
-    signature = inspect.signature(function)
-    if any(p.kind not in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD) for p in signature.parameters.values()):
-        raise TypeError(f"{function.__name__}: a kernel has no `*` or `**` parameters; use `list[Read]` for many tiles")
-    names = inspect.unwrap(function).__globals__
-    modes = {name: _mode(parameter.annotation, names) for name, parameter in signature.parameters.items()}
-    _refuse_lost_assignments(function, {name for name, mode in modes.items() if mode not in (None, Mode.READ)})
-    made = _make(function.__name__, function, modes, signature)
-    functools.update_wrapper(made, function)
+    if function is None:
+        return functools.partial(kernel, pure=pure)
+    name, signature = name_of(function), inspect.signature(function)
+    if any(p.kind in (p.VAR_POSITIONAL, p.VAR_KEYWORD) for p in signature.parameters.values()):
+        raise TypeError(f"{name}: a kernel has no `*` or `**` parameters; use `list[Read]` for many tiles")
+    fixed = function.keywords if isinstance(function, functools.partial) else {}
+    signature = signature.replace(parameters=[p for p in signature.parameters.values() if p.name not in fixed])
+    names = getattr(inner(function).function, "__globals__", {})
+    modes = {key: _mode(parameter.annotation, names) for key, parameter in signature.parameters.items()}
+    outputs = {key: place for place, (key, mode) in enumerate(modes.items()) if mode not in (None, Mode.READ)}
+    body = _outputs.guard(_by_position(function, signature), outputs)
+    made = _make(name, body if pure else _effects.guard(body, function), modes, signature, (number_of(function), pure))
+    functools.update_wrapper(made, function, updated=())
     return made
 
 
-def compiled(function: Any, /, *, returns_status: bool = False, **parameters: Any) -> Kernel:
+def compiled(function: Any, /, *, returns_status: bool = False, pure: bool = False, **parameters: Any) -> Kernel:
     """Makes a kernel of a Numba `cfunc` or a function of a `ctypes` library. It runs without the GIL.
 
     The keywords give its parameters in order. A mode such as `Read` passes a tile's address, a type such as
     `ctypes.c_int` passes a number, and `ctypes.POINTER(ctypes.c_int)` passes one by reference, as Fortran expects.
-    With `returns_status`, the function returns an `int`, and any value but 0 fails the run.
+    With `returns_status`, the function returns an `int`, and any value but 0 fails the run. `pure` is as for `kernel`.
     """
     pointer = getattr(function, "ctypes", function)
     name = getattr(function, "__name__", "compiled")
@@ -73,14 +86,14 @@ def compiled(function: Any, /, *, returns_status: bool = False, **parameters: An
     if address is None:
         raise ValueError(f"{name} is a null pointer")
     signature = inspect.Signature([inspect.Parameter(key, inspect.Parameter.POSITIONAL_OR_KEYWORD) for key in modes])
-    return _make(name, function, modes, signature, (address, slots, returns_status))
+    return _make(name, function, modes, signature, (address, pure), (address, slots, returns_status))
 
 
 def each(values: Iterable[Any]) -> Each:
     """One argument for each task of a `Kernel.map` or a sweep. An array counts in C's order, as Python numbers."""
     if not isinstance(values, np.ndarray):
         return Each(values)
-    flat = values.ravel()
+    flat = unmasked("the array of an `each`", values).ravel()
     if flat.dtype.kind in "iu" and np.can_cast(flat.dtype, np.int64):
         return Each(flat.astype(np.int64, copy=False))
     return Each(flat if flat.dtype == np.float64 else flat.tolist())
@@ -96,25 +109,20 @@ def _make(name: str, function: Any, modes: dict[str, Mode | None], signature: in
         except TypeError as error:
             raise TypeError(f"{name}: {error}") from None
         bound.apply_defaults()
-        return bound.args[given:]
+        return tuple(bound.arguments.values())[given:]
 
     return Kernel(name, list(modes.items()), function, bind, *code)
 
 
-def _refuse_lost_assignments(function: Callable[..., None], outputs: set[str]) -> None:
-    """`u = u + 1` is the usual way to write a NumPy loop, and in a kernel it would leave the tile as it was."""
-    try:
-        nodes = list(ast.walk(ast.parse(textwrap.dedent(inspect.getsource(function)))))
-    except (OSError, SyntaxError):
-        return
-    uses = [(node.id, node.lineno) for node in nodes if isinstance(node, ast.Name)]
-    for node in nodes:
-        match node:
-            case ast.Assign(targets=[ast.Name(id=name)], value=value) if not isinstance(value, ast.Subscript):
-                if name in outputs and not any(used == name and line > (node.end_lineno or 0) for used, line in uses):
-                    raise TypeError(
-                        f"{function.__name__}: `{name} = ...` leaves the tile as it was; write `{name}[:] =`"
-                    )
+def _by_position(function: Callable[..., None], signature: inspect.Signature) -> Callable[..., None]:
+    """The function, taking all its arguments by position."""
+    keywords = [name for name, p in signature.parameters.items() if p.kind == p.KEYWORD_ONLY]
+    if not keywords:
+        return function
+    first = len(signature.parameters) - len(keywords)
+    return functools.wraps(function)(
+        lambda *args: function(*args[:first], **dict(zip(keywords, args[first:], strict=True)))
+    )
 
 
 def _mode(annotation: Any, names: dict[str, Any]) -> Mode | None:

@@ -40,21 +40,6 @@ def test_kernels_see_the_script_as_it_was_when_their_task_was_added(scene):
     assert_same_bits(results, ll.load())
 
 
-def test_a_method_that_reads_a_loop_variable_fails_the_run(scene):
-    script = scene.script("""
-        class Terrain:
-            def fill(self, tile):
-                tile.fill(level)
-
-        with ll.Flow() as flow:
-            for level in range(3):
-                flow.export(flow.tile(f"level{level}", 1, group=level, init=Terrain().fill))
-    """)
-    done = subprocess.run([sys.executable, script], capture_output=True, text=True)
-    assert done.returncode != 0
-    assert "`level`, which Terrain.fill uses, was assigned again" in done.stderr
-
-
 SET_OF_STRINGS = """
     @ll.kernel
     def stir(x: ll.Update, name):

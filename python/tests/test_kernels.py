@@ -1,6 +1,5 @@
 """What a Python kernel is handed, and what it may not do."""
 
-import functools
 import gc
 
 import ledgerline as ll
@@ -127,98 +126,6 @@ def test_annotations_may_be_text_lists_or_optional():
         assert flow.read(total) == 12
         gather([x[0]], x[2], total, scale=10)
         assert flow.read(total) == 13
-
-
-@pytest.mark.parametrize("rates", [np.zeros(3), np.zeros((3, 4))[:, 1], [0, 0], {0: 0}])
-def test_changing_what_a_kernel_uses_in_place_fails_the_run(rates):
-    @ll.kernel
-    def rain(x: ll.Update):
-        x += rates[0]
-
-    with pytest.raises(ll.Error, match="`rates`, which rain uses, was changed in place"), ll.Flow() as flow:
-        rain(flow.tile("x", 1))
-        rates[0] = 1
-
-
-WAYS_TO_A_VARIABLE = ["method", "static", "property", "called", "table", "partial", "cached", "attribute"]
-
-
-@pytest.mark.parametrize("way", WAYS_TO_A_VARIABLE)
-def test_assigning_to_a_variable_that_cannot_be_bound_fails_the_run(way):
-    dt = 1
-
-    class Weather:
-        scale = 1
-
-        def rate(self):
-            return dt
-
-        fixed = staticmethod(lambda: dt)
-        now = property(lambda self: dt)
-
-    class Clock:
-        def __call__(self):
-            return dt
-
-    weather, clock, table = Weather(), Clock(), {"rate": lambda: dt}
-    partial, cached = functools.partial(lambda k: k * dt, 2), functools.cache(lambda: dt)
-    rate = {
-        "method": lambda: weather.rate(),
-        "static": lambda: Weather.fixed(),
-        "property": lambda: weather.now,
-        "called": lambda: clock(),
-        "table": lambda: table["rate"](),
-        "partial": lambda: partial(),
-        "cached": lambda: cached(),
-        "attribute": lambda: weather.scale,
-    }[way]
-    name = "Weather.scale" if way == "attribute" else "dt"
-    with pytest.raises(ll.Error, match=f"`{name}`, which .* uses, was assigned again"), ll.Flow() as flow:
-        flow.tile("x", 1, init=lambda tile: tile.fill(rate()))
-        dt = Weather.scale = 2
-
-
-def test_variables_that_keep_their_values_or_that_no_task_reads_may_be_assigned():
-    class Weather:
-        def __init__(self):
-            self.first_step = step
-
-        def rate(self):
-            return dt
-
-        def report(self):
-            return f"step {step}"
-
-    step = 0
-    weather = Weather()
-
-    @ll.kernel
-    def rain(x: ll.Update):
-        x += weather.rate() * step
-
-    with ll.Flow() as flow:
-        x = flow.tile("x", 1)
-        for step in range(4):  # noqa: B007
-            dt = float("0.5")
-            rain(x)
-        assert (flow.read(x), weather.report()) == (3, "step 3")
-
-
-def test_data_is_watched_even_beside_a_lambda():
-    options = {"dt": 1, "shape": lambda x: x}
-    with pytest.raises(ll.Error, match=r"`options`, which .* was changed in place"), ll.Flow() as flow:
-        flow.tile("x", 1, init=lambda tile: tile.fill(options["dt"]))
-        options["dt"] = 2
-
-
-def test_a_kernel_may_not_draw_from_a_shared_generator():
-    generator = np.random.default_rng(1)
-
-    def draw(source: ll.Read, target: ll.Fill):
-        target[:] = generator.random()
-
-    with pytest.raises(ll.Error, match="`generator`"):
-        run_once(draw)
 
 
 def test_blas_has_one_thread_inside_a_flow():

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use smallvec::SmallVec;
 
-use crate::foreign::{Foreign, Passed};
+use crate::compiled::{Compiled, Passed};
 use crate::grid::{Grid, shape_and_strides};
 use crate::tiles::{Tile, Tiles};
 use crate::value::{Each, Value};
@@ -70,6 +70,18 @@ impl Operand {
     }
 }
 
+/// Notes that `count` tasks get these operands, unless one may not be used.
+#[inline]
+pub fn give(py: Python, operands: &[Operand], count: usize) -> PyResult<()> {
+    operands.iter().try_for_each(|operand| match operand {
+        Operand::Tile(_, tile) => tile.family.note_use(),
+        Operand::List(_, tiles) => tiles.iter().try_for_each(|tile| tile.family.note_use()),
+        Operand::Value(value) => value.give(py, count),
+        Operand::Each(values) => values.give(py),
+        _ => Ok(()),
+    })
+}
+
 /// Lists the accesses of task `at`, and folds its arguments into `hash`.
 #[inline]
 pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut Accesses) -> u64 {
@@ -93,9 +105,10 @@ pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut A
 }
 
 /// The code that a task runs.
+#[derive(Clone)]
 pub enum Body {
-    Python(Py<PyAny>),
-    Compiled(Arc<Foreign>),
+    Python(Arc<Py<PyAny>>),
+    Compiled(Arc<Compiled>),
 }
 
 /// A grid's block with its halo, which a sweep's kernel gets before its operands.
@@ -141,26 +154,28 @@ impl Call {
         let cells = cells.map(|Cells { bytes, dtype, shape, strides }| {
             loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))
         });
-        let mut next = |dtype: &Py<PyArrayDescr>, shape: Axes, strides: Option<&[usize]>| {
+        let mut next = |loan: &mut Loan<'py>, dtype: &Py<PyArrayDescr>, shape: Axes, strides: Option<&[usize]>| {
             loan.array(views.next().expect("each tile has a view"), dtype, &shape, strides)
         };
         let operands = self.operands.iter().map(|operand| match operand {
-            Operand::Tile(_, tile) => next(&tile.family.dtype, tile.family.shape(tile.index), None),
+            Operand::Tile(_, tile) => next(loan, &tile.family.dtype, tile.family.shape(tile.index), None),
             Operand::Tiles(_, Tiles { family, indices }) => {
-                next(&family.dtype, family.shape(indices[at] as usize), None)
+                next(loan, &family.dtype, family.shape(indices[at] as usize), None)
             }
             Operand::Blocks(grid) => {
                 let (shape, strides) = shape_and_strides(&grid.get().layout.nth(at));
-                next(&grid.get().dtype, shape, Some(&strides))
+                next(loan, &grid.get().dtype, shape, Some(&strides))
             }
-            Operand::List(_, tiles) => {
-                let array = |Tile { family, index }: &Tile| next(&family.dtype, family.shape(*index), None);
+            Operand::List(mode, tiles) => {
+                let array = |Tile { family, index }: &Tile| next(loan, &family.dtype, family.shape(*index), None);
                 let arrays: PyResult<Vec<_>> = tiles.iter().map(array).collect();
-                Ok(PyList::new(py, arrays?)?.into_any())
+                let list = PyList::new(py, arrays?)?;
+                loan.output_lists.extend(mode.is_output().then(|| list.clone()));
+                Ok(list.into_any())
             }
             Operand::Absent => Ok(py.None().into_bound(py)),
-            Operand::Value(value) => value.object(py),
-            Operand::Each(values) => values.object(py, at),
+            Operand::Value(value) => value.object(loan),
+            Operand::Each(values) => values.object(loan, at),
         });
         cells.into_iter().chain(operands).collect()
     }

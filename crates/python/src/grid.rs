@@ -14,8 +14,9 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use smallvec::SmallVec;
 
-use crate::call::{self, Call, Cells, Operand, Operands, describe};
+use crate::call::{self, Call, Cells, Operand, Operands, describe, give};
 use crate::kernel::Kernel;
+use crate::session::Code;
 use crate::tiles::slices;
 use crate::views::{Axes, invoke, lend};
 use crate::walker::Walker;
@@ -95,7 +96,7 @@ pub struct Plan<'a> {
     pub layout: Layout,
     pub placement: &'a Placement,
     /// Fills a block with its halo, given the window of the grid that they cover.
-    pub recipe: Arc<Py<PyAny>>,
+    pub recipe: Arc<Code>,
 }
 
 fn build<T: Pod>(flow: &mut Flow, plan: &Plan, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
@@ -108,7 +109,7 @@ fn build<T: Pod>(flow: &mut Flow, plan: &Plan, dtype: &Dtype) -> Result<Box<dyn 
             let Cells { bytes, dtype, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &dtype);
             lend(|loan| {
                 let array = loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))?;
-                invoke(&recipe, loan.py, &[array, window(loan.py, &block, block.halo)?])
+                invoke(&recipe.function, loan.py, &[array, window(loan.py, &block, block.halo)?])
             })
         });
     }
@@ -135,14 +136,15 @@ pub struct Grid {
 impl Grid {
     pub fn new(walker: Arc<Walker>, plan: Plan, dtype: Bound<PyArrayDescr>) -> PyResult<Self> {
         let (py, size, dtype) = (dtype.py(), dtype.itemsize(), Arc::new(dtype.unbind()));
-        let inner = walker.patiently(py, |flow| match size {
+        let declare = |flow: &mut Flow| match size {
             1 => build::<u8>(flow, &plan, &dtype),
             2 => build::<u16>(flow, &plan, &dtype),
             4 => build::<u32>(flow, &plan, &dtype),
             8 => build::<u64>(flow, &plan, &dtype),
             16 => build::<[u64; 2]>(flow, &plan, &dtype),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
-        })?;
+        };
+        let inner = walker.patiently(py, |flow| flow.call_foreign(plan.recipe.foreign(), declare))?;
         let (name, layout) = (plan.name.to_owned(), plan.layout);
         let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
         Ok(Self { walker, layout, name, dtype, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
@@ -183,13 +185,15 @@ impl Grid {
         kernel.parse(args, keywords, 1, true, &mut operands)?;
         kernel.walker(&operands, Some(&self.walker))?;
         operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(self))?;
-        kernel.count(&operands, Some(self.layout.blocks().len()))?;
-        let call = Arc::new(kernel.bound(py, &self.walker, operands)?);
+        give(py, &operands, kernel.count(&operands, Some(self.layout.blocks().len()))?)?;
+        let call = Arc::new(kernel.call(operands));
         self.walker.patiently(py, |flow| {
             call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow));
             self.halos_are_old.store(true, Ordering::Relaxed);
-            self.inner.lock().sweep(flow, kernel.name, call, self.dtype.clone());
-            Ok(())
+            flow.call_foreign(kernel.code, |flow| {
+                self.inner.lock().sweep(flow, kernel.name, call, self.dtype.clone());
+                Ok(())
+            })
         })
     }
 

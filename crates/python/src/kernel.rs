@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use ledgerline::Arg;
-use ledgerline::raw::{self, Mode, intern};
+use ledgerline::raw::{self, Foreign, Mode, intern};
+use ledgerline::{Arg, Flow};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyTuple};
 
-use crate::call::{Accesses, Body, Call, Operand, Operands, describe};
-use crate::foreign::{Declared, Foreign};
+use crate::call::{Accesses, Body, Call, Operand, Operands, describe, give};
+use crate::compiled::{Compiled, Declared};
 use crate::grid::Grid;
 use crate::tiles::{Array, Tile, Tiles};
 use crate::value::{Each, Value};
@@ -27,6 +27,7 @@ pub struct Kernel {
     /// Each parameter's name, and its mode if it is a tile.
     parameters: Vec<(String, Option<Mode>)>,
     body: Body,
+    pub code: Foreign,
     /// Turns keywords and defaults into positional arguments.
     bind: Py<PyAny>,
 }
@@ -34,20 +35,24 @@ pub struct Kernel {
 #[pymethods]
 impl Kernel {
     #[new]
-    #[pyo3(signature = (name, parameters, function, bind, compiled=None))]
+    #[pyo3(signature = (name, parameters, function, bind, identity, compiled=None))]
     fn new(
         name: &str,
         parameters: Vec<(String, Option<usize>)>,
         function: Py<PyAny>,
         bind: Py<PyAny>,
+        identity: (usize, bool),
         compiled: Option<(usize, Vec<Declared>, bool)>,
     ) -> PyResult<Self> {
         let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| Mode::ALL[mode]))).collect();
         let body = match compiled {
-            Some((address, slots, status)) => Body::Compiled(Arc::new(Foreign::new(function, address, slots, status)?)),
-            None => Body::Python(function),
+            Some((address, slots, status)) => {
+                Body::Compiled(Arc::new(Compiled::new(function, address, slots, status)?))
+            }
+            None => Body::Python(Arc::new(function)),
         };
-        Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, bind })
+        let code = Foreign { id: identity.0, pure: identity.1 };
+        Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, code, bind })
     }
 
     #[pyo3(signature = (*args, **keywords))]
@@ -55,16 +60,15 @@ impl Kernel {
         let (py, mut accesses, mut operands) = (args.py(), Accesses::new(), Operands::new());
         self.parse(args, keywords, 0, false, &mut operands)?;
         let walker = self.walker(&operands, None)?.clone();
-        let (fingerprint, mut unbound) = (describe(&operands, 0, self.fingerprint, &mut accesses), None);
-        let kernel = || match Python::attach(|py| self.bound(py, &walker, std::mem::take(&mut operands))) {
-            Ok(call) => raw::Kernel::new(self.name, move |views| call.run(0, None, views)),
-            Err(error) => {
-                let message = unbound.insert(error).to_string();
-                raw::Kernel::new(self.name, move |_| Err(message.clone()))
-            }
+        give(py, &operands, 1)?;
+        let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
+        let kernel = || {
+            let call = self.call(operands);
+            raw::Kernel::new(self.name, move |views| call.run(0, None, views))
         };
-        let added = walker.add_one(py, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel));
-        unbound.map_or(added, Err)
+        walker.add_one(py, |flow| {
+            flow.call_foreign(self.code, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
+        })
     }
 
     /// Adds one task for each tile of the arrays and selections that it is given, as a loop over them would.
@@ -73,18 +77,18 @@ impl Kernel {
         let (py, mut operands) = (args.py(), Operands::new());
         self.parse(args, keywords, 0, true, &mut operands)?;
         let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
-        let call = Arc::new(self.bound(py, &walker, operands)?);
+        give(py, &operands, count)?;
+        let (call, mut accesses) = (Arc::new(self.call(operands)), Accesses::new());
+        let mut add = |flow: &mut Flow, at| {
+            let fingerprint = describe(&call.operands, at, self.fingerprint, &mut accesses);
+            flow.task_raw(self.name, fingerprint, &accesses, || {
+                let call = call.clone();
+                raw::Kernel::new(self.name, move |views| call.run(at, None, views))
+            })
+        };
         for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
-            walker.patiently(py, |flow| {
-                let mut accesses = Accesses::new();
-                (first..count.min(first + TASKS_BETWEEN_SIGNALS)).try_for_each(|at| {
-                    let fingerprint = describe(&call.operands, at, self.fingerprint, &mut accesses);
-                    flow.task_raw(self.name, fingerprint, &accesses, || {
-                        let call = call.clone();
-                        raw::Kernel::new(self.name, move |views| call.run(at, None, views))
-                    })
-                })
-            })?;
+            let mut tasks = first..count.min(first + TASKS_BETWEEN_SIGNALS);
+            walker.patiently(py, |flow| flow.call_foreign(self.code, |flow| tasks.try_for_each(|at| add(flow, at))))?;
             py.check_signals()?;
         }
         Ok(())
@@ -153,13 +157,8 @@ impl Kernel {
         })
     }
 
-    /// Fixes what the tasks will run, as it is now.
-    pub fn bound(&self, py: Python, walker: &Walker, operands: Operands) -> PyResult<Call> {
-        let body = match &self.body {
-            Body::Python(function) => Body::Python(walker.freeze.call1(py, (function,))?),
-            Body::Compiled(function) => Body::Compiled(function.clone()),
-        };
-        Ok(Call { body, operands })
+    pub fn call(&self, operands: Operands) -> Call {
+        Call { body: self.body.clone(), operands }
     }
 
     #[inline]

@@ -2,11 +2,12 @@
 //! classes are in `python/ledgerline`.
 
 mod call;
-mod foreign;
+mod compiled;
 mod grid;
 mod kernel;
 mod session;
 mod tiles;
+mod total;
 mod value;
 mod views;
 mod walker;
@@ -15,7 +16,8 @@ use pyo3::prelude::*;
 
 pyo3::create_exception!(ledgerline, Error, pyo3::exceptions::PyException, "The run has failed.");
 
-#[pymodule(name = "_native")]
+// The check for kept views counts references, and the kernels' guards share state, both without locks of their own.
+#[pymodule(name = "_native", gil_used = true)]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("Error", module.py().get_type::<Error>())?;
     module.add("DEFAULT_OUT", ledgerline::DEFAULT_OUT)?;
@@ -29,5 +31,5 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<tiles::Tile>()?;
     module.add_class::<tiles::Tiles>()?;
     module.add_class::<value::Each>()?;
-    module.add_function(wrap_pyfunction!(foreign::fail_compiled_kernel, module)?)
+    module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)
 }

@@ -1,17 +1,20 @@
 //! The calls behind the Python class `Flow`.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline::grid::Layout;
-use ledgerline::raw::{self, Op, RawArray, RawReduction, Shape, TileId, View, intern};
+use ledgerline::raw::{self, Foreign, Op, RawArray, RawReduction, Shape, TileId, View, intern};
 use ledgerline::{Arg, Block, Flow, Group, Tiling};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
+use parking_lot::Mutex;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::grid::{Grid, Plan};
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
+use crate::total::{Newest, Round};
 use crate::views::{Axes, invoke, lend};
 use crate::walker::Walker;
 
@@ -60,7 +63,24 @@ fn flat<'py>(values: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
 
 /// An open flow.
 #[pyclass(frozen, module = "ledgerline._native")]
-pub struct Session(Arc<Walker>);
+pub struct Session {
+    walker: Arc<Walker>,
+    totals: Mutex<HashMap<TileId, Newest>>,
+}
+
+/// An `init` function or a fold.
+#[derive(FromPyObject)]
+pub struct Code {
+    pub function: Py<PyAny>,
+    number: usize,
+    pure: bool,
+}
+
+impl Code {
+    pub fn foreign(&self) -> Foreign {
+        Foreign { id: self.number, pure: self.pure }
+    }
+}
 
 type Dtype<'py> = Bound<'py, PyArrayDescr>;
 
@@ -82,13 +102,13 @@ fn keep_temporaries() {
 
 /// A Python function that writes tiles' first values.
 struct Recipe {
-    function: Py<PyAny>,
+    code: Code,
     dtype: Py<PyArrayDescr>,
 }
 
 impl Recipe {
-    fn of(function: Option<Py<PyAny>>, dtype: &Dtype) -> Option<Arc<Self>> {
-        function.map(|function| Arc::new(Self { function, dtype: dtype.clone().unbind() }))
+    fn of(code: Option<Code>, dtype: &Dtype) -> Option<Arc<Self>> {
+        code.map(|code| Arc::new(Self { code, dtype: dtype.clone().unbind() }))
     }
 
     /// The kernel for a tile of `shape`. The function also gets the tile's `block` of an array, if it has one.
@@ -98,7 +118,7 @@ impl Recipe {
             lend(|loan| {
                 let array = loan.array(&mut View::Output(tile), &recipe.dtype, &shape, None)?;
                 let key = block.as_ref().map(|block| block_key(loan.py, block, shape.len())).transpose()?;
-                invoke(&recipe.function, loan.py, &[array].into_iter().chain(key).collect::<Vec<_>>())
+                invoke(&recipe.code.function, loan.py, &[array].into_iter().chain(key).collect::<Vec<_>>())
             })
         })
     }
@@ -106,40 +126,66 @@ impl Recipe {
 
 impl Session {
     fn family(&self, name: &str, dtype: Dtype, first: TileId, grid: &[usize], cut: Cut) -> Family {
-        Family { walker: self.0.clone(), name: name.into(), dtype: dtype.unbind(), first, grid: grid.into(), cut }
+        Family {
+            walker: self.walker.clone(),
+            name: name.into(),
+            dtype: dtype.unbind(),
+            first,
+            grid: grid.into(),
+            cut,
+            round: None,
+        }
+    }
+
+    /// Makes a call that runs `code`, if there is any.
+    fn call<V: Send>(
+        &self,
+        py: Python,
+        code: Option<Foreign>,
+        add: impl FnOnce(&mut Flow) -> anyhow::Result<V> + Send,
+    ) -> PyResult<V> {
+        self.walker.patiently(py, |flow| if let Some(code) = code { flow.call_foreign(code, add) } else { add(flow) })
     }
 
     fn own(&self, walker: &Arc<Walker>) -> PyResult<()> {
-        Arc::ptr_eq(&self.0, walker).then_some(()).ok_or_else(|| PyValueError::new_err("it belongs to another flow"))
+        Arc::ptr_eq(&self.walker, walker)
+            .then_some(())
+            .ok_or_else(|| PyValueError::new_err("it belongs to another flow"))
     }
 
     fn id(&self, tile: &Tile) -> PyResult<TileId> {
         self.own(&tile.family.walker).map(|()| tile.id())
     }
 
-    fn combine(&self, py: Python, parts: &Array, kernel: &raw::Kernel) -> PyResult<Tile> {
+    /// The same, for a tile whose value is wanted.
+    fn id_of_value(&self, tile: &Tile) -> PyResult<TileId> {
+        tile.family.note_use().and_then(|()| self.id(tile))
+    }
+
+    fn combine(&self, py: Python, parts: &Array, code: Option<Foreign>, kernel: &raw::Kernel) -> PyResult<Tile> {
         let Family { name, dtype, first, .. } = &*parts.family;
         let reduction = RawReduction { first: *first, parts: parts.family.len() };
-        let total = self.0.patiently(py, |flow| reduction.combine(flow, kernel))?;
+        let total = self.call(py, code, |flow| reduction.combine(flow, kernel))?;
         let family = self.family(name, dtype.bind(py).clone(), total, &[], Cut::Alike(parts.family.shape(0)));
-        Ok(Tile { family: Arc::new(family), index: 0 })
+        let round = Some(Round::next(self.totals.lock().entry(total).or_default().clone()));
+        Ok(Tile { family: Arc::new(Family { round, ..family }), index: 0 })
     }
 }
 
 #[pymethods]
 impl Session {
     #[new]
-    fn open(py: Python, freeze: Py<PyAny>) -> Self {
+    fn open(py: Python) -> Self {
         keep_temporaries();
-        Self(Arc::new(Walker::new(py.detach(Flow::open), freeze)))
+        Self { walker: Arc::new(Walker::new(py.detach(Flow::open))), totals: Mutex::default() }
     }
 
     fn close(&self, py: Python, error: Option<String>) -> PyResult<()> {
-        self.0.close(py, error)
+        self.walker.close(py, error)
     }
 
     fn nodes(&self) -> PyResult<usize> {
-        self.0.quickly(|flow| Ok(flow.nodes()))
+        self.walker.quickly(|flow| Ok(flow.nodes()))
     }
 
     fn tile(
@@ -148,16 +194,17 @@ impl Session {
         shape: Vec<usize>,
         dtype: Dtype,
         group: &Bound<PyAny>,
-        init: Option<Py<PyAny>>,
+        init: Option<Code>,
     ) -> PyResult<Tile> {
+        let code = init.as_ref().map(Code::foreign);
         let group = match group.cast::<Tile>() {
-            Ok(beside) => self.id(beside.get()).and_then(|id| self.0.quickly(|flow| flow.group_raw(id)))?,
+            Ok(beside) => self.id(beside.get()).and_then(|id| self.walker.quickly(|flow| flow.group_raw(id)))?,
             Err(_) => group.extract::<u64>()?.into(),
         };
         let (recipe, bytes) = (Recipe::of(init, &dtype), bytes_of(&shape, &dtype));
         let declared = Shape { bytes, group, fingerprint: name.fold(recipe.is_some().into()) };
         let local = || (name.to_owned(), recipe.map(|recipe| recipe.kernel(shape[..].into(), None)));
-        let id = self.0.patiently(dtype.py(), |flow| flow.declare_raw(declared, local))?;
+        let id = self.call(dtype.py(), code, |flow| flow.declare_raw(declared, local))?;
         Ok(Tile { family: Arc::new(self.family(name, dtype, id, &[], Cut::Alike(shape.into()))), index: 0 })
     }
 
@@ -168,15 +215,16 @@ impl Session {
         tile: Vec<usize>,
         dtype: Dtype,
         placement: &Placement,
-        init: Option<Py<PyAny>>,
+        init: Option<Code>,
     ) -> PyResult<Array> {
+        let code = init.as_ref().map(Code::foreign);
         let tiling = match (&shape[..], &tile[..]) {
             (&[len], &[tile]) => Tiling::vector(len, tile),
             (&[rows, cols], &[down, across]) => Tiling::matrix([rows, cols], [down, across]),
             _ => return Err(PyValueError::new_err("an array and its tiles have one axis each, or two each")),
         };
         let (recipe, size, axes) = (Recipe::of(init, &dtype), dtype.itemsize(), shape.len());
-        let array = self.0.patiently(dtype.py(), |flow| {
+        let array = self.call(dtype.py(), code, |flow| {
             let kernel = recipe.map(|recipe| {
                 move |block: Block| recipe.kernel([block.rows.len(), block.cols.len()][..axes].into(), Some(block))
             });
@@ -192,11 +240,11 @@ impl Session {
         sizes: ((usize, usize), (usize, usize), usize, usize),
         dtype: Dtype,
         placement: &Placement,
-        init: Py<PyAny>,
+        init: Code,
     ) -> PyResult<Grid> {
         let (cells, block, halo, layers) = sizes;
         let layout = Layout { cells, block, halo, layers };
-        Grid::new(self.0.clone(), Plan { name, layout, placement: &placement.0, recipe: Arc::new(init) }, dtype)
+        Grid::new(self.walker.clone(), Plan { name, layout, placement: &placement.0, recipe: Arc::new(init) }, dtype)
     }
 
     /// Declares a reduction, and returns its parts.
@@ -207,7 +255,7 @@ impl Session {
         };
         let grid: Vec<usize> = beside.getattr_opt("grid")?.map_or(Ok(vec![tiles.len()]), |grid| grid.extract())?;
         let bytes = bytes_of(&shape, &dtype);
-        let reduction = self.0.patiently(dtype.py(), |flow| flow.reduction_raw(name, bytes, &tiles))?;
+        let reduction = self.walker.patiently(dtype.py(), |flow| flow.reduction_raw(name, bytes, &tiles))?;
         Ok(Array::new(self.family(name, dtype, reduction.first, &grid, Cut::Alike(shape.into()))))
     }
 
@@ -221,34 +269,37 @@ impl Session {
         let is = |other: Dtype| parts.family.dtype.bind(py).is_equiv_to(&other);
         let double = is(numpy::dtype::<f64>(py)).then(|| op.kernel::<f64>());
         let kernel = double.or_else(|| is(numpy::dtype::<f32>(py)).then(|| op.kernel::<f32>()));
-        kernel.map(|kernel| self.combine(py, parts, &kernel)).transpose()
+        kernel.map(|kernel| self.combine(py, parts, None, &kernel)).transpose()
     }
 
-    fn combine_with(&self, py: Python, parts: &Array, name: &str, fold: Py<PyAny>) -> PyResult<Tile> {
-        let family = parts.family.clone();
+    fn combine_with(&self, py: Python, parts: &Array, name: &str, fold: Code) -> PyResult<Tile> {
+        let (family, code) = (parts.family.clone(), fold.foreign());
         let kernel = raw::folding(intern(name), move |total: &mut [u8], next| {
             lend(|loan| {
                 let mut array = |mut view: View| loan.array(&mut view, &family.dtype, &family.shape(0), None);
                 let arrays = [array(View::Output(total))?, array(View::Input(next))?];
-                invoke(&fold, loan.py, &arrays)
+                invoke(&fold.function, loan.py, &arrays)
             })
         });
-        self.combine(py, parts, &kernel)
+        self.combine(py, parts, Some(code), &kernel)
     }
 
     fn read<'py>(&self, py: Python<'py>, tile: &Tile) -> PyResult<Bound<'py, PyBytes>> {
-        let id = self.id(tile)?;
-        Ok(PyBytes::new(py, &self.0.patiently(py, |flow| flow.read_raw(id))?))
+        let id = self.id_of_value(tile)?;
+        Ok(PyBytes::new(py, &self.walker.patiently(py, |flow| flow.read_raw(id))?))
     }
 
-    fn export(&self, data: &Bound<PyAny>, descr: &str, file: &str) -> PyResult<()> {
+    fn export(&self, data: &Bound<PyAny>, descr: &str, file: &str, now: bool) -> PyResult<()> {
+        let export = |add: &(dyn Fn(&mut Flow) -> anyhow::Result<()> + Sync)| {
+            self.walker.patiently(data.py(), |flow| if now { flow.snapshot(add) } else { add(flow) })
+        };
         if let Ok(grid) = data.cast::<Grid>().map(Bound::get) {
             self.own(&grid.walker)?;
-            return self.0.quickly(|flow| grid.export(flow, descr, file));
+            return export(&|flow| grid.export(flow, descr, file));
         }
         if let Ok(tile) = data.cast::<Tile>().map(Bound::get) {
-            let id = self.id(tile)?;
-            return self.0.quickly(|flow| {
+            let id = self.id_of_value(tile)?;
+            return export(&|flow| {
                 let start = flow.write_npy_header(file, descr, &tile.family.shape(tile.index))?;
                 flow.export_raw(id, file, start)
             });
@@ -259,25 +310,32 @@ impl Session {
             return Err(PyTypeError::new_err("a reduction's parts can't be exported; export its total"));
         };
         let array = RawArray { first: family.first, tiling, item_bytes: family.dtype.bind(data.py()).itemsize() };
-        self.0.quickly(|flow| flow.export_npy_raw(array, descr, file))
+        export(&|flow| flow.export_npy_raw(array, descr, file))
+    }
+
+    fn note_data(&self, digest: u64) -> PyResult<()> {
+        self.walker.quickly(|flow| {
+            flow.note_data(digest);
+            Ok(())
+        })
     }
 
     fn write_file(&self, file: &str, bytes: &[u8]) -> PyResult<()> {
-        self.0.quickly(|flow| {
+        self.walker.quickly(|flow| {
             flow.write_file(file, bytes);
             Ok(())
         })
     }
 
     fn report(&self, key: &str, json: &str) -> PyResult<()> {
-        self.0.quickly(|flow| {
+        self.walker.quickly(|flow| {
             flow.report(key, serde_json::from_str::<serde_json::Value>(json)?);
             Ok(())
         })
     }
 
     fn progress(&self, py: Python, share: f64) -> PyResult<()> {
-        self.0.patiently(py, |flow| {
+        self.walker.patiently(py, |flow| {
             flow.progress(share);
             Ok(())
         })

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PySlice, PyTuple};
 
+use crate::total::Round;
 use crate::views::Axes;
 use crate::walker::Walker;
 
@@ -22,6 +23,8 @@ pub struct Family {
     /// How many tiles there are along each axis.
     pub grid: Axes,
     pub cut: Cut,
+    /// Set if it is a reduction's total.
+    pub round: Option<Round>,
 }
 
 /// What gives the tiles their shapes.
@@ -31,6 +34,12 @@ pub enum Cut {
 }
 
 impl Family {
+    /// Notes that a task, a read or an export uses it, unless it is a total that has been overwritten.
+    #[inline]
+    pub fn note_use(&self) -> PyResult<()> {
+        self.round.as_ref().map_or(Ok(()), |round| round.note_use(&self.name))
+    }
+
     pub fn len(&self) -> usize {
         self.grid.iter().product()
     }

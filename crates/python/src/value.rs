@@ -10,6 +10,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyString, PyTuple, PyType};
 
+use crate::views::Loan;
+
 /// What a compiled kernel can take.
 #[derive(Clone, Copy)]
 pub enum Number {
@@ -53,8 +55,8 @@ pub struct Value {
 enum Kept {
     /// An object that can't change.
     Itself(Py<PyAny>),
-    /// Any other. The script may change it before the task runs, so each run of the kernel unpickles a copy.
-    Pickled(Py<PyAny>),
+    /// Any other, with the random generators in it if there are any. Each run of the kernel unpickles a copy.
+    Pickled(Py<PyAny>, Option<Py<PyAny>>),
 }
 
 /// The hash of an object that can't change, if it is of the common kinds.
@@ -82,19 +84,34 @@ impl Value {
         if let Some(hash) = number.map(Number::hash).or_else(|| plain_hash(object)) {
             return Ok(Self { hash, number, kept: Kept::Itself(object.clone().unbind()) });
         }
-        let pickled = PICKLE.import(object.py(), "ledgerline._capture", "pickle_argument")?.call1((object,))?;
+        let pickled = PICKLE.import(object.py(), "ledgerline._arguments", "pickle_argument")?.call1((object,))?;
+        let (pickled, generators): (Bound<PyAny>, Option<Py<PyAny>>) = pickled.extract()?;
         let hash = fold_bytes(7, pickled.cast::<PyBytes>()?.as_bytes());
         // NumPy's narrower floats are no `float`s, yet compiled kernels take them.
         let is_float = object.get_type().name()?.to_str()?.starts_with("float");
         let number = if is_float { object.extract().ok().map(Number::Float) } else { None };
-        Ok(Self { hash, number, kept: Kept::Pickled(pickled.unbind()) })
+        Ok(Self { hash, number, kept: Kept::Pickled(pickled.unbind(), generators) })
     }
 
-    pub fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    /// Notes that more tasks get it.
+    #[inline]
+    pub fn give(&self, py: Python, tasks: usize) -> PyResult<()> {
+        let Kept::Pickled(_, Some(generators)) = &self.kept else { return Ok(()) };
+        generators.call_method1(py, "give", (tasks,)).map(drop)
+    }
+
+    pub fn object<'py>(&self, loan: &mut Loan<'py>) -> PyResult<Bound<'py, PyAny>> {
         static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let py = loan.py;
         match &self.kept {
             Kept::Itself(object) => Ok(object.bind(py).clone()),
-            Kept::Pickled(bytes) => LOADS.import(py, "pickle", "loads")?.call1((bytes,)),
+            Kept::Pickled(bytes, generators) => {
+                let copy = LOADS.import(py, "pickle", "loads")?.call1((bytes,))?;
+                if let Some(generators) = generators {
+                    loan.checks.push(generators.bind(py).call_method1("check_for", (&copy,))?);
+                }
+                Ok(copy)
+            }
         }
     }
 }
@@ -151,11 +168,18 @@ impl Each {
         }
     }
 
-    pub fn object<'py>(&self, py: Python<'py>, at: usize) -> PyResult<Bound<'py, PyAny>> {
+    /// Notes that one more task gets each value.
+    pub fn give(&self, py: Python) -> PyResult<()> {
+        let Column::Values(values) = &*self.0 else { return Ok(()) };
+        values.iter().try_for_each(|value| value.give(py, 1))
+    }
+
+    pub fn object<'py>(&self, loan: &mut Loan<'py>, at: usize) -> PyResult<Bound<'py, PyAny>> {
+        let py = loan.py;
         match &*self.0 {
             Column::Ints(ints) => ints[at].into_bound_py_any(py),
             Column::Floats(floats) => floats[at].into_bound_py_any(py),
-            Column::Values(values) => values[at].object(py),
+            Column::Values(values) => values[at].object(loan),
         }
     }
 }

@@ -8,7 +8,7 @@ use numpy::npyffi::{self, NPY_ARRAY_WRITEABLE, NpyTypes, PY_ARRAY_API};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyList, PyTuple};
 use smallvec::SmallVec;
 
 /// A size or a stride for each axis.
@@ -18,6 +18,10 @@ pub type Axes = SmallVec<[usize; 3]>;
 pub struct Loan<'py> {
     pub py: Python<'py>,
     arrays: SmallVec<[Bound<'py, PyAny>; 8]>,
+    /// Lists of outputs, in which the kernel may put no other array.
+    pub output_lists: Vec<Bound<'py, PyList>>,
+    /// Functions to call after the kernel, which raise an exception if it has done wrong.
+    pub checks: Vec<Bound<'py, PyAny>>,
 }
 
 impl<'py> Loan<'py> {
@@ -66,7 +70,14 @@ impl<'py> Loan<'py> {
         self.arrays.iter().all(|array| unsafe { pyo3::ffi::Py_REFCNT(array.as_ptr()) } == 1)
     }
 
-    fn settle(&self) -> PyResult<()> {
+    fn settle(&mut self) -> PyResult<()> {
+        self.checks.drain(..).try_for_each(|check| check.call0().map(drop))?;
+        let is_lent = |item: &Bound<PyAny>| self.arrays.iter().any(|array| array.is(item));
+        // A view has the array as its base.
+        let is_own = |item: Bound<PyAny>| is_lent(&item) || item.getattr("base").is_ok_and(|base| is_lent(&base));
+        if !self.output_lists.drain(..).all(|list| list.iter().all(is_own)) {
+            return Err(PyTypeError::new_err("`tiles[i] = ...` leaves the tile as it was; write `tiles[i][:] =`"));
+        }
         if !self.is_repaid() {
             // A cycle of garbage may be all that holds one.
             self.py.import("gc")?.call_method0("collect")?;
@@ -83,7 +94,7 @@ impl<'py> Loan<'py> {
 pub fn lend(body: impl for<'py> FnOnce(&mut Loan<'py>) -> PyResult<()>) -> Result<(), String> {
     keep_thread_state();
     Python::attach(|py| {
-        let mut loan = Loan { py, arrays: SmallVec::new() };
+        let mut loan = Loan { py, arrays: SmallVec::new(), output_lists: Vec::new(), checks: Vec::new() };
         body(&mut loan).and_then(|()| loan.settle()).map_err(|error| traceback(py, error))
     })
 }

@@ -12,8 +12,6 @@ pub struct Walker {
     flow: Mutex<Option<Flow>>,
     thread: usize,
     on_node: bool,
-    /// Gives a Python function with the outside variables that it uses bound to their present values.
-    pub freeze: Py<PyAny>,
 }
 
 /// A number that no other living thread has. It is cheaper to get than a `ThreadId`.
@@ -27,9 +25,9 @@ pub fn raise(error: anyhow::Error) -> PyErr {
 }
 
 impl Walker {
-    pub fn new(mut flow: Flow, freeze: Py<PyAny>) -> Self {
+    pub fn new(mut flow: Flow) -> Self {
         let on_node = flow.wrap_waits(|wait| Python::attach(|py| py.detach(wait)));
-        Self { flow: Mutex::new(Some(flow)), thread: this_thread(), on_node, freeze }
+        Self { flow: Mutex::new(Some(flow)), thread: this_thread(), on_node }
     }
 
     /// Makes a call that never waits. An error spends the flow, even if the script catches it.
@@ -65,7 +63,7 @@ impl Walker {
 
     #[inline]
     fn lock(&self) -> PyResult<parking_lot::MutexGuard<'_, Option<Flow>>> {
-        // In a sequential run a kernel is on the same thread, and finds the lock taken.
+        // A kernel that runs on this thread finds the lock taken.
         (self.thread == this_thread()).then(|| self.flow.try_lock()).flatten().ok_or_else(|| {
             Error::new_err("a kernel or another thread can't use the flow; only the code in its `with` block can")
         })

@@ -75,7 +75,7 @@ pub enum Passed {
 }
 
 /// A function and its signature.
-pub struct Foreign {
+pub struct Compiled {
     address: usize,
     cif: Cif,
     slots: Vec<Slot>,
@@ -85,9 +85,9 @@ pub struct Foreign {
 }
 
 // SAFETY: libffi only reads a prepared `Cif`, and the rest is plain data.
-unsafe impl Send for Foreign {}
+unsafe impl Send for Compiled {}
 // SAFETY: as above.
-unsafe impl Sync for Foreign {}
+unsafe impl Sync for Compiled {}
 
 thread_local! {
     /// How the compiled kernel that this thread is running has fared so far.
@@ -104,7 +104,7 @@ pub fn fail_compiled_kernel(message: String) -> bool {
 /// For one parameter: whether it is a tile, the type of its number or items, and whether that is behind a pointer.
 pub type Declared<'py> = (bool, Option<Bound<'py, PyArrayDescr>>, bool);
 
-impl Foreign {
+impl Compiled {
     pub fn new(owner: Py<PyAny>, address: usize, parameters: Vec<Declared>, returns_status: bool) -> PyResult<Self> {
         let slot = |(is_tile, dtype, by_reference): Declared| match dtype {
             Some(dtype) if !is_tile => Ok(Slot::Number { scalar: Scalar::of(&dtype)?, by_reference }),

@@ -1,0 +1,94 @@
+"""Pickles a task's arguments, and refuses a random generator or an iterator from which several tasks draw."""
+
+import io
+import pickle
+import random
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+
+class _Pickler(pickle.Pickler):
+    """Pickles without the memo, so that the bytes don't depend on which parts happen to be the same object."""
+
+    def __init__(self, value: object) -> None:
+        file = io.BytesIO()
+        super().__init__(file, protocol=5)
+        self.fast = True
+        self.generators: list[object] = []
+        self.dump(value)
+        self.data = file.getvalue()
+
+    def reducer_override(self, value: Any) -> Any:
+        is_numpy = type(value).__module__.startswith("numpy.random")
+        if isinstance(value, random.Random | Iterator) or (
+            is_numpy and isinstance(value, np.random.RandomState | np.random.BitGenerator)
+        ):
+            self.generators.append(value)
+        return NotImplemented
+
+
+def _state(generator: object) -> bytes:
+    return _Pickler(generator).data
+
+
+class _Use:
+    """One state of one of the script's generators, and how many tasks have been given it."""
+
+    def __init__(self, generator: object) -> None:
+        self.generator, self.state, self.tasks = generator, _state(generator), 0
+
+
+class _Uses:
+    """The last use of each generator that the script still holds."""
+
+    def __init__(self) -> None:
+        self._by_id: dict[int, _Use] = {}
+        self._limit = 64
+
+    def of(self, generator: object) -> _Use:
+        if len(self._by_id) > self._limit:
+            # The record holds one reference, and the call another.
+            self._by_id = {key: use for key, use in self._by_id.items() if sys.getrefcount(use.generator) > 2}
+            self._limit = 64 + 2 * len(self._by_id)
+        now, last = _Use(generator), self._by_id.get(id(generator))
+        self._by_id[id(generator)] = use = last if last and last.state == now.state else now
+        return use
+
+
+_USES = _Uses()
+
+
+class Generators:
+    """Those in one argument. Each task gets a copy, so all would draw the same values."""
+
+    def __init__(self, generators: list[object]) -> None:
+        self._uses = [_USES.of(generator) for generator in generators]
+
+    def give(self, tasks: int) -> None:
+        """Notes that more tasks get the argument."""
+        for use in self._uses:
+            use.tasks += tasks
+
+    def check_for(self, copy: object) -> Callable[[], None]:
+        """What to call when a kernel has had `copy`."""
+        shared = any(use.tasks > 1 for use in self._uses)
+        found = zip(self._uses, _Pickler(copy).generators, strict=False) if shared else ()
+        before = [(generator, _state(generator)) for use, generator in found if use.tasks > 1]
+
+        def check() -> None:
+            if any(_state(generator) != state for generator, state in before):
+                raise RuntimeError(
+                    "the kernel draws from a generator that other tasks are given too. Each gets a copy, so all would "
+                    "draw the same values. Pass a seed, as in `np.random.default_rng([member, step])`"
+                )
+
+        return check
+
+
+def pickle_argument(value: object) -> tuple[bytes, Generators | None]:
+    """The bytes that stand for an argument in the walk's hash, and from which the kernel gets its copy."""
+    pickler = _Pickler(value)
+    return pickler.data, Generators(pickler.generators) if pickler.generators else None

@@ -1,0 +1,79 @@
+"""Refuses a kernel that hands something to the script through a variable. On nodes, each would have only its share."""
+
+import contextlib
+import pickle
+import time
+import types
+import zlib
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from ._source import inner, name_of, nested, variables_of
+
+# For each open flow, the variables and attributes that its `with` block reads.
+_READ: list[frozenset[str]] = []
+
+# A function's runs are checked until the checks have taken this long.
+_SECONDS = 0.0005
+_PLAIN = (int, float, complex, str, list, dict, set, bytearray, np.generic, np.ndarray)
+
+
+@contextlib.contextmanager
+def script_reading(names: frozenset[str]) -> Iterator[None]:
+    """Has kernels refused that change one of these."""
+    _READ.append(names)
+    try:
+        yield
+    finally:
+        _READ.remove(names)
+
+
+def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
+    """`body`, which calls the script's `function`, with a check of its first runs."""
+    found = inner(function).function
+    if not isinstance(found, types.FunctionType):
+        return body
+    seconds = _SECONDS
+
+    def checked(*args: Any) -> Any:
+        nonlocal seconds
+        if seconds < 0:
+            return body(*args)
+        began = time.perf_counter()
+        before = _checksums(found)
+        seconds -= 2 * (time.perf_counter() - began)
+        returned = body(*args)
+        if changed := sorted(_checksums(found).items() - before.items()):
+            raise RuntimeError(
+                f"{name_of(function)} changes `{changed[0][0]}`, which the script reads. Each node would see only its "
+                "own tasks' changes. Write the value to a tile, and use `flow.read` or a reduction"
+            )
+        return returned
+
+    return checked
+
+
+def _checksums(function: types.FunctionType) -> dict[str, int]:
+    """Of the data that both the function and the script name."""
+    read, variables = frozenset().union(*_READ), variables_of(function)
+    attributes = read.intersection(name for code in nested(function.__code__) for name in code.co_names)
+    values = {name: value for name, value in variables.items() if name in read}
+    for name, owner in variables.items():
+        fields = getattr(owner, "__dict__", {})
+        values |= {f"{name}.{field}": fields[field] for field in attributes if field in fields}
+    return {name: _checksum(value) for name, value in values.items() if isinstance(value, _PLAIN)}
+
+
+def _checksum(value: object) -> int:
+    if isinstance(value, np.ndarray) and not value.flags.writeable:
+        return 0
+    # Any exception can come out of pickling, and all mean that this value has no checksum.
+    with contextlib.suppress(Exception):
+        arrays: list[pickle.PickleBuffer] = []
+        checksum = zlib.crc32(pickle.dumps(value, protocol=5, buffer_callback=arrays.append))
+        for array in arrays:
+            checksum = zlib.crc32(array.raw(), checksum)
+        return checksum
+    return 0

@@ -1,0 +1,84 @@
+"""Reads the script around a flow's `with` block."""
+
+import ast
+import sys
+import types
+from collections.abc import Iterator
+from pathlib import Path
+
+from ._source import names_in, nodes_around, tree_of
+
+_LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)
+_SCOPES = (ast.Module, ast.FunctionDef, ast.Lambda)
+
+
+def names_read_in_block(frame: types.FrameType) -> frozenset[str]:
+    """What the `with` block that `frame` is entering reads, outside the functions that it defines."""
+    blocks = [node for node in nodes_around(frame.f_code, frame.f_lineno) if isinstance(node, ast.With)]
+    if not blocks:
+        return frozenset()
+    functions = [node for node in ast.walk(blocks[-1]) if isinstance(node, ast.FunctionDef | ast.Lambda)]
+    inside = {use for function in functions for use in names_in(function)}
+    return frozenset(name for name, line in names_in(blocks[-1]) if (name, line) not in inside)
+
+
+def may_open_another_flow(frame: types.FrameType) -> bool:
+    """Whether the rest of the script might, after the `with` block that `frame` is leaving. In doubt, it might."""
+    frames = list(_outwards(frame))
+    files = {frame.f_code.co_filename for frame in frames} | _own_files()
+    leading = _leading_names(list(filter(None, map(tree_of, files))), {frame.f_code.co_name for frame in frames})
+    for callee, frame in zip([None, *frames], frames, strict=False):
+        around = nodes_around(frame.f_code, frame.f_lineno)
+        if not around or any(isinstance(node, _LOOPS) for node in around):
+            return True
+        scope = [node for node in around if isinstance(node, _SCOPES)][-1]
+        names = [(name, line) for name, line in names_in(scope) if name in leading and line >= frame.f_lineno]
+        # The one mention that it takes to get here.
+        if [line for _, line in names] != [frame.f_lineno] or _imports_own_module(scope, frame.f_lineno):
+            return True
+        called = [next(names_in(node.func), ("", 0))[0] for node in around if isinstance(node, ast.Call)]
+        if callee and callee.f_code.co_name not in called:
+            return True
+    return False
+
+
+def _outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _folder() -> Path:
+    return Path(sys.path[0])
+
+
+def _own_files() -> set[str]:
+    """Those of the modules and packages that have been imported from the script's folder."""
+    modules = [(name, module) for name, module in list(sys.modules.items()) if isinstance(module, types.ModuleType)]
+    files = [(name.partition(".")[0], vars(module).get("__file__") or "") for name, module in modules]
+    folder = _folder()
+    return {file for top, file in files if file.startswith(f"{folder}/{top}")}
+
+
+def _imports_own_module(scope: ast.AST, after: int) -> bool:
+    imports = [
+        node for node in ast.walk(scope) if isinstance(node, ast.Import | ast.ImportFrom) and node.lineno > after
+    ]
+    names = [getattr(node, "module", None) or alias.name for node in imports for alias in node.names]
+    paths = [_folder() / name.partition(".")[0] for name in names]
+    return any(path.is_dir() or path.with_suffix(".py").exists() for path in paths)
+
+
+def _leading_names(trees: list[ast.Module], running: set[str]) -> set[str]:
+    """The names of `Flow`, and of the functions, classes and variables whose definitions lead to it."""
+    definitions: list[tuple[str, set[str]]] = []
+    for node in (node for tree in trees for node in ast.walk(tree)):
+        match node:
+            case ast.FunctionDef(name=name) | ast.ClassDef(name=name) | ast.Assign(targets=[ast.Name(id=name)]):
+                definitions.append((name, {used for used, _ in names_in(node)}))
+            case ast.alias(name=original, asname=str(name)):
+                definitions.append((name, {original}))
+    leading = {"Flow", *running}
+    while more := {name for name, used in definitions if name not in leading and used & leading}:
+        leading |= more
+    return leading
