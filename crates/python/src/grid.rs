@@ -102,7 +102,7 @@ pub struct Plan<'a> {
 fn build<T: Pod>(flow: &mut Flow, plan: &Plan, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
     let mut grid = grid::Grid::<T>::empty(flow, plan.name, plan.layout);
     flow.check()?;
-    let groups = plan.layout.groups(plan.placement, flow.nodes())?;
+    let groups = plan.layout.groups(plan.placement, flow.shares())?;
     for (block, group) in plan.layout.blocks().zip(groups) {
         let (recipe, dtype) = (plan.recipe.clone(), dtype.clone());
         grid.add(flow, block, group, move |items: &mut [T]| {
