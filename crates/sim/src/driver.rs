@@ -3,6 +3,7 @@
 //! Nothing here decides anything. It carries out what the node asks for after random delays, and shows the checks
 //! what goes by.
 
+mod conduct;
 mod links;
 mod program;
 mod saves;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
+use conduct::Conduct;
 use ledgerline_coordinator::Instance;
 use ledgerline_core::control::{Order, Report, Start};
 use ledgerline_core::engine::{self, Pin};
@@ -81,6 +83,7 @@ pub struct Driver {
     /// How many times slower than usual it is.
     slowdown: u64,
     seen: Seen,
+    conduct: Conduct,
 }
 
 /// What has gone by, for the checks.
@@ -91,6 +94,9 @@ struct Seen {
     /// The newest incarnation of each node that an order has named.
     incarnations: BTreeMap<NodeId, Incarnation>,
     loaded: Option<Arc<Manifest>>,
+    has_failed_to_load: bool,
+    /// Whether its last search found not even the manifest.
+    lacks_manifest: bool,
     restored: bool,
     /// What other nodes have lent of a missing save, and how many have failed to give the value now awaited.
     borrowed: Option<Vec<Arc<Manifest>>>,
@@ -136,6 +142,7 @@ impl Driver {
             thread: Thread::default(),
             busy_workers: 0,
             pump_due: false,
+            conduct: Conduct::default(),
             slowdown: world.dice.pick(&[1, 1, 1, 4]),
             seen: Seen { borrows_workers: borrowed_workers > 0, receive_bound, ..Seen::default() },
         };
@@ -154,6 +161,7 @@ impl Driver {
         } else if self.has_work() && !std::mem::replace(&mut self.pump_due, true) {
             world.later(self.pid, world.conditions.network, Input::Pump);
         }
+        self.check_conduct(world);
         if self.seen.restored {
             self.check_bounds(world);
         }
@@ -195,6 +203,7 @@ impl Driver {
     }
 
     fn obey(&mut self, order: Order) {
+        self.note_order(&order);
         match &order {
             Order::Start(start) => _ = self.seen.start.get_or_insert_with(|| start.clone()),
             Order::Peers(peers) => {
@@ -213,6 +222,7 @@ impl Driver {
         while !self.exited
             && let Some(action) = self.node.poll()
         {
+            self.note_action(world, &action);
             match action {
                 Action::Report(report) => self.report(world, report),
                 Action::Exit => self.exited = true,
@@ -258,14 +268,25 @@ impl Driver {
 
     fn use_disk(&mut self, world: &mut World, job: DiskJob) {
         self.spill_fs.set_full(world.machines[self.machine].full_until > world.clock.now);
+        if matches!(job, DiskJob::Load { .. }) {
+            world.rot_again_before_load(self.machine, self.me.node);
+        }
         let done = job.run(&self.disk, |buffer| self.seen.buffers.push(Arc::downgrade(buffer)));
         match &done {
             DiskDone::Spilled(pin, _) if pin.is_version() => world.tally.note("versions spilled"),
             DiskDone::Unspilled(pin, _) if !pin.is_version() => world.tally.note("log segments loaded"),
-            DiskDone::Loaded(manifest, Ok(_)) => self.seen.loaded = Some(manifest.clone()),
-            DiskDone::Loaded(_, Err(_)) => world.tally.note("saves that failed to load"),
+            DiskDone::Loaded(manifest, Ok(_)) => {
+                self.seen.loaded = Some(manifest.clone());
+                world.tally.add("saves loaded at a later try", self.seen.has_failed_to_load.into());
+            }
+            DiskDone::Loaded(_, Err(_)) => self.seen.has_failed_to_load = true,
             // Even a seal that fails may have filed the manifest.
-            DiskDone::Sealed(save, _) => world.filed(&self.disk.store, self.me.node, *save),
+            DiskDone::Sealed(save, outcome) => {
+                world.filed(&self.disk.store, self.me.node, *save);
+                if outcome.is_ok() {
+                    self.check_deletions(world, *save);
+                }
+            }
             _ => {}
         }
         if world.dice.one_in(8) {

@@ -225,6 +225,14 @@ impl World {
         self.crash(target);
     }
 
+    /// A folder that has rotted once may do so again, between a restore's check of it and the load.
+    pub fn rot_again_before_load(&mut self, machine: usize, node: NodeId) {
+        let folder = &self.machines[machine].folders[&node];
+        if folder.harmed_until == Some(Micros::MAX) && self.dice.one_in(8) {
+            folder.fs.rot_in(&format!("{node}.tiles"), self.dice.any());
+        }
+    }
+
     fn fill_disk(&mut self, target: Target) {
         let machine = &mut self.machines[target.machine];
         machine.full_until = machine.full_until.max(target.until);

@@ -22,6 +22,10 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "wants withdrawn",
         "losses during a replay",
         "zombies refused",
+        "kernels run in their call",
+        "values read from a borrowed log",
+        "log segments borrowed",
+        "saves found again",
     ] {
         assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
     }
@@ -41,8 +45,11 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn seeds_with_a_focus_pass() {
     for focus in [Focus::Disks, Focus::Registry] {
-        let (_, failures) = simulate_all(0..10_000, Setup { focus: Some(focus), ..Setup::default() });
+        let (tally, failures) = simulate_all(0..10_000, Setup { focus: Some(focus), ..Setup::default() });
         assert!(failures.is_empty(), "with {focus:?}: {failures:#?}");
+        for path in ["disks repaired", "saves loaded at a later try"].iter().filter(|_| focus == Focus::Disks) {
+            assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
+        }
     }
 }
 

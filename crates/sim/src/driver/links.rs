@@ -109,7 +109,7 @@ impl Driver {
         }
     }
 
-    fn is_replaced(&self, (node, incarnation): (NodeId, Incarnation)) -> bool {
+    pub(super) fn is_replaced(&self, (node, incarnation): (NodeId, Incarnation)) -> bool {
         self.seen.incarnations.get(&node).is_some_and(|&newest| newest > incarnation)
     }
 

@@ -1,5 +1,6 @@
 //! The program's own thread, which makes the calls of a [`Script`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_core::manifest::Manifest;
@@ -81,6 +82,12 @@ pub struct Thread {
     unfinished: u32,
 }
 
+impl Thread {
+    pub fn has_walk(&self) -> bool {
+        self.walking.is_some()
+    }
+}
+
 fn name_of(tile: usize) -> String {
     format!("t{tile}")
 }
@@ -103,7 +110,7 @@ impl Driver {
     /// Asks for the thread's turn, and makes a few calls if it may.
     pub(super) fn walk(&mut self, world: &mut World) {
         match self.node.turn() {
-            Turn::Sleep => return,
+            Turn::Sleep => return self.conduct.walker_sleeps = true,
             Turn::Run(work) => return self.run(world, Lane::Program, work),
             Turn::Go => {}
         }
@@ -115,7 +122,11 @@ impl Driver {
         if wait.is_none() && world.dice.one_in(8) {
             world.later(self.pid, world.conditions.walk, Input::TakeIn);
         } else {
+            let is_plain = wait.is_none();
             self.node.hand_over(&mut self.thread.found, wait);
+            if is_plain && self.node.engine().window_is_full() && self.node.may_go_on() {
+                world.violation(format!("node {} walks on with a full window", self.me.node));
+            }
         }
         if self.node.may_go_on() { self.walk_later(world) } else { self.walk(world) }
     }
@@ -202,6 +213,13 @@ impl Driver {
         let is_own = |name: &String| {
             own().any(|tile| *name == name_of(tile as usize) || may_lack_name(tile) && *name == format!("tile {tile}"))
         };
+        let had = program.versions.iter().filter(|(name, version)| {
+            version.owner == me && version.written_at <= saved && (name.tile as usize) < in_save
+        });
+        let had: BTreeSet<TileId> = had.map(|(name, _)| name.tile).collect();
+        if self.seen.lacks_manifest && !lacks_value && names.len() != had.len() {
+            world.violation(format!("node {me} has lost the tiles {had:?}, and misses {names:?}"));
+        }
         if !names.iter().all(is_own) {
             world.violation(format!("node {me} misses {names:?}, which are not its tiles of the save"));
         }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use ledgerline_core::control::Peer;
-use ledgerline_core::{Incarnation, NodeId};
+use ledgerline_core::{Incarnation, NodeId, Rule};
 use ledgerline_node::{self as node, ChannelId, Conversation, Outcome};
-use ledgerline_store::{Caller, Exchange, Request, Response, Session, Step};
+use ledgerline_store::{Caller, Exchange, Request, Response, RestoreError, Session, Step};
 
+use super::conduct::Obligation;
 use super::{Driver, Input};
 use crate::dice::Micros;
 use crate::faults::Moment;
@@ -21,7 +22,7 @@ struct Asking {
 
 struct Answering {
     conn: Conn,
-    caller: NodeId,
+    caller: Caller,
     session: Session,
     /// An offer that the node has yet to admit.
     held: Option<Request>,
@@ -95,7 +96,9 @@ impl Driver {
         };
         connection.iter().for_each(|&(_, conn)| world.close(conn, self.pid));
         self.channels.conversations.remove(&channel);
+        self.note_outcome(world, channel, &outcome);
         match &outcome {
+            Outcome::Restored(Err(RestoreError::Missing { tiles, .. })) => self.seen.lacks_manifest = tiles.is_none(),
             Outcome::Repaired => world.tally.note("disks repaired"),
             Outcome::Borrowed(manifests) => self.seen.borrowed = Some(manifests.clone()),
             Outcome::Fetched(Some(_)) => world.tally.note("log segments borrowed"),
@@ -145,7 +148,7 @@ impl Driver {
 
     pub(super) fn accept_saves(&mut self, conn: Conn, caller: Caller) {
         let channel = self.node.open_session(caller.node, caller.incarnation);
-        let answering = Answering { conn, caller: caller.node, session: Session::new(caller), held: None };
+        let answering = Answering { conn, caller, session: Session::new(caller), held: None };
         self.channels.sessions.insert(channel, answering);
     }
 
@@ -155,7 +158,10 @@ impl Driver {
         let earlier = self.channels.sessions.get_mut(&channel).and_then(|answering| answering.held.replace(request));
         assert!(earlier.is_none(), "nothing follows an offer until it is answered");
         match offered {
-            Some(save) => self.node.handle(node::Input::Offered(channel, save)),
+            Some(save) => {
+                self.conduct.due.insert(Obligation::AnswerOffer(channel), world.clock.now);
+                self.node.handle(node::Input::Offered(channel, save));
+            }
             None => self.admit(world, channel),
         }
     }
@@ -165,9 +171,14 @@ impl Driver {
         let Some(Answering { conn, caller, session, held }) = self.channels.sessions.get_mut(&channel) else { return };
         let request = held.take().expect("an offer is admitted once");
         let seals = request == Request::Seal;
-        world.send(*conn, self.pid, Packet::Response(self.disk.store.handle(session, request)));
+        let (conn, caller, response) = (*conn, *caller, self.disk.store.handle(session, request));
+        let is_taken = matches!(response, Response::Lacking(_) | Response::Done);
+        if is_taken && world.rules.on(Rule::Fencing) && self.is_replaced((caller.node, caller.incarnation)) {
+            world.violation(format!("node {} lets a node that has been replaced write to its disk", self.me.node));
+        }
+        world.send(conn, self.pid, Packet::Response(response));
         if seals {
-            world.check_room(&self.disk.store, *caller);
+            world.check_room(&self.disk.store, caller.node);
         }
     }
 }

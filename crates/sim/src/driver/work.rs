@@ -49,6 +49,9 @@ impl Driver {
             world.violation(format!("{work:?} runs on the wrong thread"));
         }
         let is_task = kernel.is_some_and(|kernel| kernel.step.is_some());
+        if is_task && !self.conduct.has_go {
+            world.violation(format!("node {} runs a task before all nodes are ready", self.me.node));
+        }
         let usual = if is_task { world.conditions.kernel } else { world.conditions.disk };
         world.later(self.pid, usual * self.slowdown, Input::Work(Running(lane, work)));
     }
