@@ -8,6 +8,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | page | subject |
 | --- | --- |
 | [engine](engine.md) | prefixes, cuts, relays, and how a read's value reaches every node |
+| [moves](moves.md) | groups that move, tasks that write several, and saves that stay ordered across them |
 | [memory-outside-tiles](memory-outside-tiles.md) | bounding the log of reads, and the arguments of waiting tasks |
 | [node-threads](node-threads.md) | which thread walks, sends and polls, and where tiles' memory comes from |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |

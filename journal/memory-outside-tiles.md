@@ -34,4 +34,18 @@ usual way to pass data in Rust, a `move` closure, whose heap memory nobody can a
   builds a large table would have crawled through 28 readings. Now the walk waits once for its tasks, and what they
   give back says how many fit. If they give nothing back, the window stays as it was.
 
+## Results
+
+Peak resident memory of the largest process, with `--memory 32MiB`, in a test build. Each figure is one run of 600 rounds
+of 1 MiB. The figures before the change are those above.
+
+| what | 2 nodes, saving every second | alone |
+| --- | --- | --- |
+| reads | 32 MiB | 16 MiB |
+| arguments | 52 MiB | 9 MiB |
+| captured values | 66 MiB | 10 MiB |
+
+Looking for more of the kind found `write_file`, whose bytes waited in node 0's memory until the end, twice over. They
+now wait in a temporary file, as does the log of reads of a program that runs alone.
+
 A program with its own global allocator is not measured, and keeps the window of 16,384 tasks.

@@ -166,18 +166,18 @@ impl Job {
         mut kernel: impl FnMut(&mut [View]) -> Result<(), E>,
         affordable: impl FnOnce() -> bool,
     ) -> Result<Option<Outputs>, E> {
-        let mut twin = self.clone();
-        twin.soil(0xA5);
-        let first = twin.run(&mut kernel)?;
+        let mut trial = self.clone();
+        trial.poison(0xA5);
+        let first = trial.run(&mut kernel)?;
         if !affordable() {
             return Ok(Some(first));
         }
-        self.soil(0x5A);
+        self.poison(0x5A);
         let second = self.run(&mut kernel)?;
         Ok(first.iter().zip(&second).all(|(a, b)| a.bytes() == b.bytes()).then_some(second))
     }
 
-    fn soil(&mut self, byte: u8) {
+    fn poison(&mut self, byte: u8) {
         for operand in &mut self.operands {
             let fills = matches!(operand, Operand::Reuse(Mode::Fill, _) | Operand::Fresh { mode: Mode::Fill, .. });
             if fills && let View::Output(bytes) = operand.view() {

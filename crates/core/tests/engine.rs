@@ -1,9 +1,13 @@
 //! Small scripted runs of real engines, with messages passed by hand. The simulator covers faults.
 
+use std::sync::Arc;
+
+use ledgerline_core::control::Start;
 use ledgerline_core::engine::{Action, Config, Message, Route, Work};
 use ledgerline_core::job::View;
-use ledgerline_core::walk::{Batch, Lane, Step, Walk};
-use ledgerline_core::{Access, Engine, Mode, NodeId, Rules, TileId};
+use ledgerline_core::manifest::{Cut, Entry, Manifest};
+use ledgerline_core::walk::{Batch, Group, Lane, Step, Walk};
+use ledgerline_core::{Access, Buffer, Digest, Engine, Mode, Name, NodeId, Rules, SaveId, TileId};
 
 /// A kernel here is the byte that it adds to its inputs' first bytes.
 struct Node {
@@ -21,24 +25,28 @@ struct Cluster {
 const RELAY_BYTES: usize = 1024;
 const MEMORY: usize = 1 << 24;
 
+fn config(me: NodeId, nodes: NodeId) -> Config {
+    Config {
+        me,
+        nodes,
+        window: 1000,
+        receive_buffer: 1 << 20,
+        memory: MEMORY as u64,
+        copy_budget: 1 << 20,
+        replay_budget: 0,
+        relay_bytes: RELAY_BYTES as u32,
+        relay_fanout: 4,
+        read_fanout: 32,
+        read_log_memory: 1 << 20,
+        rules: Rules::ALL,
+    }
+}
+
 impl Cluster {
     /// Tile n, of `bytes`, is on node n.
     fn new(nodes: NodeId, bytes: usize) -> Self {
         let node = |me| {
-            let config = Config {
-                me,
-                nodes,
-                window: 1000,
-                receive_buffer: 1 << 20,
-                memory: MEMORY as u64,
-                copy_budget: 1 << 20,
-                replay_budget: 0,
-                relay_bytes: RELAY_BYTES as u32,
-                relay_fanout: 4,
-                read_fanout: 32,
-                read_log_memory: 1 << 20,
-                rules: Rules::ALL,
-            };
+            let config = config(me, nodes);
             let (mut walk, mut batch) = (Walk::new(me, nodes, None), Batch::default());
             for group in 0..u64::from(nodes) {
                 walk.declare(bytes, group.into(), 0, &mut batch, || None).unwrap();
@@ -187,4 +195,52 @@ fn first_values_of_a_call_are_made_once_and_spilled_when_memory_is_short() {
     }
     assert_eq!((made, spilled), (vec![1, 2, 3, 4, 5], 3));
     assert_eq!(engine.counters().peak_memory_bytes, MEMORY as u64);
+}
+
+#[test]
+fn a_moved_tile_crosses_once_to_its_new_home_and_once_back_to_be_delivered() {
+    let mut cluster = Cluster::new(3, 8);
+    cluster.task(1, &[], 0);
+    cluster.task(0, &[0], 1);
+    cluster.nodes.iter_mut().for_each(|node| node.walk.place(Group::on(0, 1)));
+    // Node 1 has a copy already, and the next reader gets the new version from there.
+    cluster.task(10, &[], 0);
+    cluster.task(0, &[0], 2);
+    assert_eq!(cluster.finish(), [(3, 11), (2, 1), (4, 11)]);
+    assert_eq!(cluster.sent, [1, 2, 0]);
+}
+
+/// Only a resharded save has such a cut: a node of another layout ran the reader.
+#[test]
+fn a_saved_task_may_have_read_what_unsaved_tasks_beyond_the_window_write_again() {
+    // Tasks 1 to 20 add 1 to tile 0. Task 21, which alone is saved, adds that to tile 1. Task 22 does so again.
+    let name = Name { tile: 1, version: 21 };
+    let entries = vec![Entry { name, stamp: 5, bytes: 8, digest: Some(Digest([0; 16])) }];
+    let cut = Cut { walked: 21, pending: (1..=20).collect(), tasks: 1, ..Cut::default() };
+    let manifest = Manifest { save: SaveId { epoch: 1, number: 1 }, node: 0, disks: vec![0], cut, entries };
+    let start =
+        Start { save: Some(manifest.save), holders: vec![], walked: 21, tasks: 1, announced: 1, wait_for_go: false };
+    let load = |_: &Entry| Ok::<_, ()>(Arc::new(Buffer::copy_of(&[20; 8], 5)));
+    let engine = Engine::resume(Config { window: 2, ..config(0, 1) }, &start, &manifest, load, |_| Ok(())).unwrap();
+    let (mut walk, mut batch) = (Walk::new(0, 1, Some(&manifest.cut)), Batch::default());
+    (0..2).for_each(|_| _ = walk.declare(8, 0.into(), 0, &mut batch, || None).unwrap());
+    let mut cluster = Cluster { nodes: vec![Node { walk, batch, engine }], sent: vec![0] };
+    for number in 1..=22 {
+        if number <= 20 {
+            cluster.task(1, &[], 0)
+        } else {
+            cluster.task(0, &[0], 1)
+        }
+        let Node { batch, engine, .. } = &mut cluster.nodes[0];
+        engine.apply(batch);
+        if engine.window_is_full() {
+            cluster.run_workers();
+            assert!(cluster.nodes[0].engine.window_has_room());
+        }
+    }
+    assert_eq!(cluster.finish(), [(20, 20)]);
+    let engine = &mut cluster.nodes[0].engine;
+    engine.collect(Name { tile: 1, version: 22 });
+    let Some(Work::Collect(.., total)) = engine.next_work() else { panic!("tile 1 is not held") };
+    assert_eq!((total.bytes()[0], engine.counters().tasks_executed), (40, 21));
 }

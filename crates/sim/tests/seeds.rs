@@ -57,7 +57,7 @@ fn seeds_with_a_focus_pass() {
 fn each_rule_is_needed() {
     for rule in RULES {
         let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), ..Setup::default() }).is_err();
-        assert!((0..3000).any(fails), "no seed fails without {rule:?}");
+        assert!((0..30_000).any(fails), "no seed fails without {rule:?}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! Taking this node's cut for a save, and starting again from one.
+//! Checkpoints: taking this node's cut for a save, and restoring from one.
 
 use std::sync::Arc;
 

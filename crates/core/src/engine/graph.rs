@@ -60,13 +60,13 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// Asks for the final version of a tile that this node delivers, which comes back as [`Work::Collect`](super::Work::Collect).
     pub fn collect(&mut self, name: Name) {
         match self.versions.find(name).filter(|&key| self.versions[key].has_bytes()) {
-            Some(key) => self.add_errand(Kind::Collect, key),
+            Some(key) => self.add_side_task(Kind::Collect, key),
             None => self.fault(Fault::NotInSave(name)),
         }
     }
 
     /// Adds a task that is not in the list, and needs one held version in memory.
-    pub(super) fn add_errand(&mut self, kind: Kind<K>, key: Key) {
+    pub(super) fn add_side_task(&mut self, kind: Kind<K>, key: Key) {
         let version = &mut self.versions[key];
         let (tile, size) = (version.name.tile, version.size());
         if size > self.config.memory {
@@ -79,7 +79,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.make_ready(task, Urgency::Awaited);
     }
 
-    /// Rule 1: nothing that only a later write or save can clear may count, or the walk would wait for itself.
+    /// What counts against the window. Rule 1: leave out anything that only a later write or save can clear, because the
+    /// waiting walk would never reach that.
     fn open_work(&self) -> usize {
         let counts_all = !self.config.rules.on(Rule::WindowCountsOnlyOpenWork);
         self.tasks.len() + if counts_all { self.versions.len() } else { self.keeping.owed_versions }
@@ -92,7 +93,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         match (recipe, lane) {
             (Some(recipe), Lane::Program) => {
                 self.versions[key].backing = Backing::Once(recipe);
-                self.add_errand(Kind::Make, key);
+                self.add_side_task(Kind::Make, key);
             }
             (recipe, _) => self.versions[key].backing = Backing::Recipe(recipe),
         }

@@ -1,9 +1,10 @@
-//! How long versions live: until nobody here needs them, their readers have passed them, and replay can do without.
+//! Garbage collection of versions. An overwritten version is dropped once no task here needs it, every reader's
+//! watermark (its prefix) has passed its last read, and it is not retained for replay.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::records::{Afterlife, Key, State, Version};
+use super::records::{Key, Retention, State, Version};
 use super::{Config, Engine};
 use crate::{Name, NodeId, Position};
 
@@ -34,10 +35,10 @@ pub(super) struct Keeping {
     pub on: bool,
     /// Replay needs a committed save with a higher number than this.
     broken_up_to: Option<u64>,
-    /// In how many intervals between cuts keeping was tried and given up, since it last lasted.
+    /// In how many consecutive tries, each from one cut to the next, the replay budget was exceeded.
     failures: u32,
-    /// How many intervals have been sat out since the last failure.
-    rested: u32,
+    /// How many intervals have been skipped since the last failure.
+    skipped: u32,
 }
 
 impl Keeping {
@@ -50,13 +51,13 @@ impl Keeping {
     }
 
     /// Decides whether to keep versions from cut `number` until the next. Filling the budget only to drop it all
-    /// costs time and buys nothing, so a node that does that again and again sits out more and more intervals.
+    /// wastes time, so after repeated overflows the node backs off exponentially.
     pub fn begin_interval(&mut self, number: u64) {
-        if self.rested == 0 {
+        if self.skipped == 0 {
             self.failures = if self.on { 0 } else { (self.failures + 1).min(MOST_FAILURES) };
         }
-        self.on = self.rested + 1 >= 1 << self.failures.saturating_sub(1);
-        self.rested = if self.on { 0 } else { self.rested + 1 };
+        self.on = self.skipped + 1 >= 1 << self.failures.saturating_sub(1);
+        self.skipped = if self.on { 0 } else { self.skipped + 1 };
         if !self.on {
             self.broken_up_to = Some(number);
         }
@@ -76,7 +77,7 @@ impl Keeping {
 
     /// Whether this version would be kept for replay, once nobody needs it.
     pub fn would_keep<K, S>(&self, version: &Version<K, S>) -> bool {
-        self.on && version.afterlife == Afterlife::Undecided && self.might_replay(version) && version.has_bytes()
+        self.on && version.retention == Retention::Undecided && self.might_replay(version) && version.has_bytes()
     }
 }
 
@@ -130,7 +131,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
     }
 
-    /// Looks again at a version that has lost a user: wakes its successor, keeps it for replay, or drops it.
+    /// Call it when something stops using a version. If that was the last user, it wakes the version's
+    /// successor, retains the version for replay, or drops it.
     pub(super) fn settle(&mut self, key: Key) {
         self.schedule.retry_staged = true;
         let version = &self.versions[key];
@@ -144,7 +146,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             if version.overwritten || self.reached.ended {
                 self.forget(key);
             }
-        } else if version.overwritten && version.state == State::Held && version.afterlife != Afterlife::Kept {
+        } else if version.overwritten && version.state == State::Held && version.retention != Retention::ForReplay {
             if self.keeping.would_keep(version) { self.keep(key) } else { self.forget(key) }
         }
     }
@@ -167,7 +169,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     fn keep(&mut self, key: Key) {
         self.end_leftover(key);
-        self.versions[key].afterlife = Afterlife::Kept;
+        self.versions[key].retention = Retention::ForReplay;
         self.keeping.kept.push(key);
         self.keeping.kept_bytes += self.versions[key].size() + RECORD_BYTES;
         if self.keeping.kept_bytes <= self.config.replay_budget {
@@ -188,7 +190,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         for key in std::mem::take(&mut self.keeping.kept) {
             if useless(&self.keeping, &self.versions[key]) {
                 self.keeping.kept_bytes -= self.versions[key].size() + RECORD_BYTES;
-                self.versions[key].afterlife = Afterlife::Expendable;
+                self.versions[key].retention = Retention::Released;
                 self.settle(key);
             } else {
                 self.keeping.kept.push(key);

@@ -48,7 +48,8 @@ pub struct Config {
     pub receive_buffer: u64,
     /// The bound on all tile data in memory.
     pub memory: u64,
-    /// A task copies a version that others still need, rather than wait, while such leftovers total less than this.
+    /// Copy-on-write budget: a task copies an old version that others still need, instead of waiting for them, while
+    /// such old versions total less than this.
     pub copy_budget: u64,
     /// The bound on versions kept only so that a lost reader can replay.
     pub replay_budget: u64,
@@ -193,7 +194,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.reached.position
     }
 
-    /// The position up to which this node has started everything. A started task has its inputs, and is in every
+    /// This node's watermark: the position up to which it has started all its tasks. A started task has its inputs, and is in every
     /// later cut, so their owners can let go of them.
     pub fn prefix(&self) -> Position {
         let own = self.tasks.earliest().map_or(self.reached.position, |task| task.position - 1);

@@ -44,11 +44,12 @@ pub(super) enum Backing<K, S> {
 
 /// What becomes of an overwritten version once nobody needs it any more.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Afterlife {
+pub(super) enum Retention {
     Undecided,
     /// Kept so that a lost reader can replay.
-    Kept,
-    Expendable,
+    ForReplay,
+    /// It was kept for replay, and no longer is.
+    Released,
 }
 
 /// A version that this node owns, or reads.
@@ -92,18 +93,18 @@ pub(super) struct Version<K, S> {
     pub next_owner: Option<NodeId>,
     /// For a copy: its successor waits for the owner's handover.
     pub awaits_handover: bool,
-    pub afterlife: Afterlife,
+    pub retention: Retention,
     /// The walk has passed the task that overwrites it.
     pub overwritten: bool,
     /// It is on its way from its backing into memory.
     pub loading: bool,
-    /// It counts against the receive buffer.
+    /// It has been asked for and no task has used it yet, so it counts against the receive buffer.
     pub unused: bool,
     /// Its want has been withdrawn, so any answer but the version itself gives its room back.
     pub withdrawn: bool,
-    /// It counts against the copy budget.
+    /// Its successor has run in another buffer because others still need it, so it counts against the copy budget.
     pub leftover: bool,
-    /// The task for which room is being made needs it.
+    /// The task for which room is being made needs it, so it must not be evicted.
     pub guarded: bool,
     /// A cut waits for its writer.
     pub awaited: bool,
@@ -163,7 +164,7 @@ impl<K, S> Versions<K, S> {
             written_at: 0,
             next_owner: None,
             awaits_handover: false,
-            afterlife: Afterlife::Undecided,
+            retention: Retention::Undecided,
             overwritten: false,
             loading: false,
             unused: false,

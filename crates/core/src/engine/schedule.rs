@@ -12,7 +12,7 @@ use crate::job::{Job, Operand, Outputs, Writer};
 use crate::walk::Lane;
 use crate::{Buffer, Mode, Name, Position, Rule};
 
-/// Below this size, a tile is too cheap to fetch again for its successor to jump the queue.
+/// Below this size, a tile is too cheap to fetch again to give its successor priority.
 const WARM_BYTES: u32 = 64 << 10;
 
 /// Something for a worker to do. Hand the ticket to [`Engine::finish`] afterwards.
@@ -24,7 +24,7 @@ pub enum Work<K> {
     Collect(Ticket, Name, Arc<Buffer>),
 }
 
-/// Stands for work that has started.
+/// A handle to work that has started.
 #[derive(Debug)]
 #[must_use]
 pub struct Ticket(Started);
@@ -70,7 +70,7 @@ pub(super) struct Schedule {
 
 /// The memory that a task still needs in order to start.
 #[derive(Default)]
-struct Plan {
+struct MemoryNeed {
     /// For inputs that must be brought back from their backing.
     loads: u64,
     /// For outputs that can't have their old version's buffer.
@@ -253,7 +253,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn admit(&mut self, task: TaskKey) -> Admission {
-        let Some(Plan { loads, fresh, resident }) = self.plan(task) else {
+        let Some(MemoryNeed { loads, fresh, resident }) = self.memory_need(task) else {
             self.tasks[task].blocked = true;
             self.schedule.over_budget.truncate(self.config.window);
             self.schedule.over_budget.push_back(task);
@@ -287,14 +287,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     /// Works out what a task needs, or returns `None` if it should wait for others to finish with an old version.
-    fn plan(&mut self, task: TaskKey) -> Option<Plan> {
-        let mut plan = Plan { resident: true, ..Plan::default() };
+    fn memory_need(&mut self, task: TaskKey) -> Option<MemoryNeed> {
+        let mut need = MemoryNeed { resident: true, ..MemoryNeed::default() };
         let (mut for_others, mut for_replay) = (0, 0);
         for slot in &self.tasks[task].slots {
             let old = &self.versions[slot.old];
             if slot.first && old.data.is_none() {
-                plan.resident = false;
-                plan.loads += if old.loading { 0 } else { old.size() };
+                need.resident = false;
+                need.loads += if old.loading { 0 } else { old.size() };
             }
             if slot.new.is_none() {
                 continue;
@@ -303,23 +303,23 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             if reusable && old.is_shared() && !(old.loading && old.pins == 1 && old.needs == 1 && old.owed == 0) {
                 for_others += old.size();
             } else if !reusable || old.successor_needs > u32::from(slot.mode.reads()) {
-                plan.fresh += old.size();
+                need.fresh += old.size();
             } else if self.keeping.would_keep(old) {
                 for_replay += old.size();
             }
         }
-        plan.fresh += for_others;
+        need.fresh += for_others;
         let leftovers = self.memory.leftovers;
         let over_budget = leftovers > 0 && leftovers + for_others > self.config.copy_budget;
-        if for_others > 0 && (over_budget || !self.has_room(plan.loads + plan.fresh)) {
+        if for_others > 0 && (over_budget || !self.has_room(need.loads + need.fresh)) {
             return None;
         }
-        if for_replay > 0 && !self.has_room(plan.loads + plan.fresh + for_replay) {
+        if for_replay > 0 && !self.has_room(need.loads + need.fresh + for_replay) {
             self.give_up_replay();
         } else {
-            plan.fresh += for_replay;
+            need.fresh += for_replay;
         }
-        Some(plan)
+        Some(need)
     }
 
     /// Starts to load the inputs that are not in memory. With `wait`, the task is ready again when they are.

@@ -401,7 +401,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if version.data.is_some() {
             self.serve(key);
         } else if version.state == State::Held && first {
-            self.add_errand(Kind::Serve, key);
+            self.add_side_task(Kind::Serve, key);
         }
     }
 
