@@ -83,6 +83,8 @@ pub struct Closed {
 pub struct Boundary {
     pub inflows: ByRow<Fed>,
     pub levels: ByRow<Held>,
+    /// The columns of the cells that have either, and whether it is a level.
+    pub fed: ByRow<(usize, bool)>,
     pub gauges: ByRow<Gauged>,
     pub openings: ByRow<Opening>,
     pub closed: ByRow<Closed>,
@@ -111,9 +113,15 @@ impl Boundary {
         let gauges = gauges
             .enumerate()
             .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
+        let (inflows, levels): (ByRow<Fed>, ByRow<Held>) = (inflows.collect(), levels.collect());
+        let fed = inflows
+            .all()
+            .map(|(row, fed)| (row, (fed.col, false)))
+            .chain(levels.all().map(|(row, held)| (row, (held.col, true))));
         let mut boundary = Self {
-            inflows: inflows.collect(),
-            levels: levels.collect(),
+            fed: fed.collect(),
+            inflows,
+            levels,
             gauges: gauges.collect(),
             openings: ByRow::from_iter([]),
             closed: ByRow::from_iter([]),
@@ -122,22 +130,20 @@ impl Boundary {
         Ok(boundary)
     }
 
-    /// The row and column of each source.
-    pub fn source_cells(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.inflows.all().map(|(row, fed)| (row, fed.col)).chain(self.levels.all().map(|(row, held)| (row, held.col)))
-    }
-
     fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
-        let (window, fed) = (ground::window(block), self.source_cells().collect::<HashSet<_>>());
+        let window = ground::window(block);
         let outline = outline(block, ground);
-        if outline.is_empty() || fed.is_empty() && !model.has_free_edges() {
+        if outline.is_empty() || self.inflows.items.is_empty() && !model.has_free_edges() {
             return Ok(());
         }
         let (mut judge, mut openings, mut closed) = (Judge::new(model, window)?, Vec::new(), Vec::new());
         for (row, col, facing) in outline {
+            if self.fed.row(row).contains(&(col, true)) {
+                continue;
+            }
             let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
             let edge = judge.side(cell, facing);
-            match judge.face(cell, facing, edge, fed.contains(&(row, col)))? {
+            match judge.face(cell, facing, edge, self.fed.row(row).contains(&(col, false)))? {
                 Face::Open(law) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
                     openings.push((row, Opening { col, facing, edge, manning, law }));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Edge, Grid, LevelBoundary, Scenario};
+use ledgerline_flood_io::{Cell, Edge, Grid, Initial, LevelBoundary, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::profile::{self, Foot, extents, inward};
@@ -29,15 +29,18 @@ pub struct Sea {
     floor_m: f64,
     /// Whether the bed falls inward, as it does where the level feeds a river.
     feeds: bool,
+    /// Whether the run starts with water.
+    is_filled: bool,
 }
 
 impl Sea {
     /// From a boundary and its cells, if it ever covers one.
-    pub fn of(level: &LevelBoundary, feet: &[Option<Foot>], duration_s: f64) -> Option<Self> {
-        let top_m = level.level_m.max(0.0, duration_s);
+    pub fn of(level: &LevelBoundary, feet: &[Option<Foot>], scenario: &Scenario) -> Option<Self> {
+        let top_m = level.level_m.max(0.0, scenario.duration_s);
         let under: Vec<&Foot> = feet.iter().flatten().filter(|foot| foot.bed_m < top_m).collect();
         let floor_m = under.iter().map(|foot| foot.bed_m).reduce(f64::min)?;
-        Some(Self { edge: level.edge as usize, top_m, floor_m, feeds: falls_inward(under.into_iter()) })
+        let (feeds, is_filled) = (falls_inward(under.into_iter()), !matches!(scenario.initial, Initial::Dry));
+        Some(Self { edge: level.edge as usize, top_m, floor_m, feeds, is_filled })
     }
 
     /// Whether it closes a cell on a side of the terrain. Water that a level sends downhill keeps its way out.
@@ -47,7 +50,9 @@ impl Sea {
         bed_m < self.top_m
             && match outward(side) {
                 same if same == (rows, cols) => true,
-                opposite if opposite == (-rows, -cols) => is_uphill && !self.feeds,
+                opposite if opposite == (-rows, -cols) => {
+                    !self.feeds && (is_uphill || self.is_filled && bed_m > self.floor_m - LEVEL_M)
+                }
                 _ => is_uphill || !self.feeds,
             }
     }

@@ -16,6 +16,9 @@ const SIDE_CELLS: isize = 4;
 /// No water leaves while that behind it is slower than this.
 const STILL_M_S: f32 = 1e-3;
 
+/// Water leaves a flat bed at least this many times as fast as it arrives. At 1 it would pond without limit.
+const FLAT_GAIN: f32 = 1.1;
+
 /// What a face is.
 pub enum Face {
     /// A wall, with the reason if the scenario has it free.
@@ -29,14 +32,14 @@ pub enum Face {
 pub enum Law {
     /// Uniform flow down a bed with this slope.
     Outlet(f32),
-    /// Flow down the water's own slope. From the inner cell to the edge's, the bed falls by `fall_m` in `cell_m`.
+    /// Flow down the water's own slope, and a little faster than it arrives. From the inner cell to the edge's, the bed falls by `fall_m` in `cell_m`.
     FlatOutlet {
         /// See above.
         fall_m: f32,
         /// See above.
         cell_m: f32,
     },
-    /// Nothing passes, but a source's water comes with the speed of uniform flow down this slope, not from rest.
+    /// Nothing passes, but an inflow's water comes with the speed of uniform flow down this slope, not from rest.
     Inlet(f32),
 }
 
@@ -85,17 +88,20 @@ impl Opening {
     pub fn flow(&self, depth: f32, inner_depth: f32, inner_velocity: f32) -> (f32, f32) {
         let sign = if outward(self.facing) < (0, 0) { -1.0 } else { 1.0 };
         let arriving = sign * inner_velocity;
-        let uniform = |slope: f32| libm::cbrtf(depth * depth) * slope.sqrt() / self.manning;
-        let slope = match self.law {
+        let uniform = |slope: f32| libm::cbrtf(depth * depth) * slope.max(0.0).sqrt() / self.manning;
+        let critical = (GRAVITY as f32 * depth).sqrt();
+        let leaving = match self.law {
             Law::Inlet(slope) if arriving < 0.0 => return (-sign * uniform(slope).min(-arriving), 0.0),
-            Law::Outlet(slope) if arriving >= STILL_M_S => slope,
-            Law::FlatOutlet { fall_m, cell_m } if arriving >= STILL_M_S => (fall_m + (inner_depth - depth)) / cell_m,
-            _ => 0.0,
+            Law::Inlet(_) => return (0.0, 0.0),
+            _ if arriving < STILL_M_S => return (0.0, 0.0),
+            // Supercritical flow knows nothing of what lies ahead.
+            _ if arriving >= critical => arriving,
+            Law::Outlet(slope) => uniform(slope),
+            Law::FlatOutlet { fall_m, cell_m } => {
+                uniform((fall_m + (inner_depth - depth)) / cell_m).max(FLAT_GAIN * arriving)
+            }
         };
-        if slope <= 0.0 {
-            return (0.0, 0.0);
-        }
-        let leaving = uniform(slope).min(2.0 * arriving).min(arriving.max((GRAVITY as f32 * depth).sqrt()));
+        let leaving = leaving.min(2.0 * arriving).min(arriving.max(critical));
         (sign * leaving, sign * leaving * depth)
     }
 }
@@ -142,7 +148,7 @@ impl<'a> Judge<'a> {
         ALL.into_iter().max_by_key(|&edge| weight(edge)).unwrap_or(facing)
     }
 
-    /// What a face on a side is. `is_fed` says that its cell has an inflow or a level.
+    /// What a face on a side is. `is_fed` says that its cell has an inflow.
     pub fn face(&mut self, cell: Cell, facing: Edge, side: Edge, is_fed: bool) -> Result<Face> {
         let (scenario, (down, right)) = (&self.model.scenario, outward(facing));
         let beds = (0..SLOPE_CELLS as isize).map(|cells| self.bed(cell, (-cells * down, -cells * right)));

@@ -68,7 +68,7 @@ impl Edges {
         for level in &scenario.levels {
             let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;
             edges.levels.push(feet.iter().flatten().map(|foot| (foot.cell.row, foot.cell.col)).collect());
-            edges.seas.extend(Sea::of(level, &feet, scenario.duration_s));
+            edges.seas.extend(Sea::of(level, &feet, scenario));
         }
         if scenario.edges == ledgerline_flood_io::Edges::Free {
             edges.rivers = closing::rivers(scenario, &edges.inflows)?;

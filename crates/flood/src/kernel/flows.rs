@@ -1,5 +1,6 @@
 //! The velocities and fluxes that one step hands to the next. They live only while a task runs.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::vector::Line;
@@ -20,6 +21,7 @@ pub struct Flows {
     /// Through its east faces and through its south faces, like the water tile's layers.
     pub faces: [Faces; 2],
     span: Range<usize>,
+    len: usize,
 }
 
 impl Flows {
@@ -39,18 +41,34 @@ impl Flows {
 /// The rows in use by all of a task's stages. Stage 0 is the tile's state, and each later stage is a step.
 ///
 /// A stage writes a row over the one two rows up that it has just finished reading, which is still in the cache.
+#[derive(Default)]
 pub struct Ring(Vec<Flows>);
+
+thread_local! {
+    /// A task writes every row before it reads it, so an earlier task's ring serves as well as a new one.
+    static SPARE: Cell<Ring> = Cell::default();
+}
 
 impl Ring {
     /// A ring of rows of `len` cells, for stages that lie within `rows` rows of each other.
     pub fn new(len: usize, stages: usize, rows: usize) -> Self {
+        let count = rows + 2 * stages + 2;
+        let Ring(spare) = SPARE.take();
+        if spare.len() >= count && spare[0].len >= len {
+            return Self(spare);
+        }
         let faces = Faces { velocity: Line::new(len, 0.0), flux: Line::new(len, 0.0) };
-        Self(vec![Flows { faces: [faces.clone(), faces], span: 0..0 }; rows + 2 * stages + 2])
+        Self(vec![Flows { faces: [faces.clone(), faces], span: 0..0, len }; count])
+    }
+
+    /// Leaves its memory to this thread's next task.
+    pub fn spare(self) {
+        SPARE.set(self);
     }
 
     #[inline(always)]
     fn slot(&self, stage: usize, row: usize) -> usize {
-        (row + self.0.len() - 2 * stage) as u32 as usize % self.0.len()
+        ((row + self.0.len() - 2 * stage) as u32 % self.0.len() as u32) as usize
     }
 
     /// A stage's row.

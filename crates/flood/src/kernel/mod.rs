@@ -125,7 +125,7 @@ fn advance_with<S: Simd>(
         let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(rained_on);
         wet.push(if rains { tiles.ground.terrain(row) } else { spans::wet(simd, block, water) });
     }
-    boundary.source_cells().for_each(|(row, col)| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
+    boundary.fed.all().for_each(|(row, &(col, _))| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
     let spans = spans::spread(block, &wet, steps.len() + 1);
 
     tiles.tally.rain_m3 += rain_m3_s * (batch.time_s(steps.end) - batch.time_s(steps.start));

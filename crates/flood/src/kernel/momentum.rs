@@ -142,6 +142,17 @@ pub fn resume<S: Simd>(
     }
 }
 
+/// A face of a cell that has an inflow or a level.
+#[derive(Clone, Copy)]
+pub struct FedFace {
+    /// Its column.
+    pub col: usize,
+    /// Whether that cell is before it.
+    pub forward: bool,
+    /// Whether the cell has a level.
+    pub is_held: bool,
+}
+
 /// What one pass over a row leaves for the next.
 pub struct Momentum {
     /// The velocity that the face would have without friction.
@@ -163,24 +174,34 @@ impl Momentum {
         Self { driven: line(), sideways: line(), depth: line(), most2: line(), drag: line() }
     }
 
-    /// Writes the new flows through some faces, given the depths at the end of the step. `held` has the column of each
-    /// face of a cell whose level is given, and whether that cell is before it.
+    /// Writes the new flows through some faces, given the depths at the end of the step.
     #[inline(always)]
     pub fn step<S: Simd>(
         &mut self,
         simd: S,
         constants: Constants,
         (around, cells): (Around<'_>, Cells<'_>),
-        held: impl Iterator<Item = (usize, bool)>,
+        fed: impl Iterator<Item = FedFace> + Clone,
         new: &mut Faces,
         cols: &Range<usize>,
     ) {
+        let fed = fed.filter(|face| cols.contains(&face.col));
         self.advect(simd, &around, cols);
+        // The water of a level boundary starts from rest. If it took the speed of what passes, a current along a
+        // slanting boundary would drive itself.
+        for FedFace { col, forward, .. } in fed.clone().filter(|face| face.is_held) {
+            let (velocity, flux) = (around.own[col - cols.start], around.fluxes[0][1][col - cols.start]);
+            if (velocity > 0.0) == forward {
+                self.driven[col] = -velocity * flux.abs();
+            }
+        }
         self.drive(simd, constants, &around, &cells, cols);
-        // Like a reservoir, such a cell gives no more than critical flow.
-        for (col, forward) in held.filter(|(col, _)| cols.contains(col)) {
+        // Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
+        // which left before, and make a jet out of nothing.
+        for FedFace { col, forward, is_held } in fed {
             if self.depth[col] > 0.0 && (self.driven[col] > 0.0) == forward {
                 let behind = around.parallel[usize::from(!forward)][col - cols.start];
+                let behind = if (behind > 0.0) == forward && !is_held { behind } else { 0.0 };
                 let energy = behind * behind * (0.5 / GRAVITY) as f32 + self.depth[col];
                 self.most2[col] = self.most2[col].min(constants.weir * energy * energy * energy);
             }

@@ -32,12 +32,6 @@ impl<'a> Sources<'a> {
         Self { model, work, spreads }
     }
 
-    /// Whether a row has any.
-    #[inline(always)]
-    pub fn feed(&self, row: usize) -> bool {
-        !(self.work.boundary.inflows.row(row).is_empty() && self.work.boundary.levels.row(row).is_empty())
-    }
-
     /// Adds a step's inflows to the depths that a row gains.
     pub fn pour(&self, step: usize, row: usize, added: &mut Line, tally: &mut Tally) {
         let Work { block, boundary, batch, .. } = self.work;

@@ -11,7 +11,7 @@ use ledgerline::grid::Block;
 
 use super::flows::Ring;
 use super::mass::{self, Recording};
-use super::momentum::{self, Around, Momentum};
+use super::momentum::{self, Around, FedFace, Momentum};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
@@ -126,6 +126,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 self.settle(row);
             }
         }
+        self.ring.spare();
         let (tally, own) = (&mut *self.tiles.tally, ground::own_cols(&block));
         tally.infiltration_m3 += self.soaked_m[own.clone()].iter().sum::<f64>() * self.model.cell_m2();
         // As bits, a NaN is above every speed.
@@ -156,7 +157,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
 
         let mut added = &self.uniform_rain;
-        if rain.is_some() || self.sources.feed(row) {
+        if rain.is_some() || !self.work.boundary.fed.row(row).is_empty() {
             let to = self.added.part_mut(span);
             match rain {
                 None => to.copy_from_slice(self.uniform_rain.part(span)),
@@ -210,11 +211,8 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 momentum::resume(simd, constants, cells, velocities, &mut new.faces[layer], span);
             } else {
                 let around = if layer == U { Around::east(old, span) } else { Around::south(old, span) };
-                let levels = &self.work.boundary.levels;
-                let after = levels.row(row + usize::from(layer == V)).iter();
-                let after = after.map(|held| (held.col.wrapping_sub(usize::from(layer == U)), false));
-                let held = levels.row(row).iter().map(|held| (held.col, true)).chain(after);
-                self.momentum.step(simd, constants, (around, cells), held, &mut new.faces[layer], span);
+                let fed = fed_faces(self.work.boundary, layer, row);
+                self.momentum.step(simd, constants, (around, cells), fed, &mut new.faces[layer], span);
             }
         }
     }
@@ -258,6 +256,18 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
 #[inline(always)]
 fn line(block: &Block, layer: usize, row: usize) -> usize {
     row * block.pitch() + layer * block.stride
+}
+
+/// Those of a row's east or south faces that have a source on one side.
+#[inline(always)]
+fn fed_faces(boundary: &Boundary, layer: usize, row: usize) -> impl Iterator<Item = FedFace> + Clone {
+    let before = boundary.fed.row(row).iter().map(|&(col, is_held)| FedFace { col, forward: true, is_held });
+    let after = boundary.fed.row(row + usize::from(layer == V)).iter().map(move |&(col, is_held)| FedFace {
+        col: col.wrapping_sub(usize::from(layer == U)),
+        forward: false,
+        is_held,
+    });
+    before.chain(after)
 }
 
 /// The cells on both sides of some of a row's east or south faces.
