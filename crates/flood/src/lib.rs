@@ -39,8 +39,8 @@ pub const SCHEME: u32 = 2;
 const GRAVITY: f64 = 9.81;
 /// Water deeper than any sea means that the flow has turned unstable.
 const MOST_DEPTH_M: f64 = 12_000.0;
-/// So does water faster than any flood.
-const MOST_SPEED_M_S: f64 = 100.0;
+/// So does water faster than a fall from any mountain makes it.
+const MOST_SPEED_M_S: f64 = 300.0;
 
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {

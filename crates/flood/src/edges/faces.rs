@@ -142,7 +142,11 @@ impl<'a> Judge<'a> {
         }
         let around =
             (-SIDE_CELLS..=SIDE_CELLS).flat_map(|down| (-SIDE_CELLS..=SIDE_CELLS).map(move |right| (down, right)));
-        let outside = around.filter(|&step| self.bed(cell, step).is_nan());
+        // The raster's border is no part of this outline, so the cells past it repeat the last ones.
+        let grid = self.model.scenario.terrain.grid();
+        let within = |step: isize, at: usize, len: usize| step.clamp(-(at as isize), (len - 1 - at) as isize);
+        let on_grid = |(down, right)| (within(down, cell.row, grid.rows), within(right, cell.col, grid.cols));
+        let outside = around.filter(|&step| self.bed(cell, on_grid(step)).is_nan());
         let (down, right) = outside.fold((0, 0), |sum, step| (sum.0 + step.0, sum.1 + step.1));
         let weight = |edge: Edge| (outward(edge).0 * down + outward(edge).1 * right, edge == facing);
         ALL.into_iter().max_by_key(|&edge| weight(edge)).unwrap_or(facing)

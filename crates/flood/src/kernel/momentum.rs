@@ -200,9 +200,11 @@ impl Momentum {
         // which left before, and make a jet out of nothing.
         for FedFace { col, forward, is_held } in fed {
             if self.depth[col] > 0.0 && (self.driven[col] > 0.0) == forward {
-                let behind = around.parallel[usize::from(!forward)][col - cols.start];
-                let behind = if (behind > 0.0) == forward && !is_held { behind } else { 0.0 };
-                let energy = behind * behind * (0.5 / GRAVITY) as f32 + self.depth[col];
+                let (at, sign) = (col - cols.start, if forward { 1.0 } else { -1.0 });
+                let behind = (sign * around.parallel[usize::from(!forward)][at]).max(0.0);
+                let fall = (sign * (cells.bed[0][at] - cells.bed[1][at])).max(0.0);
+                let energy =
+                    self.depth[col] + if is_held { 0.0 } else { behind * behind * (0.5 / GRAVITY) as f32 + fall };
                 self.most2[col] = self.most2[col].min(constants.weir * energy * energy * energy);
             }
         }

@@ -59,11 +59,6 @@ impl Channel {
     }
 }
 
-fn rmse(errors: impl ExactSizeIterator<Item = f64>) -> f64 {
-    let count = errors.len() as f64;
-    (errors.map(|error| error * error).sum::<f64>() / count).sqrt()
-}
-
 #[test]
 fn hunters_wave_crosses_a_flat_bed() {
     let (n, u, end_s) = (0.01, 0.4, 3600.0);

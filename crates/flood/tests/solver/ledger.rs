@@ -5,7 +5,7 @@ use ledgerline_flood::io::Initial;
 use crate::*;
 
 fn assert_near(got: f64, expected: f64) {
-    assert!((got / expected - 1.0).abs() < 1e-5, "{got} is not {expected}");
+    assert_within(got, expected, 1e-5);
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! The solver, run sequentially and judged by the files that it leaves.
 
+mod edges;
 mod known_answers;
 mod ledger;
 mod releases;
 mod same_bits;
 mod shipped_faults;
+mod structures;
+mod time_steps;
+mod turned;
 
 use std::path::PathBuf;
 
@@ -13,6 +17,7 @@ use ledgerline_flood::io::{Cell, Edges, Field, Gauge, Grid, Inflow, Rain, Raster
 use ledgerline_flood::{Model, solve};
 use tempfile::TempDir;
 
+const GRAVITY: f64 = 9.81;
 const MAPS: [&str; 4] = ["depth.tif", "max_depth.tif", "max_speed.tif", "arrival_s.tif"];
 
 /// A finished run's folder.
@@ -47,8 +52,17 @@ impl Run {
         raster.read(raster.grid().window()).unwrap()
     }
 
+    fn json(&self, file: &str) -> serde_json::Value {
+        serde_json::from_slice(&self.bytes(file)).unwrap()
+    }
+
+    /// What the summary says was closed for the user.
+    fn notes(&self) -> String {
+        self.json("report.json")["notes"].to_string()
+    }
+
     fn number(&self, file: &str, key: &str) -> f64 {
-        serde_json::from_slice::<serde_json::Value>(&self.bytes(file)).unwrap()[key].as_f64().unwrap()
+        self.json(file)[key].as_f64().unwrap()
     }
 
     fn m3(&self, term: &str) -> f64 {
@@ -100,6 +114,16 @@ fn inflow(row: usize, col: usize, points: &[(f64, f64)]) -> Inflow {
 
 fn gauge(cell: Cell) -> Gauge {
     Gauge { name: format!("at {} {}", cell.row, cell.col), cell }
+}
+
+fn rmse(errors: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = errors.len() as f64;
+    (errors.map(|error| error * error).sum::<f64>() / count).sqrt()
+}
+
+#[track_caller]
+fn assert_within(got: f64, expected: f64, share: f64) {
+    assert!((got / expected - 1.0).abs() <= share, "{got} is not within {share} of {expected}");
 }
 
 fn greatest(values: impl IntoIterator<Item = f64>) -> f64 {

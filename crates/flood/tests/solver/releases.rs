@@ -2,9 +2,8 @@
 
 use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Window};
 
+use crate::turned::Turned;
 use crate::*;
-
-const GRAVITY: f64 = 9.81;
 
 /// A dry plane of 60 by 80 cells that falls to the east.
 fn plane(cell_m: f64, slope: f64, manning: f64) -> Scenario {
@@ -25,6 +24,40 @@ fn column(depth_m: f64, cell_m: f64, slope: f64, manning: f64) -> Scenario {
 /// The speed of Ritter's front from water of a depth, after its bed has fallen by `fall_m`.
 fn front_m_s(depth_m: f64, fall_m: f64) -> f64 {
     f64::sqrt(4.0 * GRAVITY * depth_m + 2.0 * GRAVITY * fall_m)
+}
+
+#[test]
+fn a_dam_break_follows_ritters_solution_and_leaves_by_a_free_edge() {
+    let wave = f64::sqrt(5.0 * GRAVITY);
+    for (turned, end_s) in Turned::each(400, 3, 5.0).into_iter().flat_map(|turned| [(turned, 60.0), (turned, 130.0)]) {
+        let mut scenario = turned.scenario(end_s, 0.001, |_, _| 0.0);
+        scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 1000.0 { 5.0 } else { 0.0 }));
+        let depths = turned.map(&Run::of(&scenario), "depth.tif");
+        let exact = |x: f64| ((2.0 * wave - (x - 1000.0) / end_s) / 3.0).clamp(0.0, wave).powi(2) / GRAVITY;
+        let error = rmse((0..400).map(|along| 2.5 + 5.0 * f64::from(along)).map(|x| depths(x, 7.5) - exact(x)));
+        assert!(error < 0.04, "{error} m after {end_s} s");
+    }
+}
+
+#[test]
+fn a_bore_has_stokers_height_and_speed() {
+    // From 5 m into 1 m, the jump conditions give a plateau of 2.539 m behind a front at 6.638 m/s.
+    for turned in Turned::each(400, 3, 5.0) {
+        let mut scenario = turned.scenario(100.0, 0.001, |_, _| 0.0);
+        scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 1000.0 { 5.0 } else { 1.0 }));
+        let depths = turned.map(&Run::of(&scenario), "depth.tif");
+        assert_within(depths(1300.0, 7.5), 2.539, 0.01);
+        assert!(depths(1650.0, 7.5) > 2.3 && depths(1680.0, 7.5) < 1.1);
+    }
+}
+
+#[test]
+fn a_point_inflow_makes_no_jet() {
+    let mut scenario = plane(2.0, 0.0, 0.01);
+    scenario.inflows = vec![inflow(30, 40, &[(0.0, 50.0)])];
+    let run = Run::of(&scenario);
+    let (speed, depth) = (greatest(run.map("max_speed.tif")), greatest(run.map("max_depth.tif")));
+    assert!(speed * speed < 2.0 * GRAVITY * depth, "{speed} m/s from {depth} m");
 }
 
 #[test]

@@ -40,6 +40,23 @@ fn release() -> Scenario {
     scenario
 }
 
+/// Rain on smooth, steep ground, and a surge that falls over a cliff: both outrun the planned step. The outline is ragged.
+pub fn surprise() -> Scenario {
+    let cliff = |cell: Cell| valley(cell) - if cell.col > 70 { 60.0 } else { 0.0 };
+    let ragged =
+        move |cell: Cell| if noise(cell) > 0.97 || cell.row + cell.col / 7 > 72 { f64::NAN } else { cliff(cell) };
+    let mut scenario = scenario(Grid::new(70, 90, 5.0), 400.0, ragged);
+    let shower = Raster::from_fn(*scenario.terrain.grid(), |cell| 1e-4 * noise(cell));
+    scenario.rain = vec![Rain { from_s: 30.0, m_s: Field::Raster(shower) }, rain(300.0, 0.0)];
+    let cells = (25..42).map(|row| (Cell { row, col: 15 }, 5.0)).collect();
+    let m3_s = Series::new(vec![(0.0, 0.0), (20.0, 40.0), (200.0, 40.0), (200.0, 900.0)]);
+    scenario.inflows = vec![Inflow { cells, m3_s }];
+    (scenario.edges, scenario.manning, scenario.output_every_s) = (Edges::Free, Field::Uniform(0.01), 3.0);
+    scenario.gauges =
+        vec![gauge(Cell { row: 33, col: 80 }), gauge(Cell { row: 32, col: 16 }), gauge(Cell { row: 34, col: 81 })];
+    scenario
+}
+
 fn assert_same(one: &Run, other: &Run, files: &[&str], case: &str) {
     for file in MAPS.iter().chain(&["gauges.csv"]).chain(files) {
         assert!(one.bytes(file) == other.bytes(file), "{file} differs with {case}");
@@ -51,7 +68,7 @@ fn every_vector_width_gives_the_scalar_bits() {
     let mut levels = vec![Level::baseline(), Level::new()];
     #[cfg(target_arch = "x86_64")]
     levels.extend(Level::new().as_avx2().map(Level::Avx2));
-    for mut scenario in [storm(), release()] {
+    for mut scenario in [storm(), release(), surprise()] {
         scenario.solver.block = Some(48);
         let run = |level| Run::try_model(Model::new(scenario.clone()).unwrap().with_level(level)).unwrap();
         let scalar = run(Level::fallback());
@@ -63,7 +80,7 @@ fn every_vector_width_gives_the_scalar_bits() {
 
 #[test]
 fn every_cut_gives_the_same_maps() {
-    for mut scenario in [storm(), river(), release()] {
+    for mut scenario in [storm(), river(), release(), surprise()] {
         scenario.solver.block = Some(400);
         let whole = Run::of(&scenario);
         whole.assert_balanced();

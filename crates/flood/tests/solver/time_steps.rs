@@ -1,0 +1,85 @@
+//! The time step changes no answer, and one that was too long leaves no trace.
+
+use crate::structures::slanting_river;
+use crate::turned::Turned;
+use crate::*;
+
+fn apart(one: &Run, other: &Run, map: &str) -> f64 {
+    rmse(
+        one.map(map)
+            .iter()
+            .zip(other.map(map))
+            .map(|(one, other)| one - other)
+            .map(|d| if d.is_nan() { 0.0 } else { d }),
+    )
+}
+
+#[test]
+fn gauge_times_change_no_bit_and_shorter_steps_no_steady_depth() {
+    let turned = Turned::each(80, 104, 30.0)[0];
+    let mut scenario = slanting_river(turned, 30.0);
+    scenario.gauges = vec![gauge(turned.cell(615.0, 735.0))];
+    let usual = Run::of(&scenario);
+    scenario.output_every_s = 0.5;
+    let often = Run::of(&scenario);
+    assert!(MAPS.iter().all(|map| usual.bytes(map) == often.bytes(map)));
+    assert_eq!(usual.readings()[7], often.readings()[7 * 1200]);
+    let last_m = usual.readings().last().unwrap()[1];
+    assert_eq!(last_m as f32, turned.map(&usual, "depth.tif")(615.0, 735.0) as f32);
+
+    scenario.snapshots_s = vec![0.1, 1000.0, 1000.3, 14_999.9];
+    scenario.solver.max_dt_s = Some(0.7);
+    assert!(apart(&usual, &Run::of(&scenario), "depth.tif") < 1e-4);
+}
+
+#[test]
+fn a_batch_that_broke_the_courant_limit_is_redone() {
+    let mut scenario = same_bits::surprise();
+    scenario.snapshots_s = vec![100.0, 230.0];
+    let run = Run::of(&scenario);
+    assert!(run.number("report.json", "steps_redone") > 0.0);
+    assert!(run.number("report.json", "courant") <= 1.0);
+    run.assert_balanced();
+
+    scenario.solver.max_dt_s = Some(0.02);
+    let careful = Run::of(&scenario);
+    assert_eq!(careful.number("report.json", "steps_redone"), 0.0);
+    assert_within(run.m3("rain"), careful.m3("rain"), 1e-9);
+    assert_within(greatest(run.map("max_speed.tif")), greatest(careful.map("max_speed.tif")), 0.02);
+    for map in ["depth_000100s.tif", "depth_000230s.tif", "max_depth.tif"] {
+        assert!(apart(&run, &careful, map) < 0.02, "{map} is {} m apart", apart(&run, &careful, map));
+        assert!(
+            run.map(map).iter().zip(run.map("max_depth.tif")).all(|(depth, most)| depth.is_nan() || *depth <= most)
+        );
+    }
+    let readings = run.readings().into_iter().flatten().zip(careful.readings().into_iter().flatten());
+    assert!(rmse(readings.map(|(one, other)| one - other).collect::<Vec<_>>().into_iter()) < 0.02);
+}
+
+#[test]
+fn later_surprises_go_back_to_a_restart_point_and_not_to_the_start() {
+    // Three surges, each larger than the last, fall over a cliff after long calms.
+    let turned = Turned::each(200, 4, 5.0)[0];
+    let mut scenario = turned.scenario(6000.0, 0.02, |x, _| -0.01 * x - if x > 800.0 { 60.0 } else { 0.0 });
+    let surge = |at_s: f64| [(at_s, 0.0), (at_s, 60.0), (at_s + 60.0, 60.0), (at_s + 60.0, 0.0)];
+    scenario.inflows = vec![turned.across(0.0, &[0.0, 2500.0, 5000.0].map(surge).concat())];
+    let run = Run::of(&scenario);
+    let (steps, redone) = (run.number("report.json", "steps"), run.number("report.json", "steps_redone"));
+    scenario.duration_s = 2400.0;
+    let at_first = Run::of(&scenario).number("report.json", "steps_redone");
+    assert!(0.0 < at_first && at_first < redone && redone < 0.4 * steps, "{at_first}, then {redone} of {steps}");
+    run.assert_balanced();
+}
+
+#[test]
+fn an_inflow_or_a_level_that_starts_late_is_foreseen() {
+    for turned in Turned::each(60, 30, 5.0) {
+        let mut scenario = turned.scenario(3200.0, 0.02, |x, _| -0.001 * x);
+        let cell = turned.cell(100.0, 75.0);
+        scenario.inflows = vec![inflow(cell.row, cell.col, &[(3000.0, 0.0), (3000.0, 500.0)])];
+        assert_eq!(Run::of(&scenario).number("report.json", "steps_redone"), 0.0);
+        scenario.inflows.clear();
+        scenario.levels = vec![turned.level(turned.start, &[(3000.0, -1.0), (3000.0, 6.0)])];
+        assert_eq!(Run::of(&scenario).number("report.json", "steps_redone"), 0.0);
+    }
+}
