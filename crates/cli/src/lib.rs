@@ -8,6 +8,7 @@ mod client;
 mod cluster;
 mod connect;
 mod credentials;
+mod environment;
 mod exit;
 mod imports;
 mod job;

@@ -94,3 +94,11 @@ fn an_input_that_changes_fails_the_run_even_if_it_is_changed_back() {
     scene.release();
     run.wait().failed(1, &["rain.csv changed"]);
 }
+
+#[test]
+fn an_input_that_changes_fails_a_sequential_run_too() {
+    let scene = Scene::new();
+    fs::write(scene.path("rain.csv"), "1").unwrap();
+    scene.script("model", "echo 2 >$1\nexec ./program sum");
+    scene.run("--sequential", "./model rain.csv").failed(1, &["rain.csv changed"]);
+}

@@ -11,6 +11,7 @@ use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_files::about;
+use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
 use crate::host::{self, Exec, Pin, Unready};
@@ -29,6 +30,9 @@ pub struct Package {
     pub folder: PathBuf,
     /// Additions to its environment, such as [`host::settled_environment`].
     pub env: Vec<(String, String)>,
+    /// How the submitter's command described it, for the report.
+    #[serde(default)]
+    pub provenance: Provenance,
 }
 
 /// One of a package's files.
@@ -90,9 +94,27 @@ impl Package {
         Ok(())
     }
 
+    /// Whether it runs this one of the command's own programs, with the command of another release.
+    fn is_other_releases(&self, built_in: &str) -> bool {
+        let words = ["program", built_in, "--"].map(|word| Arg::Text(word.into()));
+        self.provenance.release != RELEASE && self.args.starts_with(&words)
+    }
+
+    /// Refuses a flood that was submitted before an upgrade. Its command can't talk to today's agents.
+    pub(crate) fn check_release(&self) -> Result<(), String> {
+        if !self.is_other_releases("flood") {
+            return Ok(());
+        }
+        Err(format!(
+            "this flood was submitted with release {}. The solver of {RELEASE} gives other results, so it can neither \
+             continue those saves nor recompute them. They stay untouched until `rm`: submit the scenario again",
+            self.provenance.release
+        ))
+    }
+
     /// Mirrors the files under `root`, from a store that holds the shipped ones.
     pub(crate) fn lay_out(&self, root: &Path, store: &Store) -> Result<(Exec, Vec<Pin>), Unready> {
-        self.check().map_err(Unready::Run)?;
+        self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| root.join(path.strip_prefix("/").expect("checked paths are absolute"));
         let _ = fs::remove_dir_all(root);
         fs::create_dir_all(mirror(&self.folder)).map_err(about(root))?;
@@ -103,6 +125,10 @@ impl Package {
             if file.shared {
                 std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
                 pins.push(file.pin_shared().map_err(Unready::Run)?);
+            } else if index == 0 && self.is_other_releases("tasks") {
+                // A task list's result does not depend on the build, so it outlasts an upgrade in the agent's own.
+                let agent = format!("/proc/{}/exe", std::process::id());
+                std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
             } else if index == 0 && !host::is_python(&file.path) {
                 // The kernel lets nobody write to a running executable, so runs can share it.
                 fs::hard_link(store.path(file.blob), &place).map_err(about(&place))?;

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Outcome, View};
 use ledgerline_core::{NodeId, TileId};
+use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -47,7 +48,10 @@ pub enum Request {
     Results(RunId),
     /// Stops a run. For its owner or an admin. Answered by [`Reply::Run`], as the run may have ended otherwise.
     Cancel(RunId),
-    /// Removes a run that has ended, with its results and logs. For its owner or an admin. Answered by
+    /// Puts a failed or cancelled run back in the queue, to go on from its last save. For its owner or an admin.
+    /// Answered by [`Reply::Run`], also if it is queued or under way already.
+    Resume(RunId),
+    /// Removes a run that has ended, with its results, saves and logs. For its owner or an admin. Answered by
     /// [`Reply::Done`], also if it is removed already.
     Remove(RunId),
     /// Moves this incarnation of a node to another machine. For its owner or an admin. Answered by [`Reply::Done`].
@@ -143,7 +147,7 @@ pub struct RunView {
     pub nodes: NodeId,
     /// What each of them takes.
     pub node_size: Size,
-    /// When it was confirmed.
+    /// When it was confirmed, or last resumed.
     pub submitted: SystemTime,
     /// When it left the queue.
     pub started: Option<SystemTime>,
@@ -153,6 +157,10 @@ pub struct RunView {
     pub waiting: Option<String>,
     /// How it ended.
     pub outcome: Option<Outcome>,
+    /// Whether it has failed or been cancelled, and can be resumed.
+    pub resumable: bool,
+    /// What it was made from. A list of runs leaves this out.
+    pub provenance: Option<Box<Provenance>>,
     /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
     pub results_lost: bool,
     /// Which of the files that it was submitted with no machine that is up has, if any.
@@ -183,6 +191,7 @@ impl RunView {
             ("node_count", json!(self.nodes)),
             ("waiting", json!(self.waiting)),
             ("inputs_lost", json!(self.inputs_lost)),
+            ("resumable", json!(self.resumable)),
             ("submitted", json!(unix_seconds(self.submitted))),
             ("started", json!(self.started.map(unix_seconds))),
             ("ended", json!(self.ended.map(unix_seconds))),

@@ -19,6 +19,7 @@ use crate::package::Package;
 use crate::plan::{Plan, Size};
 use crate::protocol::{Line, RunId, Standing};
 use crate::queue::Allotment;
+use crate::session::Keep;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Registry {
@@ -95,6 +96,9 @@ pub struct Run {
     pub started: Option<SystemTime>,
     pub stage: Stage,
     pub log: Log,
+    /// Its coordinator's last record, from when it failed or was cancelled until it starts again.
+    #[serde(default)]
+    pub kept: Option<Box<Record>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +116,9 @@ pub struct Ending {
     pub view: View,
     /// Each node's part of the results, if the run is complete.
     pub parts: Vec<Blob>,
+    /// Whether its saves and files are kept, so that it can go on. The first release kept none.
+    #[serde(default)]
+    pub resumable: bool,
     /// What is in each part, to say what has gone if it is lost.
     #[serde(default)]
     pub contents: Vec<Contents>,
@@ -133,7 +140,14 @@ impl Contents {
 impl Ending {
     pub fn new(outcome: Outcome, view: View, parts: Vec<Blob>) -> Self {
         let view = View { nodes: Vec::new(), machines: Vec::new(), ..crate::drive::last_view(view, &outcome) };
-        Self { at: SystemTime::now(), outcome, view, parts, contents: Vec::new() }
+        Self {
+            at: SystemTime::now(),
+            resumable: outcome != Outcome::Complete,
+            outcome,
+            view,
+            parts,
+            contents: Vec::new(),
+        }
     }
 }
 
@@ -150,9 +164,15 @@ impl Run {
         self.spec.plan.copies.into()
     }
 
+    /// What a machine is to do with the run while no coordinator drives it.
+    pub fn closing(&self) -> Keep {
+        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs }
+    }
+
     /// The files that the cluster must keep for it.
     pub fn needs(&self) -> Vec<Blob> {
-        self.ending().map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone())
+        let last = self.ending().filter(|ending| !ending.resumable);
+        last.map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone())
     }
 }
 
@@ -197,6 +217,8 @@ pub enum Edit {
     Log(RunId, Log),
     /// Ends a run with the last lines of its log, unless it has ended already.
     End(RunId, Box<Ending>, Log),
+    /// Puts a failed or cancelled run back in the queue, with a line for its log.
+    Resume(RunId, Line),
     Remove(RunId),
     /// Whether this modeler is shut out.
     Revoke(String, bool),
@@ -237,7 +259,7 @@ impl Registry {
             Edit::Start(runs, at) => {
                 for (id, allotment) in runs {
                     if let Some(run) = self.runs.get_mut(&id).filter(|run| matches!(run.stage, Stage::Queued)) {
-                        (run.stage, run.started) = (Stage::Started(allotment, None), Some(at));
+                        (run.stage, run.started) = (Stage::Started(allotment, run.kept.take()), Some(at));
                         self.starts += 1;
                         self.last_served.insert(run.owner.clone(), self.starts);
                     }
@@ -251,7 +273,16 @@ impl Registry {
             Edit::Log(id, more) => self.append(id, more)?,
             Edit::End(id, ending, more) => {
                 self.append(id, more)?;
-                self.runs.get_mut(&id)?.stage = Stage::Ended(ending);
+                let (run, resumable) = (self.runs.get_mut(&id)?, ending.resumable);
+                if let Stage::Started(_, record) = std::mem::replace(&mut run.stage, Stage::Ended(ending)) {
+                    run.kept = record.filter(|_| resumable);
+                }
+            }
+            Edit::Resume(id, line) => {
+                let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
+                (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
+                run.kept = run.kept.take().map(|record| record.resumed().into());
+                run.log.push(line);
             }
             Edit::Remove(id) => {
                 self.runs.get(&id)?.ending()?;

@@ -59,6 +59,7 @@ pub struct Presence {
 pub enum Up {
     /// Every run of which the machine has anything, and all of its files.
     Roll(Vec<(RunId, Presence)>, Vec<Blob>),
+    Present(RunId, Presence),
     Events(RunId, Vec<host::Event>),
     /// All of its files, now and then.
     Files(Vec<Blob>),
@@ -77,14 +78,25 @@ pub enum Down {
     /// Comes before a run's first spawn.
     Open(RunId, Opening),
     Command(RunId, host::Command),
-    /// The run has ended: kill its nodes, and delete all but their logs.
-    Close(RunId),
-    /// The run has been removed: delete its logs too.
-    Purge(RunId),
+    /// Kill the run's nodes, and delete all else of it but this.
+    Close(RunId, Keep),
+    /// The run is resumed: say what the machine has of it, with [`Up::Present`].
+    Recall(RunId),
     Delete(Vec<Blob>),
     Ask(u64, Ask),
     /// Comes after the roll, and after each change.
     Revoked(Revoked),
+}
+
+/// What stays of a run that is not under way.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Its saves and its logs, as it may be resumed.
+    Saves,
+    /// Its logs, as it is complete.
+    Logs,
+    /// It has been removed.
+    Nothing,
 }
 
 /// What a machine needs to host a run.

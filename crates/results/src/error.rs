@@ -31,6 +31,9 @@ pub enum Error {
     /// The run would move or delete one of its own inputs.
     #[error("{} is an input, and this run would move or delete it: copy it out of the results folder", .0.display())]
     Displaced(PathBuf),
+    /// An input is not what it was when the run began.
+    #[error("{} changed while the run was using it, so the result could mix old and new contents", .0.display())]
+    Changed(PathBuf),
     /// The program chose a name that it may not use.
     #[error("{name:?} can't name {what}: {why}")]
     Name {
@@ -58,7 +61,7 @@ impl From<Error> for io::Error {
             Error::Io { cause, .. } => cause.kind(),
             Error::Busy(_) => io::ErrorKind::ResourceBusy,
             Error::Name { .. } | Error::Displaced(_) => io::ErrorKind::InvalidInput,
-            Error::Damaged { .. } | Error::Misfit(_) => io::ErrorKind::InvalidData,
+            Error::Damaged { .. } | Error::Misfit(_) | Error::Changed(_) => io::ErrorKind::InvalidData,
         };
         Self::new(kind, error)
     }

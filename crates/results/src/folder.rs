@@ -35,7 +35,7 @@ pub struct Folder {
 
 #[derive(Debug)]
 struct Begun {
-    provenance: Provenance,
+    start: Start,
     /// The names of the run's inputs that lie in the folder.
     inputs: BTreeSet<String>,
 }
@@ -76,12 +76,12 @@ impl Folder {
     }
 
     /// Starts the run. From here on the folder's earlier results can't pass for its own.
-    pub fn begin(&self, Start { provenance, inputs, reads_others }: Start) -> Result<()> {
-        let begun = Begun { provenance, inputs: self.earlier.inputs_among(&inputs)? };
+    pub fn begin(&self, start: Start) -> Result<()> {
+        let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
         if_present(fs::remove_dir_all(&self.staging)).at(&self.staging)?;
         fs::create_dir(&self.staging).at(&self.staging)?;
         self.earlier.set_aside()?;
-        self.earlier.arrange(|file| reads_others || begun.reads(file))?;
+        self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         std::mem::take(&mut *self.made.lock()).keep();
         self.begun.set(begun).expect("a folder is held for one run");
         Ok(())
@@ -101,6 +101,7 @@ impl Folder {
     /// this call took added to `total_seconds`. After an error it may be called again, or [`Folder::fail`].
     pub fn assemble(&self, parts: &[impl AsRef<Path> + Sync], report: &Report) -> Result<Report> {
         let began = Instant::now();
+        self.begun().start.check_pins()?;
         let Gathered { tiles, fields, files, release } = gather(parts, &self.staging, report)?;
         let (shares, files): (Vec<_>, Vec<_>) =
             files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
@@ -120,7 +121,7 @@ impl Folder {
         in_parallel(&Vec::from_iter(checksums.keys()), |file| sync(&self.staging.join(file)))?;
 
         let provenance =
-            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.begun().provenance.clone() };
+            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.begun().start.provenance.clone() };
         let mut report = Report { status: Status::Complete, error: None, provenance, checksums, ..report.clone() };
         report.extra.extend(fields);
         let published = self.publish_files(&files).and_then(|()| {
@@ -143,7 +144,7 @@ impl Folder {
         let _ = fs::remove_dir_all(&self.staging);
         fs::create_dir_all(&self.staging).at(&self.staging)?;
         let begun = self.begun();
-        let report = Report { status: Status::Failed, provenance: begun.provenance.clone(), ..report.clone() };
+        let report = Report { status: Status::Failed, provenance: begun.start.provenance.clone(), ..report.clone() };
         self.earlier.set_aside()?;
         self.publish_text(REPORT_FILE, &report.to_json())?;
         self.earlier.arrange(|file| begun.reads(file))?;

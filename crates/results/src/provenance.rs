@@ -2,7 +2,8 @@
 
 use std::ffi::OsString;
 use std::path::Path;
-use std::{env, fs};
+use std::time::SystemTime;
+use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +56,26 @@ pub struct Start {
     pub inputs: Vec<OsString>,
     /// Whether it may read others, as a user's program may. All earlier results then stay in place while it runs.
     pub reads_others: bool,
+    /// The files that must still have this length and time when the results are published.
+    pub pinned: Vec<(OsString, (u64, SystemTime))>,
+}
+
+fn stat(path: &Path) -> io::Result<(u64, SystemTime)> {
+    fs::metadata(path).and_then(|file| Ok((file.len(), file.modified()?)))
 }
 
 impl Start {
+    /// Holds the run to the present contents of `input`. Where there are nodes, their host does that.
+    pub fn pin(&mut self, input: &Path) -> Result<()> {
+        self.pinned.push((std::path::absolute(input).at(input)?.into(), stat(input).at(input)?));
+        Ok(())
+    }
+
+    pub(crate) fn check_pins(&self) -> Result<()> {
+        let changed = self.pinned.iter().find(|(path, then)| stat(path.as_ref()).ok() != Some(*then));
+        changed.map_or(Ok(()), |(path, _)| Err(Error::Changed(path.into())))
+    }
+
     /// Writes the file for [`START_ENV`].
     pub fn write(&self, path: &Path) -> Result<()> {
         fs::write(path, postcard::to_stdvec(&(RELEASE, self)).expect("these types always serialise")).at(path)
@@ -68,7 +86,7 @@ impl Start {
         let Some(path) = env::var_os(START_ENV) else {
             let command = env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
             let provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
-            return Ok(Self { provenance, inputs: env::args_os().collect(), reads_others: true });
+            return Ok(Self { provenance, inputs: env::args_os().collect(), reads_others: true, pinned: Vec::new() });
         };
         let path = Path::new(&path);
         match postcard::from_bytes(&fs::read(path).at(path)?) {

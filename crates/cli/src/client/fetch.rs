@@ -1,7 +1,7 @@
 //! `ledgerline fetch`: copies a run's parts from the machines that hold them, and assembles the output folder.
 
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -9,13 +9,13 @@ use futures_util::{StreamExt, stream};
 use ledgerline_cluster::client::Client;
 use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::{Folder, Report};
+use ledgerline_results::{Folder, Report, Start};
 
 use super::run_view;
 use crate::connect::{Connect, call, unexpected};
 use crate::exit;
 use crate::progress::summary;
-use crate::text::{printable_lines, say};
+use crate::text::{count, printable_lines, say};
 
 /// One stream is often slower than the client's link, and neighbouring parts are on different machines.
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -42,13 +42,16 @@ pub(super) async fn run(args: Args) -> Result<()> {
         let (id, state, out) = (run.id, run.state(), args.out.display());
         bail!("run {id} is {state}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
-    let folder = begin(&args.out, &run)?;
+    let folder = begin(Folder::hold(&args.out)?, &run)?;
     conclude(&mut client, &run, Some(folder), args.connect.patience, args.json).await
 }
 
-/// Takes the folder `out` for a run's results.
-pub(super) fn begin(out: &Path, _run: &RunView) -> Result<Folder> {
-    Ok(ledgerline_results::prepare(out)?)
+/// Makes `folder` the run's. Its inputs there stay in place, since it may read them on shared storage.
+pub(super) fn begin(folder: Folder, run: &RunView) -> Result<Folder> {
+    let provenance = run.provenance.as_deref().cloned().unwrap_or_default();
+    let inputs = provenance.inputs.iter().map(|input| input.path.clone().into()).collect();
+    folder.begin(Start { provenance, inputs, ..Start::default() })?;
+    Ok(folder)
 }
 
 /// Leaves an ended run's results or its report in `folder`, if there is one, and gives its outcome as the command's.
@@ -87,7 +90,12 @@ pub(super) async fn conclude(
         Outcome::Cancelled => "was cancelled".into(),
         Outcome::Failed { error, .. } => format!("failed: {}", printable_lines(error)),
     };
-    Err(exit::with_code(outcome.exit_code(), format!("run {} {why}", run.id)))
+    let (id, saved) = (run.id, count(run.view.tasks_saved, "task"));
+    let note = format!(
+        "\nnote: `ledgerline resume {id}` goes on from {saved} saved, and `ledgerline rm {id}` frees the disks"
+    );
+    let note = if run.resumable && run.view.tasks_saved > 0 { &note } else { "" };
+    Err(exit::with_code(outcome.exit_code(), format!("run {id} {why}{note}")))
 }
 
 /// Gets each node's part, asking afresh who holds it after a failure, until no part has arrived for `patience`.

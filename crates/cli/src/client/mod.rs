@@ -5,6 +5,7 @@ mod fetch;
 mod logs;
 mod pack;
 mod ps;
+mod resume;
 mod submit;
 mod wait;
 mod web;
@@ -33,7 +34,9 @@ pub(crate) enum Command {
     Fetch(fetch::Args),
     /// Stop runs.
     Cancel(end::Args),
-    /// Remove runs that have ended, with their results and logs.
+    /// Go on with a failed or cancelled run from its last save.
+    Resume(resume::Args),
+    /// Remove runs that have ended, with their results, saves and logs.
     Rm(end::Args),
 }
 
@@ -41,6 +44,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     let out = match &command {
         Command::Submit(args) => args.out.clone(),
         Command::Wait(args) => args.out.clone(),
+        Command::Resume(args) => args.out.clone(),
         Command::Fetch(args) => Some(args.out.clone()),
         _ => None,
     };
@@ -53,6 +57,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Command::Wait(args) => wait::run(args).await,
             Command::Fetch(args) => fetch::run(args).await,
             Command::Cancel(args) => end::cancel(args).await,
+            Command::Resume(args) => resume::run(args).await,
             Command::Rm(args) => end::remove(args).await,
         }
     });

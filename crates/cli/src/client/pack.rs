@@ -7,13 +7,13 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::host::settled_environment;
 use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
 use ledgerline_files::in_parallel;
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::Start;
 use walkdir::WalkDir;
 
+use crate::environment;
 use crate::exit::bad_input;
 use crate::job::{self, Job};
 use crate::program::BuiltIn;
@@ -63,7 +63,11 @@ pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], s
         }
     }
     let args = arguments(&job, |path| numbers.get(&place(path).ok()?).copied());
-    let package = Package { files, args, folder, env: settled_environment() };
+    let (env, mentioned) = environment::of(&job);
+    if !mentioned.is_empty() {
+        eprintln!("the program mentions these variables, so its nodes get your values: {}", mentioned.join(", "));
+    }
+    let package = Package { files, args, folder, env: env.into_iter().collect(), provenance: start.provenance.clone() };
     package.check().map_err(bad_input)?;
     Ok(Packed { package, files: local, start })
 }

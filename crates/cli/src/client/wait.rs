@@ -31,7 +31,7 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let run = run_view(&mut client, Request::Run(args.run)).await?;
-    let folder = args.out.as_deref().map(|out| fetch::begin(out, &run)).transpose()?;
+    let folder = args.out.as_deref().map(|out| fetch::begin(Folder::hold(out)?, &run)).transpose()?;
     finish(&mut client, args.run, folder, args.connect.patience, args.json).await
 }
 

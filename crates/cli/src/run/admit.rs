@@ -28,14 +28,15 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
     let pins: Vec<Pin> = inputs.chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
     let hashes = in_parallel(&pins, |pin| pin.hash().map(|hash| (pin.path().to_owned(), hash))).map_err(bad_input)?;
-    let start = job.start(&args.words, &hashes)?;
+    let mut start = job.start(&args.words, &hashes)?;
     folder.admits(&start).map_err(bad_input)?;
 
     let nodes = args.options.plan().nodes;
-    if !args.sequential {
-        local::reserve_descriptors(nodes).map_err(bad_input)?;
-    }
     let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
+    match args.sequential {
+        true => inputs.iter().try_for_each(|(input, _)| start.pin(input))?,
+        false => local::reserve_descriptors(nodes).map_err(bad_input)?,
+    }
     let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
     Ok(Checked { job, pins, identity, start })
 }

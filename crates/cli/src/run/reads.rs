@@ -20,28 +20,12 @@ use rustix::fs::inotify::{self, CreateFlags, Event, Reader, WatchFlags};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};
 
+use crate::environment;
 use crate::job::Job;
 
 /// Bounds the search for folders to watch, which goes breadth first, and so the delay before the run starts.
 const ENTRIES_MAX: usize = 10_000;
 const FOLDERS_MAX: usize = 500;
-/// These differ between two terminals, and are short enough to occur in any executable.
-const OF_THE_SESSION: [&str; 14] = [
-    "_",
-    "COLORTERM",
-    "COLUMNS",
-    "DISPLAY",
-    "LANG",
-    "LINES",
-    "OLDPWD",
-    "PATH",
-    "PWD",
-    "SHLVL",
-    "STY",
-    "TERM",
-    "TMUX",
-    "WINDOW",
-];
 
 /// A line of the notes. A line that was cut short, or is of another format, is skipped.
 #[derive(Serialize, Deserialize)]
@@ -161,18 +145,7 @@ fn watch_folders(inotify: &OwnedFd, job: &Job) -> HashMap<i32, PathBuf> {
     folders
 }
 
-/// The environment variables whose names are in the program or its modules, as they must be for it to ask for them.
 fn variables(job: &Job) -> BTreeMap<String, String> {
-    let code = job.inputs.iter().filter(|input| is_python(input)).chain([&job.program]);
-    let code: Vec<Vec<u8>> = code.filter_map(|file| fs::read(file).ok()).collect();
-    let quotes: &[&str] = if is_python(&job.program) { &["\"", "'"] } else { &[""] };
-    let is_mentioned = |name: &str| {
-        let mut forms = quotes.iter().map(|quote| format!("{quote}{name}{quote}"));
-        forms.any(|form| code.iter().any(|code| memchr::memmem::find(code, form.as_bytes()).is_some()))
-    };
-    let named = std::env::vars_os().filter_map(|(name, value)| Some((name.into_string().ok()?, value)));
-    named
-        .filter(|(name, _)| !OF_THE_SESSION.contains(&&**name) && !name.starts_with("RUST_") && is_mentioned(name))
-        .map(|(name, value)| (name, blake3::hash(value.as_bytes()).to_hex()[..8].into()))
-        .collect()
+    let hash = |value: String| blake3::hash(value.as_bytes()).to_hex()[..16].into();
+    environment::of(job).0.into_iter().map(|(name, value)| (name, hash(value))).collect()
 }

@@ -22,7 +22,17 @@ fn endless() -> List {
     list
 }
 
-fn client(scene: &Scene, cluster: &StandIn) -> Client {
+/// One node, and no other option.
+pub fn default_plan() -> ledgerline_cluster::plan::Plan {
+    #[derive(clap::Parser)]
+    struct Defaults {
+        #[command(flatten)]
+        options: ledgerline_cli::options::Options,
+    }
+    <Defaults as clap::Parser>::parse_from(["", "--nodes", "1"]).options.plan()
+}
+
+pub fn client(scene: &Scene, cluster: &StandIn) -> Client {
     let dialer = Dialer::new(&Credentials::load(&scene.path("cluster/ana.pem")).unwrap()).unwrap();
     Client::new(dialer, vec![cluster.machines[0].address.to_string()], std::time::Duration::from_secs(300))
 }
@@ -225,11 +235,6 @@ async fn fetch_passes_over_a_damaged_copy_and_a_lost_leader_and_never_gives_dama
 
 #[tokio::test]
 async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
-    #[derive(clap::Parser)]
-    struct Defaults {
-        #[command(flatten)]
-        options: ledgerline_cli::options::Options,
-    }
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 2 --voters 1");
     let mut client = client(&scene, &cluster);
@@ -239,8 +244,14 @@ async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
         let submission = Submission {
             token: "token".into(),
             name: "name".into(),
-            plan: <Defaults as clap::Parser>::parse_from(["", "--nodes", "1"]).options.plan(),
-            package: Package { files, args: Vec::new(), folder: folder.into(), env: Vec::new() },
+            plan: default_plan(),
+            package: Package {
+                files,
+                args: Vec::new(),
+                folder: folder.into(),
+                env: Vec::new(),
+                provenance: Default::default(),
+            },
             sources: Vec::new(),
         };
         let refusal = client.call(&Request::Submit(submission.into())).await.unwrap_err();
@@ -304,4 +315,16 @@ fn killed_submissions_do_not_pile_up_in_the_temporary_space() {
     end(slow, libc::SIGTERM);
     let left: Vec<_> = fs::read_dir(scene.path("tmp")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert_eq!(left, ["ledgerline-notes"]);
+}
+
+#[test]
+fn a_variable_that_the_program_asks_for_has_the_submitters_value_and_a_secret_stays_behind() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let program = scene.path("program");
+    scene.script("model", &format!("test -z \"$API_TOKEN\"\nexec '{}' random ${{STORM:-1}}", program.display()));
+    let mut submit = cluster.command("ana", "submit --nodes 2 --out out ./model");
+    submit.env("STORM", "7").env("API_TOKEN", "x");
+    Run::start(&scene, submit).wait().complete().says(0, &["STORM"]);
+    scene.ledgerline("verify --recompute out ./program random 7").says(0, &[]);
 }

@@ -7,6 +7,7 @@ mod full_disks;
 mod hosting;
 mod machines;
 mod network;
+mod resume;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;

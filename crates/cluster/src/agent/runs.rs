@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, Shared, join_all};
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Instance, Process, Sticky};
 use ledgerline_core::NodeId;
@@ -28,7 +28,7 @@ use crate::host::{self, Command, Crew, Event, Machine, Preparing, Setup, Unready
 use crate::plan::Size;
 use crate::protocol::{Reply, Request, RunId};
 use crate::registry::{Contents, Spec};
-use crate::session::{Answer, Ask, Opening, Presence, Up};
+use crate::session::{Answer, Ask, Keep, Opening, Presence, Up};
 
 /// The pause before asking where a file is again.
 const REFETCH: Duration = Duration::from_millis(500);
@@ -45,6 +45,8 @@ struct State {
     hosted: HashMap<RunId, Hosted>,
     /// A late order for a run that has ended must not bring it back.
     closed: HashSet<RunId>,
+    /// The tidying after a run that may be resumed, which must be over before it is laid out again.
+    stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
     /// Whether the one timer that releases held reports is set. A second would go on setting itself for ever.
     releasing: bool,
@@ -119,7 +121,9 @@ impl Runs {
                 runs.note(run, event);
             }
         });
-        let crew = Crew::new(self.machine.clone(), self.prepare(run, spec.clone(), sources), self.dir(run), sink);
+        let prepare = self.prepare(run, spec.clone(), sources);
+        let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
+        let crew = Crew::new(self.machine.clone(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
         state
@@ -183,16 +187,37 @@ impl Runs {
         held.into_iter().for_each(|(run, events)| state.tell(run, events));
     }
 
-    pub fn close(&self, run: RunId, logs_too: bool) {
+    pub fn close(&self, run: RunId, keep: Keep) {
         let mut state = self.state.lock();
-        state.closed.insert(run);
         let dead = state.hosted.remove(&run).map(|hosted| hosted.crew.dismiss());
-        let dirs = [Some(self.dir(run)), logs_too.then(|| self.logs(run))];
-        self.hosting.spawn(async move {
-            join_all(dead).await;
-            // What can't be removed now is in the next roll, and is closed again.
-            blocking(move || dirs.iter().flatten().for_each(|dir| drop(std::fs::remove_dir_all(dir)))).await;
-        });
+        let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
+        // What can't be removed now is in the next roll, and is closed again.
+        let tidy = move || {
+            if keep != Keep::Saves {
+                let _ =
+                    [Some(dir), (keep == Keep::Nothing).then_some(logs)].map(|dir| dir.map(std::fs::remove_dir_all));
+                return;
+            }
+            let _ = std::fs::remove_dir_all(dir.join("files"));
+            host::folders(&dir)
+                .into_iter()
+                .for_each(|node| _ = std::fs::remove_file(host::node_dir(&dir, node).join(PART_FILE)));
+        };
+        let closing = futures_util::future::join(join_all(earlier), join_all(dead)).then(|_| blocking(tidy));
+        let closing = self.hosting.spawn(closing).map(drop).boxed().shared();
+        match keep {
+            Keep::Saves => drop(state.stopping.insert(run, closing)),
+            Keep::Logs | Keep::Nothing => drop(state.closed.insert(run)),
+        }
+    }
+
+    /// Tells the leader which of a stopped run's nodes have a folder here. None has a process.
+    pub async fn recall(&self, run: RunId) {
+        let dir = self.dir(run);
+        let presence = Presence { folders: blocking(move || host::folders(&dir)).await, ..Presence::default() };
+        if let Some(uplink) = &self.state.lock().uplink {
+            let _ = uplink.send(Up::Present(run, presence));
+        }
     }
 
     /// Fails any run whose program fills the disk, which frees the room for the others.

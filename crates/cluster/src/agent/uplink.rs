@@ -139,8 +139,8 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         Down::Voters(voters) => remember(agent, |memory| memory.voters = voters),
         Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),
-        Down::Close(run) => runs.close(run, false),
-        Down::Purge(run) => runs.close(run, true),
+        Down::Close(run, keep) => runs.close(run, keep),
+        Down::Recall(run) => runs.recall(run).await,
         // This is done before the next message, which may ask for one of these files again.
         Down::Delete(blobs) => {
             let store = agent.store.clone();

@@ -11,6 +11,7 @@ mod machines;
 mod names;
 mod reach;
 mod requests;
+mod resume;
 mod runner;
 mod schedule;
 mod sessions;

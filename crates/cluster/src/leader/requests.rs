@@ -12,7 +12,7 @@ use super::runner::Input;
 use super::{Leader, Live};
 use crate::protocol::{Location, Reply, Request, RunId, RunView, Standing};
 use crate::registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
-use crate::session::{Answer, Ask, Down};
+use crate::session::{Answer, Ask, Down, Keep};
 
 /// How long an answer to [`Request::Wait`] is held back.
 const WAIT: Duration = Duration::from_secs(1);
@@ -59,6 +59,7 @@ impl Leader {
             Request::Names(id, tiles) => self.tile_names(id, &tiles).await,
             Request::Results(id) => self.results(id),
             Request::Cancel(id) => self.cancel(role, id).await,
+            Request::Resume(id) => self.resume(role, id).await,
             Request::Remove(id) => self.remove(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
@@ -66,7 +67,7 @@ impl Leader {
         }
     }
 
-    fn with_run<T>(
+    pub(super) fn with_run<T>(
         &self,
         id: RunId,
         look: impl FnOnce(&mut Live, &Registry, &Run) -> Result<T, String>,
@@ -97,7 +98,7 @@ impl Leader {
         })
     }
 
-    fn run(&self, id: RunId) -> Verdict {
+    pub(super) fn run(&self, id: RunId) -> Verdict {
         self.with_run(id, |live, registry, run| Ok(Reply::Run(live.run_view(registry, id, run, true).into())))
     }
 
@@ -168,7 +169,7 @@ impl Leader {
         })?;
         self.commit(Edit::Remove(id)).await;
         self.with(|live, registry| {
-            live.sessions().for_each(|session| session.send(Down::Purge(id)));
+            live.sessions().for_each(|session| session.send(Down::Close(id, Keep::Nothing)));
             live.delete_unneeded(registry, blobs);
         });
         Ok(Reply::Done)
@@ -203,6 +204,10 @@ impl Leader {
         let (now, others) = self.with(|live, registry| {
             (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
         });
+        let needed_by = self.with(|live, registry| live.stopped_run_that_needs(registry, id));
+        if let (Some(run), Standing::Draining | Standing::Leaving) = (needed_by, standing) {
+            return Err(format!("{name} holds the last copy of saves of run {run}, which is stopped: resume or rm it"));
+        }
         match (now, standing) {
             (None, _) => Err(format!("there is no machine {name:?}: `ledgerline cluster status` lists them")),
             (_, Standing::Left) => Err("a machine must be leaving before it has left".into()),
@@ -239,6 +244,8 @@ impl Live {
             started: run.started,
             ended: ending.map(|ending| ending.at),
             waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
+            resumable: ending.is_some_and(|ending| ending.resumable) && run.spec.package.check_release().is_ok(),
+            provenance: whole.then(|| run.spec.package.provenance.clone().into()),
             outcome: ending.map(|ending| ending.outcome.clone()),
             results_lost: false,
             inputs_lost: None,
@@ -260,7 +267,7 @@ fn owner_name(role: &Role) -> Result<&str, String> {
     }
 }
 
-fn may_change(role: &Role, id: RunId, run: &Run) -> Result<(), String> {
+pub(super) fn may_change(role: &Role, id: RunId, run: &Run) -> Result<(), String> {
     if *role == Role::Admin || owner_name(role)? == run.owner {
         return Ok(());
     }

@@ -6,19 +6,26 @@ use std::time::{Duration, SystemTime};
 use ledgerline_coordinator::{MachineId, View};
 
 use super::files::COPIES;
-use super::{Leader, Live, runner};
+use super::{Leader, Live, resume, runner};
 use crate::plan::{LONGEST, Size};
 use crate::protocol::RunId;
-use crate::queue::{Demand, Pace, Room, Situation};
+use crate::queue::{Allotment, Demand, Pace, Room, Situation};
 use crate::registry::{Edit, Registry, Run, Stage};
-use crate::session::Down;
+use crate::session::{Down, Keep};
 
 /// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
 const RECONSIDER: Duration = Duration::from_secs(1);
 
 pub fn demand(id: RunId, run: &Run) -> Demand {
     let (plan, node_size) = (&run.spec.plan, run.spec.node_size());
-    Demand { run: id, owner: run.owner.clone(), nodes: plan.nodes.into(), node_size, spread: plan.copies.into() }
+    Demand {
+        run: id,
+        owner: run.owner.clone(),
+        nodes: plan.nodes.into(),
+        node_size,
+        spread: plan.copies.into(),
+        home: Allotment::new(),
+    }
 }
 
 fn pace(view: &View) -> Option<Pace> {
@@ -75,6 +82,7 @@ impl Live {
             _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
             Some(head) if head == id => "cores are being kept free for it".into(),
             Some(head) => format!("cores are being kept free for run {head}"),
+            None if run.kept.is_some() => "the machines that hold its saves are busy".into(),
             None => "too few cores, or too little memory, are free".into(),
         }
     }
@@ -90,9 +98,10 @@ impl Leader {
                     return Vec::new();
                 }
                 let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
+                let capacity = live.capacity(registry);
                 let situation = Situation {
-                    waiting: queued.map(|(&id, run)| demand(id, run)).collect(),
-                    capacity: live.capacity(registry),
+                    waiting: queued.map(|(&id, run)| demand(id, run).at(resume::saved_on(run), &capacity)).collect(),
+                    capacity,
                     running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
                     paces: live.occupants().filter_map(|run| Some((run.demand.run, pace(&run.view)?))).collect(),
                     last_served: registry.last_served.clone(),
@@ -113,7 +122,10 @@ impl Leader {
             for (&id, run) in &registry.runs {
                 if let (Stage::Started(allotment, record), false) = (&run.stage, live.runs.contains_key(&id)) {
                     let active = runner::launch(self, registry, id, allotment, record.as_deref());
-                    live.sessions().for_each(|session| active.introduce(session, Default::default(), registry));
+                    live.sessions().for_each(|session| match record {
+                        Some(_) => session.send(Down::Recall(id)),
+                        None => active.introduce(session, Default::default(), registry),
+                    });
                     let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
                     allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
                     live.runs.insert(id, active);
@@ -128,7 +140,8 @@ impl Leader {
         let live = &mut *self.live.lock();
         if live.runs.remove(&run).is_some() {
             live.used.take();
-            live.sessions().for_each(|session| session.send(Down::Close(run)));
+            let keep = self.group.peek(|registry| registry.runs.get(&run).map_or(Keep::Nothing, Run::closing));
+            live.sessions().for_each(|session| session.send(Down::Close(run, keep)));
         }
         self.endings.send_replace(());
         self.requeue.notify_one();

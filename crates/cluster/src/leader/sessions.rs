@@ -18,8 +18,8 @@ use super::runner::Input;
 use super::{Leader, Live};
 use crate::agent::log;
 use crate::protocol::{REQUEST_BYTES, RunId, Standing};
-use crate::registry::{Edit, Profile, Registry, machine_id};
-use crate::session::{self, Answer, Ask, Down, Hello, Presence, Up, Verdict};
+use crate::registry::{Edit, Profile, Registry, Run, machine_id};
+use crate::session::{self, Answer, Ask, Down, Hello, Keep, Presence, Up, Verdict};
 
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
 
@@ -118,6 +118,11 @@ impl Leader {
                     Up::Roll(roll, files) => {
                         self.group.peek(|registry| self.enter(live, registry, session, roll, files))
                     }
+                    Up::Present(run, presence) => {
+                        if let Some(run) = live.runs.get(&run) {
+                            self.group.peek(|registry| run.introduce(session, presence, registry));
+                        }
+                    }
                     Up::Events(run, events) => {
                         if let Some(run) = live.runs.get(&run) {
                             run.tell(Input::Events(session.id, events));
@@ -154,11 +159,7 @@ impl Leader {
             run.introduce(session, roll.remove(id).unwrap_or_default(), registry);
         }
         for run in roll.into_keys() {
-            match registry.runs.get(&run) {
-                Some(known) if known.ending().is_some() => session.send(Down::Close(run)),
-                Some(_) => {}
-                None => session.send(Down::Purge(run)),
-            }
+            session.send(Down::Close(run, registry.runs.get(&run).map_or(Keep::Nothing, Run::closing)));
         }
         self.requeue.notify_one();
     }

@@ -107,7 +107,7 @@ fn admit(registry: &Registry, owner: &str, Submission { name, plan, package, .. 
     let settings = plan.settings(Size { cores: 1, memory: per_core.saturating_mul(plan.workers.unwrap_or(1).into()) });
     let spec = Arc::new(Spec { plan, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
-    let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log };
+    let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log, kept: None };
     let demand = schedule::demand(0, &run);
     if demand.place(&room).is_none() {
         let Size { cores, memory } = demand.node_size;

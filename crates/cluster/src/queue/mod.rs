@@ -51,9 +51,20 @@ pub struct Demand {
     pub node_size: Size,
     /// The fewest machines that keep each copy of a save on its own one.
     pub spread: u32,
+    /// Where its nodes must go, if anywhere.
+    pub home: Allotment,
 }
 
 impl Demand {
+    /// Ties it to `home`, unless it could never start there.
+    pub fn at(self, home: Allotment, capacity: &Room) -> Self {
+        if self.fits(&home, capacity) { Self { home, ..self } } else { self }
+    }
+
+    fn fits(&self, allotment: &Allotment, room: &Room) -> bool {
+        allotment.iter().all(|(id, &nodes)| room.get(id).is_some_and(|&size| self.slots(size) >= nodes))
+    }
+
     fn cores(&self) -> u64 {
         u64::from(self.nodes) * u64::from(self.node_size.cores)
     }
@@ -66,6 +77,9 @@ impl Demand {
 
     /// Deals the nodes out over the machines with the most room, so that one lost machine costs the run little.
     pub fn place(&self, room: &Room) -> Option<Allotment> {
+        if !self.home.is_empty() {
+            return self.fits(&self.home, room).then(|| self.home.clone());
+        }
         let slots = room.iter().map(|(&id, &size)| (Reverse(0), self.slots(size), id));
         let mut open: BinaryHeap<_> = slots.filter(|&(_, slots, _)| slots > 0).collect();
         let total: u64 = open.iter().map(|&(_, slots, _)| u64::from(slots)).sum();

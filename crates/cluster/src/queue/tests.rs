@@ -15,7 +15,14 @@ struct Job {
 
 fn demand(run: usize, job: &Job) -> Demand {
     let node_size = Size { cores: 1, memory: 1 };
-    Demand { run: run as u64, owner: job.owner.to_string(), nodes: job.nodes, node_size, spread: 2 }
+    Demand {
+        run: run as u64,
+        owner: job.owner.to_string(),
+        nodes: job.nodes,
+        node_size,
+        spread: 2,
+        home: Allotment::new(),
+    }
 }
 
 fn machines(count: u64, cores: u32) -> Room {

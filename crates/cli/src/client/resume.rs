@@ -1,0 +1,42 @@
+//! `ledgerline resume`: goes on with a failed or cancelled run from its last save.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use ledgerline_cluster::protocol::{Request, RunId};
+use ledgerline_results::Folder;
+use serde_json::json;
+
+use super::{fetch, run_view, wait};
+use crate::connect::Connect;
+use crate::text::say;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The run's number, which it keeps
+    run: RunId,
+    /// Wait until the run ends, and exit with its exit code
+    #[arg(long)]
+    wait: bool,
+    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// Print JSON objects
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub(super) async fn run(args: Args) -> Result<()> {
+    let mut client = args.connect.client()?;
+    let folder = args.out.as_deref().map(Folder::hold).transpose()?;
+    let run = run_view(&mut client, Request::Resume(args.run)).await?;
+    let (id, state) = (run.id, run.state());
+    say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
+    if !args.wait && folder.is_none() {
+        return Ok(());
+    }
+    let folder = folder.map(|folder| fetch::begin(folder, &run)).transpose()?;
+    wait::finish(&mut client, id, folder, args.connect.patience, args.json).await
+}

@@ -1,0 +1,156 @@
+//! Failed and cancelled runs keep their saves until they are removed, and go on from them.
+
+use std::fs;
+
+use ledgerline_blobs::Blob;
+use ledgerline_cluster::package::{Arg, Input, Package};
+use ledgerline_cluster::protocol::{Reply, Request, Submission};
+use serde::Deserialize;
+
+use crate::commands::{client, default_plan};
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, Status, wait_for};
+
+const FREE: u64 = 200;
+
+/// Submits run 1, and waits until it has saved the tasks before the brake. It reads `list.compiled` as an input.
+fn start(scene: &Scene, cluster: &StandIn, options: &str) -> (List, Status) {
+    let list = List::ring(8, 16384, 1000);
+    let body = format!("test -s list.jsonl\ncd '{}'\ntest ! -e broken", scene.path("").display());
+    scene.script("model", &format!("{body}\nexec {}", scene.braked(&list, FREE)));
+    assert_eq!(cluster.json("ana", &format!("submit --save-every 0.2 --input list.jsonl {options} ./model")), 1);
+    (list, until(cluster, 1, |now| now.tasks_saved >= FREE && now.short_of_copies == 0))
+}
+
+fn until(cluster: &StandIn, run: u64, wanted: impl Fn(&Status) -> bool) -> Status {
+    wait_for("a status", || Status::deserialize(cluster.json("ana", &format!("ps {run} --json"))).ok().filter(&wanted))
+}
+
+fn machines_with_saves(cluster: &StandIn) -> usize {
+    cluster.machines.iter().filter(|machine| machine.dir.join("runs/1").exists()).count()
+}
+
+fn finish(scene: &Scene, cluster: &StandIn, list: &List) {
+    scene.release();
+    let ended = cluster.ask("ana", "resume 1 --out out").right(list);
+    assert!(ended.count("tasks_executed") <= list.tasks() - FREE, "{}", ended.report);
+    wait_for("the saves to go", || (machines_with_saves(cluster) == 0).then_some(()));
+}
+
+#[test]
+fn a_cancelled_run_goes_on_after_every_agent_has_restarted_and_one_has_lost_its_disk() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    let (list, before) = start(&scene, &cluster, "--nodes 4");
+    cluster.ask("ana", "resume 1").says(0, &["running"]);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ben", "resume 1").says(2, &["belongs to ana"]);
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    assert!(until(&cluster, 1, |now| now.state == "running").tasks_saved >= before.tasks_saved);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+
+    cluster.kill(&[0, 1, 2]);
+    fs::remove_dir_all(cluster.machines[2].dir.join("runs")).unwrap();
+    (0..3).for_each(|machine| cluster.restart(machine));
+    finish(&scene, &cluster, &list);
+    cluster.ask("ana", "resume 1").says(2, &["is complete"]);
+}
+
+#[test]
+fn a_run_that_failed_on_a_passing_error_goes_on() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let (list, status) = start(&scene, &cluster, "--nodes 3");
+    fs::write(scene.path("broken"), "").unwrap();
+    crate::support::signal(status.nodes[1].pid(), libc::SIGKILL);
+    cluster.ask("ana", "wait 1").says(1, &["ledgerline resume 1"]);
+    fs::remove_file(scene.path("broken")).unwrap();
+    finish(&scene, &cluster, &list);
+}
+
+#[test]
+fn a_run_that_failed_on_a_stall_goes_on_once_its_machines_are_back() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 5 --voters 5");
+    wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
+    let (list, status) = start(&scene, &cluster, "--nodes 5 --stall-timeout 2");
+    let machine =
+        |node: usize| cluster.machines.iter().position(|it| Some(&it.name) == status.nodes[node].machine.as_ref());
+    let lost = [0, status.nodes[0].backups[0]].map(|node| machine(node).unwrap());
+    cluster.kill(&lost);
+    cluster.ask("ana", "wait 1").says(3, &[]);
+    lost.into_iter().for_each(|machine| cluster.restart(machine));
+    wait_for("the machines to be back", || (cluster.count_machines("up") == 5).then_some(()));
+    finish(&scene, &cluster, &list);
+}
+
+#[test]
+fn a_stopped_runs_saves_outlast_the_queue_and_a_drain_and_go_with_rm() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    let (_, status) = start(&scene, &cluster, "--nodes 2");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let [first, second] = [0, 1].map(|node| status.nodes[node].machine.clone().unwrap());
+
+    // Two machines are free, but its nodes restart where their saves are, and the next run has taken those.
+    assert_eq!(cluster.json("ana", "submit --nodes 2 --input list.jsonl ./model"), 2);
+    let other = until(&cluster, 2, |now| now.state == "running");
+    assert!(other.nodes.iter().any(|node| node.machine.as_ref() == Some(&first)));
+    cluster.ask("ana", "resume 1").says(0, &["queued"]);
+    assert_eq!(cluster.json("ana", "submit --nodes 2 --input list.jsonl ./model"), 3);
+    until(&cluster, 3, |now| now.state == "running");
+    cluster.ask("ana", "cancel 1 2 3").says(0, &[]);
+    cluster.ask("ana", "rm 2 3").says(0, &[]);
+
+    cluster.ask("admin", &format!("cluster drain {first}")).says(0, &[]);
+    cluster.ask("admin", &format!("cluster drain {second}")).says(2, &["run 1", "last copy"]);
+    assert_eq!(machines_with_saves(&cluster), 2);
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
+}
+
+#[test]
+fn fetching_a_cancelled_run_keeps_the_folders_results_which_name_their_inputs() {
+    let (scene, list) = (Scene::new(), List::ring(3, 64, 2));
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let tasks = scene.tasks(&list);
+    cluster.ask("ana", &format!("submit --nodes 2 --dump --wait {tasks}")).says(0, &[]);
+    let made = &cluster.ask("ben", "fetch 1 --out out").exact(&list).report["provenance"];
+    assert_eq!(made["inputs"][0]["blake3"], blake3::hash(list.text().as_bytes()).to_string());
+    assert_eq!(made["release"], env!("CARGO_PKG_VERSION"));
+    let before = scene.files("out");
+    cluster.ask("ana", &format!("submit --nodes 99 --out out {tasks}")).says(2, &["could never start"]);
+    assert!(scene.files("out") == before);
+
+    cluster.json("ana", "submit --nodes 2 sleep 9999");
+    cluster.ask("ana", "cancel 2").says(0, &[]);
+    cluster.ask("ana", "fetch 2 --out out").failed(1, &["cancelled"]).says(1, &["out/ledgerline-previous"]);
+    assert!(scene.files("out/ledgerline-previous") == before);
+}
+
+#[tokio::test]
+async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flood_says_why_it_can_not() {
+    let (scene, list) = (Scene::new(), List::ring(3, 64, 2));
+    let cluster = StandIn::up(&scene, "--machines 2");
+    scene.braked(&list, 0);
+    scene.script("old-command", "exit 9");
+    let (mut client, agent, mut files) = (client(&scene, &cluster), cluster.machines[0].address, Vec::new());
+    for path in ["old-command", "list.compiled"].map(|name| scene.path(name)) {
+        let blob = Blob::of_file(&path).unwrap();
+        ledgerline_blobs::put(client.dialer(), agent, &path, blob).await.unwrap();
+        files.push(Input { path, blob, shared: false });
+    }
+    for name in ["tasks", "flood"] {
+        let args = ["program", name, "--", "list.compiled"].map(|word| Arg::Text(word.into())).into();
+        // A package that the first release stored has no provenance.
+        let (folder, env, provenance) = (scene.path(""), Vec::new(), Default::default());
+        let package = Package { files: files.clone(), args, folder, env, provenance };
+        let submission =
+            Submission { token: name.into(), name: name.into(), plan: default_plan(), package, sources: vec![agent] };
+        assert!(matches!(client.call(&Request::Submit(submission.into())).await, Ok(Reply::Submitted(_))));
+    }
+    cluster.ask("ana", "wait 1 --out out").exact(&list);
+    let why = ["release 0.1.0", "neither continue those saves nor recompute"];
+    cluster.ask("ana", "wait 2").says(1, &why);
+    cluster.ask("ana", "resume 2").says(2, &why);
+}
