@@ -25,6 +25,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [save-files](save-files.md) | one reused tiles file, against pack files and direct writes |
 | [replay-cost](replay-cost.md) | replay against roll-back, the replay budget, and cheaper saves |
 | [backup-placement](backup-placement.md) | why machines back each other up in groups of three |
+| [resuming](resuming.md) | where saves are kept by default, inputs that nobody declared, and `resume` |
+| [earlier-results](earlier-results.md) | replacing a folder's results without losing any, and a checksum for files with many writers |
 | [old-records](old-records.md) | finding the newest save when a run's record is lost or old |
 
 ## The standing cluster
