@@ -62,3 +62,13 @@ fn old_results_are_kept_by_a_failed_run_and_replaced_by_a_complete_one() {
     scene.run("--nodes 2", "./program sum").complete();
     assert!(!scene.path("out/depth.tif").exists() && !scene.path("out/ledgerline-previous").exists());
 }
+
+/// A queued run's files include its compiled list.
+#[test]
+fn a_list_compiles_to_the_same_bytes_as_it_did() {
+    let scene = scene_with_old_files();
+    ledgerline_tasks::compile(&scene.path("list.jsonl"), &scene.path("new.compiled")).unwrap();
+    let [old, new] = ["list.compiled", "new.compiled"].map(|name| std::fs::read(scene.path(name)).unwrap());
+    assert_eq!(old, new);
+    ledgerline_tasks::List::open(&scene.path("list.compiled")).unwrap();
+}

@@ -2,12 +2,14 @@
 //!
 //! A file's bytes survive a power loss only after [`sync`], and its name only after [`sync_parent`].
 
+mod framing;
 mod parallel;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+pub use framing::{Envelope, Framing, Trailer};
 pub use parallel::in_parallel;
 
 /// Puts `path` in front of an error's message, and keeps its kind.

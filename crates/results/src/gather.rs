@@ -7,7 +7,7 @@ use ledgerline_core::{NodeId, TileId};
 use ledgerline_files::in_parallel;
 use serde_json::{Map, Value};
 
-use crate::part::{PartReader, Record, Span};
+use crate::part::{PartEntry, PartReader, Span};
 use crate::{Checksum, Error, Report, Result, TileLine, check_field_name};
 
 /// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
@@ -51,24 +51,24 @@ pub(crate) fn gather(parts: &[impl AsRef<Path> + Sync], staging: &Path, report: 
 
 fn read_part(path: &Path, staging: &Path) -> Result<(NodeId, Gathered)> {
     let mut reader = PartReader::open(path)?;
-    let Record::Begin { node } = reader.next()? else { return Err(Error::damaged(path, "it names no node")) };
+    let PartEntry::Begin { node } = reader.next()? else { return Err(Error::damaged(path, "it names no node")) };
     let mut part = Gathered::default();
     loop {
         match reader.next()? {
-            Record::Tile { tile, name, version, stamp, digest } => {
+            PartEntry::Tile { tile, name, version, stamp, digest } => {
                 part.tiles.push((tile, TileLine { tile: name, version, stamp, xxh3: digest.to_string(), node }));
             }
-            Record::Field { key, json } => {
+            PartEntry::Field { key, json } => {
                 check_field_name(&key)?;
                 part.fields.insert(key, serde_json::from_str(&json).map_err(|why| Error::damaged(path, why))?);
             }
-            Record::Piece { file, span, staged } => {
+            PartEntry::Piece { file, span, staged } => {
                 let checksum = reader.settle(staging, &file, span, staged)?;
                 part.files.entry(file).or_default().push((span, checksum.crc32));
             }
-            Record::Release(release) => part.release = Some(release),
-            Record::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
-            Record::End => return Ok((node, part)),
+            PartEntry::Release(release) => part.release = Some(release),
+            PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
+            PartEntry::End => return Ok((node, part)),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A part file: one node's share of the results.
 //!
-//! After [`MAGIC`] come records, from [`Record::Begin`] to [`Record::End`]. Each is a 32-bit length, a 64-bit checksum
-//! and a postcard body. The checksum is seeded with the record's index, so a record that is lost or moved shows too.
+//! After [`MAGIC`] come entries, from [`PartEntry::Begin`] to [`PartEntry::End`]. Each is in postcard, in a frame of [`FRAMING`]
+//! whose checksum is seeded with its index.
 
 use std::fmt;
 use std::fs::{self, File};
@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ledgerline_core::{Digest, NodeId, TileId};
+use ledgerline_files::Framing;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -20,14 +21,15 @@ use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
 /// Its last byte is the format's version.
 const MAGIC: &[u8; 8] = b"LLPART\0\x02";
-/// The first format lacks only [`Record::Release`].
+/// The first format lacks only [`PartEntry::Release`].
 const MAGIC_1: &[u8; 8] = b"LLPART\0\x01";
+const FRAMING: Framing = Framing { magic: b"", length_bytes: 4 };
 /// Longer pieces are split, so that a reader holds no more than this at a time.
 const PIECE_BYTES_MAX: usize = 4 << 20;
-const RECORD_BYTES_MAX: usize = 64 << 20;
+const ENTRY_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Record {
+pub(crate) enum PartEntry {
     Begin {
         node: NodeId,
     },
@@ -42,7 +44,7 @@ pub(crate) enum Record {
         key: String,
         json: String,
     },
-    /// Unless it is staged, the piece's bytes follow the record.
+    /// Unless it is staged, the piece's bytes follow the entry.
     Piece {
         file: String,
         span: Span,
@@ -82,7 +84,7 @@ pub struct PartWriter {
 
 struct Output {
     file: BufWriter<File>,
-    records: u64,
+    entries: u64,
 }
 
 impl PartWriter {
@@ -91,16 +93,16 @@ impl PartWriter {
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
         let mut file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
         file.write_all(MAGIC).at(path)?;
-        let output = Mutex::new(Output { file, records: 0 });
+        let output = Mutex::new(Output { file, entries: 0 });
         let writer = Self { path: path.into(), staging: staging.map(Into::into), output };
-        writer.append(&Record::Begin { node }, &[])?;
-        writer.append(&Record::Release(RELEASE.into()), &[])?;
+        writer.append(&PartEntry::Begin { node }, &[])?;
+        writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
         Ok(writer)
     }
 
     /// Adds a tile's final version.
     pub fn tile(&self, tile: TileId, name: &str, version: u64, stamp: u64, digest: Digest) -> Result<()> {
-        self.append(&Record::Tile { tile, name: name.into(), version, stamp, digest }, &[])
+        self.append(&PartEntry::Tile { tile, name: name.into(), version, stamp, digest }, &[])
     }
 
     /// Puts `bytes` at `offset` of the output folder's `file`. Gaps read as zeros. Pieces may not overlap, though
@@ -116,7 +118,7 @@ impl PartWriter {
             let chunk = &bytes[start..bytes.len().min(start + PIECE_BYTES_MAX)];
             let offset = offset.saturating_add(start as u64);
             let span = Span { offset, bytes: chunk.len() as u32, checksum: XxHash3_64::oneshot(chunk) };
-            self.append(&Record::Piece { file: file.into(), span, staged }, if staged { &[] } else { chunk })?;
+            self.append(&PartEntry::Piece { file: file.into(), span, staged }, if staged { &[] } else { chunk })?;
         }
         Ok(())
     }
@@ -124,13 +126,13 @@ impl PartWriter {
     /// Adds a field to `report.json`. The last value given for a key holds.
     pub fn field(&self, key: &str, value: serde_json::Value) -> Result<()> {
         check_field_name(key)?;
-        self.append(&Record::Field { key: key.into(), json: value.to_string() }, &[])
+        self.append(&PartEntry::Field { key: key.into(), json: value.to_string() }, &[])
     }
 
     /// Ends the part and syncs it. A staged part is not synced: it is worth nothing without the process that holds
     /// the staging folder, and that process syncs what it publishes.
     pub fn finish(&self) -> Result<()> {
-        self.append(&Record::End, &[])?;
+        self.append(&PartEntry::End, &[])?;
         let file = &mut self.output.lock().file;
         file.flush().at(&self.path)?;
         if self.staging.is_none() {
@@ -139,15 +141,15 @@ impl PartWriter {
         Ok(())
     }
 
-    fn append(&self, record: &Record, payload: &[u8]) -> Result<()> {
-        let body = postcard::to_stdvec(record).expect("a record has no part that postcard can't encode");
-        if body.len() > RECORD_BYTES_MAX {
+    fn append(&self, entry: &PartEntry, payload: &[u8]) -> Result<()> {
+        let body = postcard::to_stdvec(entry).expect("an entry has no part that postcard can't encode");
+        if body.len() > ENTRY_BYTES_MAX {
             return Err(Error::Misfit("a tile's name or a field of the report is longer than 64 MiB".into()));
         }
         let output = &mut *self.output.lock();
-        let checksum = XxHash3_64::oneshot_with_seed(output.records, &body);
-        output.records += 1;
-        let slices = [&(body.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &body, payload];
+        let header = FRAMING.header(output.entries, &[&body]);
+        output.entries += 1;
+        let slices = [&header[..], &body, payload];
         slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)
     }
 }
@@ -172,40 +174,39 @@ pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<()> 
     let mut reader = PartReader::open(path)?;
     loop {
         match reader.next()? {
-            Record::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
-            Record::Tile { name, .. } => each_tile(name),
-            Record::End => return Ok(()),
+            PartEntry::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
+            PartEntry::Tile { name, .. } => each_tile(name),
+            PartEntry::End => return Ok(()),
             _ => {}
         }
     }
 }
 
-/// Reads a part's records in order, checking each.
+/// Reads a part's entries in order, checking each.
 pub(crate) struct PartReader<'a> {
     path: &'a Path,
     file: BufReader<File>,
-    records: u64,
+    entries: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> PartReader<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
         let mut reader =
-            Self { path, file: BufReader::new(File::open(path).at(path)?), records: 0, buffer: Vec::new() };
+            Self { path, file: BufReader::new(File::open(path).at(path)?), entries: 0, buffer: Vec::new() };
         if ![MAGIC, MAGIC_1].contains(&&reader.array()?) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
         Ok(reader)
     }
 
-    pub fn next(&mut self) -> Result<Record> {
-        let (path, index) = (self.path, self.records);
-        self.records += 1;
-        let length = u32::from_le_bytes(self.array()?) as usize;
-        let checksum = u64::from_le_bytes(self.array()?);
-        let body = self.take(length)?;
-        if XxHash3_64::oneshot_with_seed(index, body) != checksum {
-            return Err(Error::damaged(path, format!("record {index} fails its checksum")));
+    pub fn next(&mut self) -> Result<PartEntry> {
+        let (path, index) = (self.path, self.entries);
+        self.entries += 1;
+        let header: [u8; FRAMING.header_bytes()] = self.array()?;
+        let body = self.take(FRAMING.claimed_length(&header).unwrap_or(usize::MAX))?;
+        if FRAMING.header(index, &[body]) != header {
+            return Err(Error::damaged(path, format!("entry {index} fails its checksum")));
         }
         postcard::from_bytes(body).map_err(|why| Error::damaged(path, why))
     }
@@ -226,7 +227,7 @@ impl<'a> PartReader<'a> {
         Ok(Checksum::of(bytes))
     }
 
-    /// The bytes that follow the record of a piece that is not staged.
+    /// The bytes that follow the entry of a piece that is not staged.
     fn payload(&mut self, file: &str, span: Span) -> Result<&[u8]> {
         let (path, bytes) = (self.path, self.take(span.bytes as usize)?);
         if XxHash3_64::oneshot(bytes) != span.checksum {
@@ -240,8 +241,8 @@ impl<'a> PartReader<'a> {
     }
 
     fn room(&mut self, bytes: usize) -> Result<&mut [u8]> {
-        if bytes > RECORD_BYTES_MAX {
-            return Err(Error::damaged(self.path, format!("a record claims {bytes} bytes")));
+        if bytes > ENTRY_BYTES_MAX {
+            return Err(Error::damaged(self.path, format!("an entry claims {bytes} bytes")));
         }
         self.buffer.resize(bytes, 0);
         Ok(&mut self.buffer)

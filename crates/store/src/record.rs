@@ -7,13 +7,14 @@ use std::sync::Arc;
 use foldhash::{HashSet, HashSetExt};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::names::MAX_TILE_BYTES;
-use ledgerline_core::{Digest, NodeId, SaveId};
+use ledgerline_core::{NodeId, SaveId};
+use ledgerline_files::{Envelope, Trailer};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
 use crate::space::Extents;
 
-const MAGIC: &[u8; 8] = b"LLSAVE\r\n";
+const ENVELOPE: Envelope = Envelope { magic: b"LLSAVE\r\n", trailer: Trailer::Xxh3 };
 /// The version of the manifest file, and of the tiles file that it describes.
 const VERSION: u32 = 2;
 /// No file is this long, and sums of offsets below it can't overflow.
@@ -66,22 +67,13 @@ pub(crate) enum Unreadable {
     Version(u32),
 }
 
-fn checksummed(mut bytes: Vec<u8>) -> Vec<u8> {
-    bytes.extend(Digest::of(&bytes).0);
-    bytes
-}
-
 impl ManifestFile {
     pub fn encode(&self) -> Vec<u8> {
-        let header = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
-        checksummed(postcard::to_extend(self, header).expect("a record is plain data"))
+        ENVELOPE.seal(&postcard::to_extend(self, VERSION.to_le_bytes().to_vec()).expect("a manifest is plain data"))
     }
 
     pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
-        let (version, body) = (file.split_last_chunk())
-            .filter(|(checked, checksum)| Digest::of(checked).0 == **checksum)
-            .and_then(|(checked, _)| checked.strip_prefix(MAGIC)?.split_first_chunk())
-            .ok_or(Unreadable::Damaged)?;
+        let (version, body) = ENVELOPE.open(file).and_then(<[u8]>::split_first_chunk).ok_or(Unreadable::Damaged)?;
         let record = match u32::from_le_bytes(*version) {
             VERSION => postcard::from_bytes(body).ok(),
             1 => version_1::decode(body),
@@ -101,8 +93,8 @@ impl ManifestFile {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_core::Name;
     use ledgerline_core::manifest::{Cut, Entry};
+    use ledgerline_core::{Digest, Name};
     use proptest::prelude::*;
     use proptest::sample::Index;
 
@@ -134,7 +126,7 @@ mod tests {
         let mut file = record.encode();
         file.truncate(file.len() - 16);
         edit(&mut file);
-        checksummed(file)
+        ENVELOPE.seal(&file[ENVELOPE.magic.len()..])
     }
 
     proptest! {

@@ -4,28 +4,27 @@
 //!
 //! | part | layout |
 //! | --- | --- |
-//! | file | [`MAGIC`], XXH3-64 of the rest, the width of an access in bytes (u8), entries, 8 bytes of padding |
+//! | file | one frame of [`FRAMING`], whose body is the width of an access in bytes (u8), entries, 8 bytes of padding |
 //! | tile | 0 (u8), bytes (u32), group (u64), seed (u64), the name's length (u32), the name |
 //! | task | count of accesses (u8, or 255 and then u64), widths (u8), `arg`, `work`, `sleep_us`, accesses |
 //! | widths | two bits for each of the three numbers, which choose among [`NUMBER_WIDTHS`] |
 //! | access | `tile << 2 \| mode`, in as few bytes as the list's last tile needs |
 
 use std::fs::File;
-use std::hash::Hasher;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use ledgerline::Arg;
 use ledgerline::raw::{Access, Mode, TileId};
+use ledgerline_files::Framing;
 use memmap2::Mmap;
-use twox_hash::XxHash3_64;
 
 use crate::Error;
 use crate::mix::Mix;
 
-/// Its last byte is the format's version.
-const MAGIC: &[u8; 8] = b"LLLIST\0\x01";
-const CHECKED_FROM: usize = MAGIC.len() + 8;
+/// The last magic byte is the format's version.
+const FRAMING: Framing = Framing { magic: b"LLLIST\0\x01", length_bytes: 0 };
+const CHECKED_FROM: usize = FRAMING.header_bytes();
 /// Lets any number be read as a whole word and then masked.
 const PADDING: [u8; 8] = [0; 8];
 const TILE: u8 = 0;
@@ -119,15 +118,13 @@ impl Encoder {
 /// Writes the encoded stretches of a list of `tiles` tiles.
 pub(crate) fn write(path: &Path, tiles: usize, stretches: &[Vec<u8>]) -> io::Result<()> {
     let width = [access_width(tiles) as u8];
-    let checked = || [&width[..]].into_iter().chain(stretches.iter().map(Vec::as_slice)).chain([&PADDING[..]]);
-    let mut hasher = XxHash3_64::new();
-    checked().for_each(|bytes| hasher.write(bytes));
+    let body =
+        Vec::from_iter([&width[..]].into_iter().chain(stretches.iter().map(Vec::as_slice)).chain([&PADDING[..]]));
     // A node of an earlier run may still have the old file mapped, so it is replaced and not truncated.
     let draft = path.with_added_extension("draft");
     let mut file = BufWriter::new(File::create(&draft)?);
-    file.write_all(MAGIC)?;
-    file.write_all(&hasher.finish().to_le_bytes())?;
-    checked().try_for_each(|bytes| file.write_all(bytes))?;
+    file.write_all(&FRAMING.header(0, &body))?;
+    body.iter().try_for_each(|bytes| file.write_all(bytes))?;
     file.flush()?;
     std::fs::rename(draft, path)
 }
@@ -146,11 +143,10 @@ impl List {
     fn map(path: &Path) -> io::Result<Self> {
         // SAFETY: a compiled list is never written to once it has its name.
         let map = unsafe { Mmap::map(&File::open(path)?) }?;
-        if !map.starts_with(MAGIC) || map.len() <= CHECKED_FROM + PADDING.len() {
+        if !map.starts_with(FRAMING.magic) || map.len() <= CHECKED_FROM + PADDING.len() {
             return Err(io::Error::other("it is not a list that this version of Ledgerline compiled"));
         }
-        let is_intact = word(&map, MAGIC.len()) == Ok(XxHash3_64::oneshot(&map[CHECKED_FROM..]));
-        if !is_intact || !(1..=8).contains(&map[CHECKED_FROM]) {
+        if FRAMING.split(0, &map).is_none() || !(1..=8).contains(&map[CHECKED_FROM]) {
             return Err(io::Error::other("the compiled list is damaged; run the command again to remake it"));
         }
         Ok(Self { map })
