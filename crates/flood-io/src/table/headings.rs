@@ -54,7 +54,8 @@ const VERSIONS: &str = "observed obs measured predicted forecast verified prelim
 /// Words for columns that accompany a measurement.
 const ASIDES: &str = "flag flags quality qc qcode code sigma status id index no station site temp temperature";
 /// Words that hint at a unit which is not understood.
-const UNIT_HINTS: &str = "unit units cubic gal gallon gallons gpm gpd mgd acre acres af ml tcm mcm imperial english";
+const UNIT_HINTS: &str = "unit units cubic gal gallon gallons gpm gpd mgd acre acres af ml tcm mcm imperial english \
+                          x multiplied multiply divided scaled factor";
 const TOTALS: &str = "total totals depth depths amount amounts sum increment incremental";
 pub(super) const RUNNING: &str = "cumulative cum accumulated";
 const TIME_WORDS: &str = "time t times elapsed zeit temps tiempo";
@@ -73,9 +74,15 @@ pub(super) fn elapsed(heading: &str) -> Option<Option<f64>> {
     }
 }
 
-pub(super) fn names_time(heading: &str) -> bool {
-    elapsed(heading).is_some()
-        || words(heading).first().is_some_and(|word| word == "time" || is_among(word, DATE_WORDS))
+/// Whether a heading is that of times, given a cell below it.
+pub(super) fn names_time(heading: &str, cell: &str) -> bool {
+    match &words(heading)[..] {
+        _ if elapsed(heading).is_some() => true,
+        [first, second, ..] if first == "time" => !is_among(second, "series zone step"),
+        // No date is as short as the elapsed times below a title such as `Date, by hand`.
+        [first, ..] => is_among(first, DATE_WORDS) && (cell.len() >= 5 || first == "timestamp"),
+        [] => false,
+    }
 }
 
 impl Quantity {

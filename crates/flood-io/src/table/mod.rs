@@ -225,7 +225,7 @@ impl Reading<'_> {
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
         if times.unit_s.is_none() {
-            points::check_rows_are_whole(&points, points::needed(&points, run))?;
+            points::check_rows_are_whole(&points, run)?;
         }
         self.convert(points, column, unit)
     }

@@ -97,16 +97,20 @@ pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
     }
 }
 
-/// Refuses a hole in a record that is otherwise regular: what happened in it is not known.
-pub(super) fn check_rows_are_whole(all: &[Point], needed: &[Point]) -> Result<(), Fault> {
-    let mut steps: Vec<f64> = all.array_windows().map(|[a, b]| b.time_s - a.time_s).collect();
+/// Refuses a hole in a record that is otherwise regular: what happened in it is not known. So is a part of the run
+/// before or after the record, unless the record is at 0 there.
+pub(super) fn check_rows_are_whole(points: &[Point], run: &Run) -> Result<(), Fault> {
+    let mut steps: Vec<f64> = points.array_windows().map(|[a, b]| b.time_s - a.time_s).collect();
     steps.sort_by(f64::total_cmp);
     let usual = steps.get(steps.len() / 2).copied().unwrap_or_default();
-    let is_regular = steps.len() >= 10 && 10 * steps.iter().filter(|step| **step == usual).count() >= 9 * steps.len();
-    match needed.array_windows().find(|[a, b]| is_regular && usual > 0.0 && b.time_s - a.time_s > 4.0 * usual) {
+    let is_regular = steps.len() >= 10 && 10 * steps.iter().filter(|step| **step == usual).count() >= 8 * steps.len();
+    let end = |point: &Point, time_s| (point.value != 0.0).then_some(Point { time_s, ..*point });
+    let (first, last) = (end(&points[0], 0.0), end(&points[points.len() - 1], run.duration_s));
+    let bounds: Vec<Point> = first.into_iter().chain(needed(points, run).iter().copied()).chain(last).collect();
+    match bounds.array_windows().find(|[a, b]| is_regular && usual > 0.0 && b.time_s - a.time_s > 4.0 * usual) {
         Some([a, b]) => {
             let what = format!("the rows are {usual} s apart, but there is none from {} s to {} s", a.time_s, b.time_s);
-            Err(Fault::new(b.line, what + ". Fill in the gap"))
+            Err(Fault::new(b.line, what + ". Fill in the gap, or check `start` and `duration_s`"))
         }
         None => Ok(()),
     }

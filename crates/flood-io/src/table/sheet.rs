@@ -6,6 +6,7 @@ use crate::units::words;
 
 /// A heading may be followed by rows of units or of formats.
 const UNIT_ROWS_MAX: usize = 3;
+const COLUMNS_MAX: usize = 10_000;
 
 pub(super) struct Row {
     pub line: usize,
@@ -124,7 +125,11 @@ impl Row {
         let mut with_brackets: Vec<String> = Vec::new();
         for word in text.split_whitespace() {
             match with_brackets.last_mut() {
-                Some(last) if word.starts_with(['(', '[']) || last.rfind(['(', '[']) > last.rfind([')', ']']) => {
+                Some(last)
+                    if word.starts_with(['(', '['])
+                        || word.eq_ignore_ascii_case("series")
+                        || last.rfind(['(', '[']) > last.rfind([')', ']']) =>
+                {
                     *last += &format!(" {word}");
                 }
                 _ => with_brackets.push(word.to_owned()),
@@ -162,7 +167,7 @@ fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
     let (mut rows, mut text) = (Vec::new(), String::new());
     for (number, line) in (1..).zip(lines) {
         match comment(line) {
-            Some(rest) => rows.push(Row::new(number, rest.split(separator), separator, true)),
+            Some(rest) => rows.push(Row::new(number, rest.split(separator).take(COLUMNS_MAX), separator, true)),
             None => text += line,
         }
         text.push('\n');
@@ -175,6 +180,9 @@ fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
         let at = record.position().expect("a record that was read has a position");
         let empty = text.as_bytes()[at.byte() as usize..].iter().take_while(|byte| **byte == b'\n').count();
         let line = (at.line() as usize + empty).min(lines.len());
+        if record.len() > COLUMNS_MAX {
+            return Err(Fault::new(line, format_args!("it has over {COLUMNS_MAX} columns. Put each time in a row")));
+        }
         // A quote that is never closed would hide the rows below it.
         if record.iter().any(|cell| cell.lines().skip(1).any(|part| part.split(separator).all(is_value))) {
             return Err(Fault::new(line, "a quote here is not closed"));
@@ -189,13 +197,14 @@ fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
 
 /// Where the headings are, if there are any, and the first row of data.
 fn layout(rows: &[Row], lines: &[&str], separator: char) -> Option<(Option<usize>, usize)> {
-    let is_plain_data = |row: &Row| !row.is_comment && row.cells.len() >= 2 && row.values() == row.cells.len();
+    let is_plain_data =
+        |row: &Row| !row.is_comment && row.cells.len() >= 2 && row.cells.iter().all(|cell| is_value(cell));
     let above = rows.iter().position(is_plain_data).unwrap_or(rows.len());
     let heads_data = |at: usize| {
         let below = (at + 1..rows.len()).take(UNIT_ROWS_MAX + 1);
         let first = below.clone().find(|&below| !rows[below].is_comment && rows[below].values() > 0)?;
         let cells = rows[at].regrouped(lines, separator, rows[first].cells.len().max(2))?;
-        let time = cells.iter().position(|cell| names_time(cell))?;
+        let time = (0..cells.len()).find(|&column| names_time(&cells[column], rows[first].cell(column)))?;
         let is_heading = |row: &Row| row.cells.iter().any(|cell| words(cell).iter().any(|word| word == "time"));
         let fits = is_value(rows[first].cell(time)) && !cells.iter().any(|cell| dates::is_date(cell));
         (fits && !rows[at + 1..first].iter().any(is_heading)).then_some((Some(at), first))
@@ -206,7 +215,8 @@ fn layout(rows: &[Row], lines: &[&str], separator: char) -> Option<(Option<usize
         let is_data = |row: &Row| !row.is_comment && (row.values() >= 2 || is_value(row.cell(0)));
         let first = rows.iter().position(is_data)?;
         let width = rows[first].cells.len().max(2);
-        let is_heading = |row: &Row| !row.is_comment && row.regrouped(lines, separator, width).is_some();
+        let is_heading =
+            |row: &Row| !row.is_comment && row.cells.len() > 1 && row.regrouped(lines, separator, width).is_some();
         let unnamed = rows[..first].iter().rposition(is_heading);
         Some(unnamed.map(|at| (Some(at), first)).or_else(|| named(true)).unwrap_or((None, first)))
     })

@@ -1,6 +1,7 @@
 //! The time of each row of a table, in seconds from the start.
 
-use jiff::tz::TimeZone;
+use jiff::Timestamp;
+use jiff::tz::{Offset, TimeZone};
 
 use super::dates::{self, DAY_FORMATS, Start, Written};
 use super::headings::{DATE_WORDS, elapsed, names_time};
@@ -30,7 +31,7 @@ pub(super) fn columns(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec
     let dated = those(&|column| dates::is_date(sheet.sample(column)));
     let timed = those(&|column| dated.contains(&column) && sheet.cells(column).any(|cell| cell.contains(':')));
     let clocks = those(&|column| dates::clock_s(sheet.sample(column).trim_end_matches([' ', 'A', 'P', 'M'])).is_some());
-    let named = those(&|column| !dated.contains(&column) && names_time(&sheet.headings[column]));
+    let named = those(&|column| !dated.contains(&column) && names_time(&sheet.headings[column], sheet.sample(column)));
     let counted = those(&|column| named.contains(&column) && !clocks.contains(&column) && !is_zones(sheet, column));
     let is_bare = sheet.headings.iter().all(String::is_empty);
     match (&exact[..], &dated[..], &timed[..], &clocks[..], &counted[..]) {
@@ -47,6 +48,15 @@ pub(super) fn columns(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec
             sheet.list(those(&|column| [&dated, &clocks, &counted].iter().any(|kind| kind.contains(&column))))
         )),
     }
+}
+
+/// Numbers as a spreadsheet's days, if all could be.
+fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
+    let date = |days: &f64| {
+        let moment = Timestamp::from_second(((days - SPREADSHEET_EPOCH_DAYS) * 86_400.0).round() as i64).ok()?;
+        (10_000.0..100_000.0).contains(days).then(|| Written { clock: Offset::UTC.to_datetime(moment), offset: None })
+    };
+    numbers.iter().map(date).collect()
 }
 
 fn is_zones(sheet: &Sheet, column: usize) -> bool {
@@ -97,7 +107,6 @@ impl TimeColumn<'_> {
     pub fn of_numbers(&self, numbers: &[f64], is_steady: bool) -> Result<Times, Fault> {
         let unit_s = self.unit_s()?;
         let least = numbers.iter().copied().fold(f64::INFINITY, f64::min);
-        let scaled = |scale: f64| numbers.iter().map(move |number| number * scale);
         if least >= UNIX_MIN_S && unit_s.is_none_or(|unit_s| unit_s == 1.0) {
             let start_s = self.start("Unix times")?.unix_s().map_err(|what| Fault::new(self.sheet.line, what))?;
             let per_second = if least >= 1000.0 * UNIX_MIN_S { 1000.0 } else { 1.0 };
@@ -106,14 +115,13 @@ impl TimeColumn<'_> {
                 unit_s: None,
             });
         }
-        if unit_s.is_none() && Label::read(self.heading()).has(DATE_WORDS) && (10_000.0..100_000.0).contains(&least) {
-            let date = |seconds: f64| {
-                let moment = jiff::Timestamp::from_second((seconds - SPREADSHEET_EPOCH_DAYS * 86_400.0).round() as i64);
-                Some(Written { clock: TimeZone::UTC.to_datetime(moment.ok()?), offset: None })
-            };
-            let dates = scaled(86_400.0).enumerate().map(|(row, seconds)| date(seconds).ok_or(row));
-            let dates: Vec<_> = dates.collect::<Result<_, _>>().map_err(|row| self.not_a_date(row))?;
-            return Ok(Times { seconds: self.seconds(&dates)?, unit_s: None });
+        if let Some(dates) = spreadsheet_dates(numbers).filter(|_| unit_s.is_none_or(|unit_s| unit_s == 86_400.0)) {
+            let seconds = self.seconds(&dates);
+            if Label::read(self.heading()).has(DATE_WORDS)
+                || seconds.as_ref().is_ok_and(|seconds| self.run.meets(seconds))
+            {
+                return Ok(Times { seconds: seconds?, unit_s: None });
+            }
         }
         if unit_s.is_none()
             && let Some(why) = self.doubt_of_seconds(numbers, is_steady)
@@ -121,7 +129,7 @@ impl TimeColumn<'_> {
             return Err(self.doubt(format_args!("the times name no unit, and {why}. Give one of {TIME_UNITS}")));
         }
         let unit_s = unit_s.unwrap_or(1.0);
-        Ok(Times { seconds: scaled(unit_s).collect(), unit_s: Some(unit_s) })
+        Ok(Times { seconds: numbers.iter().map(|time| time * unit_s).collect(), unit_s: Some(unit_s) })
     }
 
     /// Why times with no unit can't be taken for seconds, if there is a reason.
@@ -135,6 +143,7 @@ impl TimeColumn<'_> {
         };
         let (first, span) = (numbers[0], numbers[numbers.len() - 1] - numbers[0]);
         let duration_s = self.run.duration_s;
+        let fits_minutes_better = 60.0 * span * span < duration_s * duration_s;
         let is_coarse = span >= 200.0 * (numbers.len() - 1) as f64 && span * 60.0 != duration_s;
         if !self.heading().is_empty() && elapsed(self.heading()).is_none() {
             Some(format!("their heading is `{:.60}`", self.heading()))
@@ -142,7 +151,7 @@ impl TimeColumn<'_> {
             None
         } else if let Some(note) = self.sheet.notes.iter().find(names_a_unit) {
             Some(format!("the file says `{:.80}`", note.trim()))
-        } else if first > duration_s || (span >= 0.0 && span < 0.5 * duration_s && !is_coarse) {
+        } else if first > duration_s || (span >= 0.0 && fits_minutes_better && !is_coarse) {
             Some(format!("as seconds they would span {first} to {} of the run's {duration_s}", first + span))
         } else {
             None
@@ -230,7 +239,7 @@ impl TimeColumn<'_> {
         if let Some(name) = &self.request.time_zone {
             return dates::zone(name).map(Some).ok_or_else(|| fault(format!("{name:.40?} is not a time zone")));
         }
-        let named = |text: &str| -> Vec<Option<jiff::tz::Offset>> {
+        let named = |text: &str| -> Vec<Option<Offset>> {
             let text = text.to_uppercase().replace(" +", "+");
             let words =
                 text.split(|c: char| !c.is_alphanumeric() && !"+-:".contains(c)).map(|word| word.trim_end_matches(':'));
@@ -249,6 +258,10 @@ impl TimeColumn<'_> {
         match headings.chain(&self.sheet.notes).find(differs) {
             Some(text) => {
                 Err(fault(format!("the dates may not be on the clock of `start`, as it says `{:.80}`", text.trim())))
+            }
+            // Agencies often give UTC without saying so, and people their own time.
+            None if start.offset.is_some_and(|offset| offset != Offset::UTC) => {
+                Err(fault("its dates have no zone, and may be in UTC or in that of `start`".to_owned()))
             }
             None => Ok(None),
         }

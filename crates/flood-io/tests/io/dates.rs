@@ -30,6 +30,7 @@ fn every_way_to_write_a_moment_gives_the_same_times() {
         ("dateTime,date", "2024-05-01T12:00:00,2024-05-01", "2024-05-01T12:30:00,2024-05-01"),
         ("date", "202405011200", "202405011230"),
         ("Date", "45413.5", "45413.5208333"),
+        ("time", "45413.5", "45413.5208333"),
         ("time", "1714564800", "1714566600"),
         ("time_s", "1714564800", "1714566600"),
         ("timestamp", "1714564800000", "1714566600000"),
@@ -89,9 +90,14 @@ fn dates_that_are_not_certain_are_refused() {
     assert_refused(read(&from(NOON, FLOW), format!("# Times are EST\n{day}"), ""), "Give a `time_zone`");
     assert_refused(read(&from(NOON, FLOW), rows(&[NOON, "tomorrow"]), ""), "line 3: can't read the time `tomorrow`");
 
+    assert_refused(read(&from("2024-05-01T12:00:00+01:00", FLOW), &day, ""), "may be in UTC or in that of `start`");
+
     let either = rows(&["01/02/2024 00:00", "06/07/2024 00:00"]);
     assert_refused(read(&from(NOON, FLOW), &either, ""), "the day or the month may come first");
     assert_eq!(read(&from(NOON, FLOW), &either, "time_format = '%d/%m/%Y %H:%M'").unwrap()[0], -90.5 * 86_400.0);
+
+    let minutes: String = (0..20).map(|minute| format!("2024-05-01 12:{minute:02},{}\n", minute + 1)).collect();
+    assert_refused(read(&from(NOON, RAIN), format!("time,mm/h\n{minutes}"), ""), "none from 1140 s to 3600 s");
 
     let twice = rows(&["2024-10-27 00:30", "2024-10-27 01:30"]);
     assert_refused(

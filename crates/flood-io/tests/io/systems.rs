@@ -31,6 +31,8 @@ fn a_projection_is_judged_by_its_scale_at_the_terrain() {
         ("EPSG:2056", 2.6e6, 1.2e6, true),
         ("EPSG:5514", -7e5, -1e6, true),
         ("EPSG:2263", 1e6, 2e5, true),
+        ("EPSG:6247", 1e5, 1e5, true),
+        ("EPSG:27200", 2.5e6, 6e6, true),
         ("EPSG:9473", 1.5e6, -3.8e6, true),
         ("ESRI:54008", 5e6, 5e6, false),
         ("ESRI:54009", 5e6, 5e6, false),

@@ -11,6 +11,8 @@ const MODEL_PROJECTED: u16 = 1;
 const MODEL_GEOGRAPHIC: u16 = 2;
 const PIXEL_IS_AREA: u16 = 1;
 pub(super) const USER_DEFINED: u16 = 32767;
+/// The transverse Mercator of southern Africa's narrow zones.
+const SOUTH_ORIENTED_MERCATOR: u16 = 27;
 const SEMI_MAJOR_AXIS: u16 = 2057;
 const SEMI_MINOR_AXIS: u16 = 2058;
 const INVERSE_FLATTENING: u16 = 2059;
@@ -59,6 +61,7 @@ impl Crs {
         let kind = match (keys.get_short(geokeys::GT_MODEL_TYPE), registered) {
             (Some(MODEL_GEOGRAPHIC), _) => Kind::Degrees,
             (_, Some((projection, size))) => projection.in_unit(size, unit_m).map_or(Kind::Local, Kind::Projected),
+            _ if keys.get_short(geokeys::PROJ_COORD_TRANS) == Some(SOUTH_ORIENTED_MERCATOR) => Kind::Local,
             _ => match parameters(keys, unit_m) {
                 Some(text) => Projection::spelled(&text).map_or(Kind::Unknown, |(it, _)| Kind::Projected(it)),
                 None if epsg.is_some() || stated_m.is_some() => Kind::Local,

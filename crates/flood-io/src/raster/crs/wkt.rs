@@ -5,12 +5,14 @@ use std::fmt::{self, Display};
 use proj4wkt::parser::{Attribute, Processor, parse};
 
 use super::{Crs, Kind, Projection, Vertical, exact_m, keys, names_feet};
-use crate::units::is_among;
+use crate::units::{Label, is_among};
 
 const PROJECTED: &str = "PROJCS PROJCRS PROJECTEDCRS";
 const GEOGRAPHIC: &str = "GEOGCS GEOGCRS GEOGRAPHICCRS GEODCRS GEODETICCRS";
 const LOCAL: &str = "LOCAL_CS ENGCRS ENGINEERINGCRS";
 const VERTICAL: &str = "VERT_CS VERTCS VERTCRS VERTICALCRS";
+/// Words in the names of methods that the library lacks, and that are used only where they are true to scale.
+const REGIONAL: &str = "urban krovak laborde zealand local orientated";
 /// The parser recurses. The longest real systems have about 100 nodes.
 const NODES_MAX: usize = 400;
 
@@ -55,8 +57,10 @@ pub(super) fn read(text: &str) -> Option<Crs> {
     let kind = match registered.or_else(spelled) {
         _ if is_among(&system.key, LOCAL) => Kind::Local,
         Some((projection, _)) => Kind::Projected(projection),
-        None if system.find("PROJECTION METHOD").is_none() => Kind::Local,
-        None => Kind::Foreign,
+        None if system.find("PROJECTION METHOD").is_none_or(|method| Label::read(method.text(0)).has(REGIONAL)) => {
+            Kind::Local
+        }
+        None => Kind::Unknown,
     };
     let tags = epsg.map_or_else(|| keys::tags_of_wkt(&horizontal), |code| keys::of_code(code).tags);
     Some(Crs { tags, epsg, unit_m, vertical, mentions_feet: names_feet(text), kind })
