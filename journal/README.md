@@ -52,6 +52,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |
 | [flood-placement](flood-placement.md) | the size and owners of blocks, and the bytes of their rims |
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
+| [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
+| [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
 | [result-maps](result-maps.md) | writing one map from many owners |
 | [generated-terrain](generated-terrain.md) | terrain of any size that drains |
 

@@ -5,6 +5,9 @@
 Up to 1,000 nodes open one scenario, and each needs a few windows of rasters that come in many forms. A misread is a
 wrong flood with no error.
 
+Later work replaced the rules for series and sidecars below: see [series-in-doubt.md](series-in-doubt.md) and
+[coordinate-systems.md](coordinate-systems.md).
+
 ## Headers at the start, cells when they are used
 
 Opening a scenario with a GeoTIFF of 8,192 x 8,192 cells takes about 0.5 ms. But a gauge on nodata, or a Manning raster

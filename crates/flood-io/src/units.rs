@@ -100,13 +100,16 @@ impl Label {
             let digits = word(at).trim_start_matches('x').trim_end_matches(['s', 'x']);
             let is_round =
                 !digits.is_empty() && digits != "1" && digits.trim_start_matches('1').bytes().all(|b| b == b'0');
-            let is_power = digits.split_once('e').is_some_and(|(a, b)| is_among(a, "1 10") && b.parse::<u8>().is_ok());
+            let is_power = digits.split_once('e').is_some_and(|(a, b)| match a {
+                "" => b.parse::<u8>().is_ok(),
+                _ => is_among(a, "1 10") && b.bytes().all(|b| b.is_ascii_digit()),
+            });
             let is_a_name = is_among(word(at.wrapping_sub(1)), "gauge gage station site node section reach no km")
                 || is_among(word(at + 1), "y yr yrs year years ari");
             (is_round && !digits.starts_with("11") || is_power) && !is_a_name
         };
         (0..self.words.len()).any(is_factor)
-            || self.has("k thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
+            || self.has("k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
     }
 }
 

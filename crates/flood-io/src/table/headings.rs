@@ -51,11 +51,11 @@ const NEUTRAL: &str =
     "value values in of water river sea total surface rate mean instantaneous aod od odn asl amsl ahd";
 /// Words for one of several versions of a quantity.
 const VERSIONS: &str = "observed obs measured predicted forecast verified preliminary modelled modeled simulated sim";
-/// Words for columns that accompany a measurement.
-const ASIDES: &str = "flag flags quality qc qcode code sigma status id index no station site temp temperature";
+/// Words for columns that accompany a measurement, and for those that only name its row.
+const ASIDES: &str = "flag flags quality qc qcode code status temp temperature";
+const ROW_NAMES: &str = "id index no number station site";
 /// Words that hint at a unit which is not understood.
-const UNIT_HINTS: &str = "unit units cubic gal gallon gallons gpm gpd mgd acre acres af ml tcm mcm imperial english \
-                          x multiplied multiply divided scaled factor";
+const UNIT_HINTS: &str = "unit units cubic gal gallon gallons gpm gpd mgd acre acres af ml tcm mcm imperial english";
 const TOTALS: &str = "total totals depth depths amount amounts sum increment incremental";
 pub(super) const RUNNING: &str = "cumulative cum accumulated";
 const TIME_WORDS: &str = "time t times elapsed zeit temps tiempo";
@@ -83,6 +83,12 @@ pub(super) fn names_time(heading: &str, cell: &str) -> bool {
         [first, ..] => is_among(first, DATE_WORDS) && (cell.len() >= 5 || first == "timestamp"),
         [] => false,
     }
+}
+
+/// Whether a title or a comment says that the values are multiplied. A round number alone, as in `Route 100`, doesn't.
+fn multiplies(note: &Label) -> bool {
+    note.has("thousands millions hundreds tenths hundredths 1000s x10 x100 x1000")
+        || (note.has_factor() && note.has("x multiply multiplied divided factor"))
 }
 
 impl Quantity {
@@ -128,7 +134,10 @@ impl Quantity {
                     || (label.has(VERSIONS) && label.words.len() <= 2)
             }
         };
-        let is_aside = |label: &Label| label.has(ASIDES) && label.units.is_empty() || label.has("sigma");
+        let is_aside = |label: &Label| {
+            let names_rows = label.has(ROW_NAMES) && label.words.iter().all(|word| is_among(word, ROW_NAMES));
+            (label.units.is_empty() && (label.has(ASIDES) || names_rows)) || label.has("sigma")
+        };
         let (rivals, rest): (Vec<_>, Vec<_>) =
             labels.filter(|(_, label)| !is_aside(label)).partition(|(_, label)| may_be_it(label));
         let unknown: Vec<_> = rest.iter().filter(|(_, label)| label.units.is_empty()).collect();
@@ -139,14 +148,14 @@ impl Quantity {
         let stands_out = |(column, label): &&(usize, Label)| {
             let mut others = rivals.iter().filter(|(other, _)| other != column);
             others.all(|(_, other)| label.unit() == Some(self.unit) && repeats(other, label))
-                && (self.is_all_of(label) || unknown.is_empty())
+                && (self.is_all_of(label) || (unknown.is_empty() && (rivals.len() == 1 || !self.is_rain())))
         };
         let chosen = match (&unknown[..], &rivals[..]) {
             ([only], []) if numeric.len() == 1 => Some(*only),
             _ => rivals.iter().find(stands_out),
         };
         match chosen {
-            Some((column, label)) if label.has(self.lookalikes) => {
+            Some((column, label)) if label.has(self.lookalikes) || (label.has("gauge") && label.has("height")) => {
                 let datum =
                     ". For heights over another datum than the terrain's, add that datum's height as `offset_m`";
                 let datum = if self.unit == Unit::M { datum } else { "" };
@@ -164,6 +173,17 @@ impl Quantity {
         let label = self.label(&format!("{} {in_rows}", sheet.headings[column]));
         let (name, choices) = (sheet.list([column]), self.units);
         let Some(text) = &request.unit else {
+            if let Some(note) = sheet
+                .notes
+                .iter()
+                .find(|note| multiplies(&Label::read(note)))
+                .filter(|_| words(&sheet.headings[column]) != words(self.key))
+            {
+                return Err(format!(
+                    "the file says `{:.80}`. Give the unit, with any factor, as in \"1000 m3/s\"",
+                    note.trim()
+                ));
+            }
             return match label.unit() {
                 Some(unit) if self.takes(unit) => Ok(Some(unit)),
                 None if label.units.is_empty() && self.is_all_of(&label) => Ok(None),
@@ -175,7 +195,7 @@ impl Quantity {
             (Some(_), _) if label.has_factor() && !label.units.is_empty() && units::split_factor(text).is_none() => {
                 Err(format!("the heading {name} has a factor. Start the unit with one, as in \"1000 m3/s\" or \"1 m\""))
             }
-            (Some(given), Some(stated)) if !given.agrees_with(stated) => {
+            (Some(given), Some(stated)) if !given.agrees_with(stated) && units::split_factor(text).is_none() => {
                 Err(format!("the unit {text:.40?} is not the one in the heading {name}. Correct one of them"))
             }
             (given, _) => Ok(given),
@@ -192,7 +212,7 @@ impl Quantity {
             let label = Label::read(note);
             let confirms = label.units.iter().any(|unit| unit.agrees_with(self.unit));
             label.units.iter().any(is_other)
-                || (label.has_factor() && (confirms || !label.words.iter().any(|word| word.parse::<u32>().is_ok())))
+                || (label.has_factor() && confirms)
                 || (label.has(UNIT_HINTS) && !confirms)
                 || (self.is_rain() && (label.has(TOTALS) || label.has(RUNNING)))
         };

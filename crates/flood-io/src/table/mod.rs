@@ -28,7 +28,7 @@ use crate::{Error, Result, text};
 /// Headings of columns that tell one series from another, in a table of several.
 const SERIES_NAMES: &str = "station stationid stationname stationreference stn site siteno siteid sitename gauge gaugeid \
                             gage location locationid monitoringlocationid measure parameter parametercode variable \
-                            member scenario unit units unitname uom";
+                            member scenario name river reach sensor unit units unitname uom";
 
 /// What a scenario says of a table: `{ file, column, unit, time_unit }` and the rarer keys.
 #[derive(Default, Deserialize)]

@@ -44,6 +44,9 @@ pub(super) fn is_number(cell: &str) -> bool {
 }
 
 fn number(cell: &str, decimal: char, group: char) -> Option<f64> {
+    if let Some(plain) = cell.parse::<f64>().ok().filter(|_| decimal == '.' || !cell.contains('.')) {
+        return Some(plain).filter(|number| number.is_finite());
+    }
     let cell = cell.replace('−', "-");
     let (whole, fraction) = cell.split_once(decimal).unwrap_or((&cell, ""));
     let groups: Vec<&str> = whole.split([group, ' ', '\u{a0}', '\u{202f}', '\'', '’']).collect();

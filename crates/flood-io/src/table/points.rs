@@ -54,7 +54,7 @@ pub(super) fn check_is_one(points: &[Point]) -> Result<(), Fault> {
     let is_stairs = groups.array_windows().all(|[a, b]| a[a.len() - 1].value == b[0].value);
     let pairs = groups.iter().filter(|group| group[0].value != group[group.len() - 1].value).count();
     let doubled = groups.iter().filter(|group| group.len() > 1).count();
-    let all_pairs = groups.first().filter(|_| pairs > 1 && doubled == groups.len() && !is_stairs);
+    let all_pairs = groups.first().filter(|_| pairs > 0 && doubled == groups.len() && !is_stairs);
     match groups.iter().find(is_crowded).or(all_pairs) {
         Some(group) => {
             let what = format!("{} rows have the time {} s, as if of several stations", group.len(), group[0].time_s);

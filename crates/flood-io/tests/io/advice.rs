@@ -41,6 +41,7 @@ fn a_reprojected_terrain_gains_no_land_and_keeps_its_heights() {
     for (options, height_m) in [
         ("-a_srs EPSG:4326", 200.0),
         ("", 200.0),
+        ("-a_srs EPSG:32613", 200.0),
         ("-a_srs EPSG:4326 -ot Byte", 200.0),
         ("-a_srs EPSG:4326 -ot UInt16 -a_nodata 0 -a_scale 0.1 -a_offset 5", 25.0),
         ("-a_srs EPSG:4269+6360", us_feet),

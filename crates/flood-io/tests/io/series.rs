@@ -92,6 +92,7 @@ fn the_usual_units_are_converted() {
 fn totals_of_rain_become_rates_once_their_period_is_known() {
     let csv = "time_min,Rain (mm)\n0,1\n15,2\n30,3\n";
     assert_refused(read(RAIN, csv, ""), r#"column = "Rain (mm)", unit = "mm", time_unit = "min", totals = "?" }"#);
+    assert_refused(read(RAIN, "time_s,Rain (mm),Runoff (mm/h)\n0,1,2\n", ""), "can't tell which column");
     assert_reads(RAIN, csv, "totals = 'ending'", &[0.0, 8.0, 900.0, 12.0, 1800.0, 0.0]);
     assert_reads(RAIN, csv, "totals = 'starting'", &[0.0, 4.0, 900.0, 8.0, 1800.0, 12.0, 2700.0, 0.0]);
     assert_reads(RAIN, &csv.replace("Rain", "Cumulative rain"), "", &[0.0, 4.0, 900.0, 4.0, 1800.0, 0.0]);
@@ -114,6 +115,9 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (FLOW, "time_s,Flow ('000 cfs)", "unit = '1000 cfs'", 1000.0 * CFS),
         (FLOW, "time_s,Flow (0.1 m3/s)", "unit = '0.1 m3/s'", 0.1),
         (FLOW, "time_s,Flow (m3/s/km2)", "unit = '40 m3/s'", 40.0),
+        (FLOW, "time_s,Flow (m3/s * 1e-3)", "unit = '0.001 m3/s'", 0.001),
+        (FLOW, "All values in thousands\ntime_s,Flow (m3/s)", "unit = '1000 m3/s'", 1000.0),
+        (LEVEL, "time_s,Gauge height (m)", "column = 2", 1.0),
         (FLOW, "time_s,flow_gpm", "unit = '0.063 l/s'", 0.000_063),
         (FLOW, "time_s,Thames", "unit = 'm3/s'", 1.0),
         (FLOW, "Czas,Przepływ", "column = 2, unit = 'm3/s', time_unit = 's'", 1.0),
@@ -130,7 +134,13 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         assert_refused(read(key, &csv, ""), r#"= { file = "q.csv", column = "#);
         assert_reads(key, &csv, keys, &[0.0, one, 1800.0, 2.0 * one]);
     }
-    for headings in ["Total WL,Surge (m)", "Total WL,Tide (m)", "Observed,Predicted level (m)", "Sea,Setup (m)"] {
+    for headings in [
+        "Total WL,Surge (m)",
+        "Total WL,Tide (m)",
+        "Observed,Predicted level (m)",
+        "Station A,Offset (m)",
+        "Sea,Setup (m)",
+    ] {
         let csv = format!("time_s,{headings}\n0,1,0.2\n");
         assert_refused(read(LEVEL, &csv, ""), r#"column = "?", unit = "?", time_unit = "s" }"#);
         assert_reads(LEVEL, &csv, "column = 2, unit = 'm', offset_m = 10", &[0.0, 11.0]);
@@ -204,7 +214,7 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("time_s,Inflow (m3/s),Outflow (m3/s)\n0,1,2\n", "line 1: can't tell which column holds `m3_s`"),
         ("time_s,Stage (ft),Flow\n0,1,2\n", "the file has the column `Stage (ft)`"),
         ("time_s,m3_s\n0,1\n0,5\n0,20\n600,1\n", "line 4: 3 rows have the time 0 s"),
-        ("river,time_s,m3_s\na,0,1\nb,0,5\na,600,1\nb,600,5\n", "line 3: 2 rows have the time 0 s"),
+        ("key,time_s,m3_s\na,0,0\nb,0,0\na,600,1\nb,600,5\n", "line 3: 2 rows have the time 0 s"),
         ("time_s,m3_s\n600,0\n0,1\n", "line 3: `m3_s` has the time 0 s after 600 s"),
         ("time_s,m3_s\n0,-5\n", "line 2: `m3_s` is -5 at 0 s"),
     ] {

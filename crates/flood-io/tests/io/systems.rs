@@ -96,6 +96,7 @@ fn a_grid_in_feet_is_known_from_any_file() {
         let terrain = folder.scenario_on(raster, "vertical_unit = 'm'").unwrap().terrain;
         assert_near(&[terrain.grid().cell_m()], &[12_000.0 / 3937.0], 1e-12, text);
     }
+    assert_refused(Folder::new().with("t.prj", "EPSG:4326").scenario(""), "nowhere on the globe");
     assert_refused(Folder::new().with("t.prj", "UTM 12, in feet").scenario(""), "t.prj: its coordinate system is not");
 }
 

@@ -4,7 +4,7 @@ use geotiff_core::geokeys::{self, GeoKeyValue};
 
 use super::keys::{self, LINEAR_UNIT_SIZE, UNITS, USER_DEFINED, UTM_ZONES};
 use super::{Crs, Kind, Vertical, exact_m};
-use crate::units::US_FOOT_M;
+use crate::units::{US_FOOT_M, Unit};
 
 /// Each datum's geographic system, and the code that its northern UTM zones count from, with the last of them.
 #[rustfmt::skip]
@@ -45,9 +45,9 @@ impl Keywords<'_> {
     /// A number in place of a unit's name is how many there are to the metre.
     fn unit_m(&self, keyword: &str) -> Option<f64> {
         match self.get(keyword) {
-            "METERS" | "METRES" | "METER" => Some(1.0),
             "FEET" | "FOOT" => Some(US_FOOT_M),
-            number => exact_m(1.0 / number.parse::<f64>().ok()?),
+            "KILOMETERS" | "KM" => Some(1000.0),
+            other => exact_m(other.parse().map(f64::recip).ok().or(Unit::given(other).map(|unit| unit.size))?),
         }
     }
 

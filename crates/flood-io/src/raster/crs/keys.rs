@@ -61,6 +61,7 @@ impl Crs {
         let kind = match (keys.get_short(geokeys::GT_MODEL_TYPE), registered) {
             (Some(MODEL_GEOGRAPHIC), _) => Kind::Degrees,
             (_, Some((projection, size))) => projection.in_unit(size, unit_m).map_or(Kind::Local, Kind::Projected),
+            _ if stated_m.is_none() && code(keys, geokeys::PROJ_LINEAR_UNITS).is_some() => Kind::Unknown,
             _ if keys.get_short(geokeys::PROJ_COORD_TRANS) == Some(SOUTH_ORIENTED_MERCATOR) => Kind::Local,
             _ => match parameters(keys, unit_m) {
                 Some(text) => Projection::spelled(&text).map_or(Kind::Unknown, |(it, _)| Kind::Projected(it)),

@@ -18,6 +18,7 @@ const DISTORTION_MAX: f64 = 0.02;
 const UTM_WIDTH_MAX_M: f64 = 1e6;
 /// Points that are nearer than this are at one place.
 const SAME_PLACE_M: f64 = 2.0;
+const MISNAMED: &str = "its coordinates are nowhere on the globe in the system that it names. Give it the right one";
 /// What ArcGIS writes for a system that it doesn't know.
 const ARCGIS_UNKNOWN: &str = "{B286C06B-0879-11D2-AACA-00C04FA33C20}";
 
@@ -100,15 +101,17 @@ impl Crs {
             && (grid.west.abs() > 1.0 || grid.south().abs() > 1.0);
         let in_degrees = || true_system((x, y), (grid.east() - grid.west) * 111_000.0 * y.to_radians().cos());
         let (what, remedy) = match &self.kind {
+            Kind::Degrees if y.abs() > 90.0 => (MISNAMED, Remedy::None),
             Kind::Degrees => ("the grid is in degrees, and must be projected", Remedy::Warp(in_degrees())),
-            Kind::Unstated if like_degrees => (
-                "the grid names no coordinate system, but its cell size and position are those of one in degrees. If \
+            Kind::Unstated | Kind::Projected(_) if like_degrees => (
+                "the grid is not said to be in degrees, but its cell size and position are those of one that is. If \
                  they are metres, give it the system LOCAL_CS[\"site\",UNIT[\"metre\",1]]. If not, it must be projected",
                 Remedy::Warp(format!("-s_srs EPSG:4326 {}", in_degrees())),
             ),
-            Kind::Unknown => {
-                ("the scale of its projection is not known here. Reproject it to its UTM zone", Remedy::None)
-            }
+            Kind::Unknown => (
+                "the scale of its projection or its unit is not known here. Reproject it to its UTM zone",
+                Remedy::None,
+            ),
             Kind::Foreign => ("its projection is written in a way that is not read here", Remedy::Copy),
             Kind::Projected(projection) => return stretch(projection, grid),
             Kind::Unstated | Kind::Local => return None,
@@ -146,9 +149,7 @@ fn centre(grid: &Grid) -> (f64, f64) {
 /// Measures the projection at the grid's centre and corners.
 fn stretch(projection: &Projection, grid: &Grid) -> Option<Distortion> {
     let Some(place) = projection.on_globe(centre(grid)) else {
-        let what =
-            "its coordinates are nowhere on the globe in the coordinate system that it names. Give it the right one";
-        return Some(Distortion { what: what.to_owned(), remedy: Remedy::None });
+        return Some(Distortion { what: MISNAMED.to_owned(), remedy: Remedy::None });
     };
     let corners = [grid.west, grid.east()].map(|x| [(x, grid.north), (x, grid.south())]);
     let points = corners.into_iter().flatten().chain([centre(grid)]);

@@ -12,7 +12,7 @@ const GEOGRAPHIC: &str = "GEOGCS GEOGCRS GEOGRAPHICCRS GEODCRS GEODETICCRS";
 const LOCAL: &str = "LOCAL_CS ENGCRS ENGINEERINGCRS";
 const VERTICAL: &str = "VERT_CS VERTCS VERTCRS VERTICALCRS";
 /// Words in the names of methods that the library lacks, and that are used only where they are true to scale.
-const REGIONAL: &str = "urban krovak laborde zealand local orientated";
+const REGIONAL: &str = "urban igac krovak laborde zealand local orientated";
 /// The parser recurses. The longest real systems have about 100 nodes.
 const NODES_MAX: usize = 400;
 
