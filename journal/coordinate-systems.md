@@ -29,9 +29,9 @@ No Rust library was found for GeoTIFF's projection keys or ArcInfo's keywords, s
 which also gives the maps their system.
 
 The whole reader was then run on every system as a code, as spelled-out keys, as Esri's WKT and as WKT 2: 21,062 terrains,
-each with a second raster named by code. Apart from the grads, it refused 116 that it should have read. 100 were regional methods
-that the library lacks, which are now trusted by name. The other 16 remain: four forms of one system that is refused as
-distorted, and twelve cases in which two spellings of a system are taken for different ones.
+each with a second raster named by code. Apart from the grads, it refused 117 that it should have read. 102 were regional methods
+that the library lacks, which are now trusted by name. The other 15 remain: four forms of one system that is refused as
+distorted, and eleven cases in which two spellings of a system are taken for different ones.
 
 ## The limit of 2%
 
