@@ -34,6 +34,9 @@ pub struct Options {
     /// What to do when a node is lost
     #[arg(long, value_enum, default_value_t = Recovery::Replay)]
     pub recovery: Recovery,
+    /// Whether a machine that is slow, or whose link loses packets, gets less of the work
+    #[arg(long, value_enum, default_value_t = Balance::Auto)]
+    pub balance: Balance,
     /// Each node's bound on old versions kept for replay [default: 1/4 of --memory]
     #[arg(long, value_name = "BYTES", value_parser = bytes)]
     pub replay_budget: Option<u64>,
@@ -60,6 +63,15 @@ pub enum Recovery {
     RollBack,
 }
 
+/// Whether the machines' shares follow their speeds.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Balance {
+    /// Change the shares when the run would gain by it
+    Auto,
+    /// Keep each machine's share, however slow it is
+    Never,
+}
+
 impl Options {
     /// The plan that these options describe.
     pub fn plan(&self) -> Plan {
@@ -71,6 +83,7 @@ impl Options {
             receive_buffer: self.receive_buffer,
             replay_budget: self.replay_budget,
             roll_back: self.recovery == Recovery::RollBack,
+            fixed_shares: self.balance == Balance::Never,
             copies: self.copies,
             save_every: self.save_every,
             stall_timeout: self.stall_timeout,

@@ -150,7 +150,7 @@ fn no_node_outlives_a_killed_launcher_and_the_same_command_resumes() {
 }
 
 #[test]
-fn a_state_folder_is_refused_to_another_program_input_or_node_count() {
+fn a_state_folder_is_refused_to_another_program_or_input() {
     let scene = Scene::new();
     let (list, what, free) = braked_ring(&scene, 3);
     let mut run = scene.start(&format!("--nodes 3 {SAVING}"), &what);
@@ -159,7 +159,6 @@ fn a_state_folder_is_refused_to_another_program_input_or_node_count() {
     drop(run);
     scene.release();
 
-    scene.start("--nodes 4", &what).wait().refused(&["state", "nodes"]);
     scene.start("--nodes 3", "tasks list.jsonl").wait().refused(&["state"]);
     scene.braked(&List::ring(3, 4096, 1999), free);
     scene.start("--nodes 3", &what).wait().refused(&["state"]);

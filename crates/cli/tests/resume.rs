@@ -55,7 +55,6 @@ fn saves_outlast_refused_and_failed_commands() {
     interrupt(&scene, run_command(&scene, &what), libc::SIGKILL);
     scene.release();
     scene.run("", "flood absent.toml").says(2, &[]);
-    scene.run("--nodes 4", &what).says(2, &["--nodes 3"]);
     for what in ["./program bad-task error", "./program bad-input", "--sequential ./program noisy"] {
         assert!(scene.run("", what).tiles.is_none());
     }

@@ -12,10 +12,20 @@ use tokio::time::{Instant, sleep};
 
 /// Begins every file of [`store`], and names its format.
 const HEADER: &[u8] = b"ledgerline state 1\n";
+/// The same for [`store_by_name`].
+const NAMED_HEADER: &[u8] = b"ledgerline state 2\n";
 
 /// Replaces the file at `path` with `value`, atomically and durably.
 pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let mut bytes = postcard::to_extend(value, HEADER.to_vec()).map_err(io::Error::other)?;
+    replace(path, postcard::to_extend(value, HEADER.to_vec()).map_err(io::Error::other)?)
+}
+
+/// Like [`store`], for a value whose type may gain fields.
+pub fn store_by_name(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    replace(path, [NAMED_HEADER, &serde_json::to_vec(value)?].concat())
+}
+
+fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
     bytes.extend(*blake3::hash(&bytes).as_bytes());
     let draft = path.with_extension("new");
     let write = || {
@@ -30,9 +40,21 @@ pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// Reads a file of [`store`], if there is one.
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    read(path, |body| postcard::from_bytes(body.strip_prefix(HEADER)?).ok())
+}
+
+/// Reads a file of [`store_by_name`], or one in which [`store`] put an `Old`, whose fields `T` still has.
+pub fn load_by_name<T: DeserializeOwned, Old: DeserializeOwned + Serialize>(path: &Path) -> io::Result<Option<T>> {
+    read(path, |body| match body.strip_prefix(HEADER) {
+        Some(old) => serde_json::from_value(serde_json::to_value(postcard::from_bytes::<Old>(old).ok()?).ok()?).ok(),
+        None => serde_json::from_slice(body.strip_prefix(NAMED_HEADER)?).ok(),
+    })
+}
+
+fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
     let Some(bytes) = if_present(fs::read(path)).map_err(about(path))? else { return Ok(None) };
     let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
-    let value = whole.and_then(|(body, _)| postcard::from_bytes(body.strip_prefix(HEADER)?).ok());
+    let value = whole.and_then(|(body, _)| decode(body));
     let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another release of Ledgerline");
     value.map(Some).ok_or_else(damaged).map_err(about(path))
 }

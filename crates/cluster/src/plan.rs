@@ -33,6 +33,9 @@ pub struct Plan {
     pub replay_budget: Option<u64>,
     /// Whether every loss restarts all nodes.
     pub roll_back: bool,
+    /// Whether each machine keeps its share of the tiles, however slow it is.
+    #[serde(default)]
+    pub fixed_shares: bool,
     /// See [`Config::copies`].
     pub copies: u8,
     /// See [`Config::save_every`].
@@ -109,6 +112,8 @@ impl Plan {
     /// How to coordinate nodes that have these settings.
     pub(crate) fn config(&self, settings: &Settings) -> Config {
         Config {
+            workers: settings.workers,
+            balance: !self.fixed_shares,
             copies: self.copies,
             save_every: self.save_every,
             force_roll_back: self.roll_back,

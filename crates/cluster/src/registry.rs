@@ -2,7 +2,7 @@
 //!
 //! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and nothing more.
 
-mod format_2;
+pub(crate) mod format_2;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;

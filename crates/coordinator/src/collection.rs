@@ -47,16 +47,16 @@ impl Collection {
     }
 
     pub fn poll(&mut self, run: &mut Run) {
-        if self.collecting || !run.nodes.all_computed() {
+        if self.collecting || !run.all_computed() {
             return;
         }
         // A node goes on sending after its own last task, so its counters are final only once all have finished.
         if !std::mem::replace(&mut self.counting, true) {
             run.probe();
         }
-        if run.is_probed() && run.nodes.tally.delivered == run.nodes.count() {
+        if run.is_probed() && run.is_all(run.nodes.tally.delivered) {
             self.collecting = true;
-            let parts = run.nodes.ids().filter_map(|node| Some((run.machine_of(node)?, run.instance(node))));
+            let parts = (0..run.layout().nodes()).filter_map(|node| Some((run.machine_of(node)?, run.instance(node))));
             run.outbox.push(Action::Collect(parts.collect()));
         }
     }

@@ -20,8 +20,12 @@ pub enum SaveEvery {
 /// How a run is coordinated.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// How many nodes the run has.
+    /// How many nodes the run has. A save that was made with another number is resharded first.
     pub nodes: NodeId,
+    /// How many workers each node has.
+    pub workers: u32,
+    /// Whether slow machines get less work, and those with lossy links none.
+    pub balance: bool,
     /// How many disks hold each save: 2, or 3 for a third copy.
     pub copies: u8,
     /// When to save.
@@ -32,8 +36,8 @@ pub struct Config {
     pub force_roll_back: bool,
     /// How long to wait for missing tiles, or for a disk that takes no saves, before the run fails.
     pub stall_timeout: Duration,
-    /// How long nodes may be unable to reach each other, or to save, before one is moved. A resumed coordinator
-    /// waits twice this long for a machine that it has not heard of.
+    /// How long nodes may be unable to reach each other, or to save, before one is moved, and how long a machine
+    /// may be slow before its share changes. A resumed coordinator waits twice this long for a machine that it has not heard of.
     pub patience: Duration,
     /// How many times one node may fail, while no task gets further, before the run fails.
     pub restart_limit: u32,
@@ -48,6 +52,8 @@ impl Config {
     pub fn new(nodes: NodeId, replay_budget: u64, seed: u64) -> Self {
         Self {
             nodes,
+            workers: 1,
+            balance: true,
             copies: 2,
             save_every: SaveEvery::Auto,
             replay_budget,

@@ -2,13 +2,17 @@
 
 use std::cmp::Ordering;
 
+use ledgerline_core::control::Layout;
 use ledgerline_core::control::{Report, Status};
+use ledgerline_core::names::MAX_NODES;
 use ledgerline_core::{NodeId, Rule, TileId};
 
+use crate::balance::Balance;
 use crate::collection::Collection;
 use crate::deadlock::Deadlock;
 use crate::disk_search::DiskSearch;
 use crate::failures::Failures;
+use crate::lossy::LossyLinks;
 use crate::names::Names;
 use crate::nodes::Phase;
 use crate::outbox::Outbox;
@@ -36,6 +40,8 @@ pub struct Coordinator {
     saves: Saves,
     stall: Stall,
     partition: Partition,
+    balance: Balance,
+    lossy: LossyLinks,
     deadlock: Deadlock,
     walks: Walks,
     names: Names,
@@ -47,14 +53,13 @@ impl Coordinator {
     ///
     /// Send [`Event::MachineUp`] for the machines at hand before the first [`poll`](Self::poll), which places the nodes.
     pub fn new(config: Config, record: Option<Record>, now: Time) -> Self {
-        let record = record.filter(|record| record.nodes.len() == usize::from(config.nodes));
+        let record = record.map(Record::with_layouts);
         let inherited = record.is_some();
-        let blank = || Record { nodes: vec![Assignment::default(); config.nodes.into()], ..Record::default() };
-        let record = record.unwrap_or_else(blank);
+        let record = record.unwrap_or_else(|| Record::new(config.nodes));
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
         collection.start_timing(now);
-        Self {
+        let mut this = Self {
             patient_until: now + run.config.patience * 2,
             recovery: Recovery::new(&run),
             startup: Startup::default(),
@@ -64,12 +69,23 @@ impl Coordinator {
             saves: Saves::new(&mut run, inherited),
             stall: Stall::default(),
             partition: Partition::default(),
+            balance: Balance::default(),
+            lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
             walks: Walks::default(),
             names: Names::default(),
             collection,
             run,
+        };
+        let (before, nodes) = (this.run.layout().nodes(), this.run.config.nodes);
+        if before != nodes {
+            this.run.log(format!("going on with {nodes} nodes in place of {before}"));
+            // A reshard that has not committed is simply given up, if the save has the count that is wanted.
+            let saved = Some(this.run.record.saved_layout.clone()).filter(|saved| saved.nodes() == nodes);
+            this.search.change_layout(&mut this.run, saved.unwrap_or(Layout::equal(nodes)));
+            this.pass_on_changes();
         }
+        this
     }
 
     /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come.
@@ -124,12 +140,18 @@ impl Coordinator {
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
+            Self::rebalance,
             |this| this.relocation.poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
             |this| startup::go(&mut this.run),
-            |this| this.saves.poll(&mut this.run),
+            |this| this.saves.confirm(&mut this.run),
+            |this| {
+                if this.relocation.prepare_reshard(&mut this.run) {
+                    this.saves.announce_if_due(&mut this.run);
+                }
+            },
             |this| this.collection.poll(&mut this.run),
         ];
         for step in steps {
@@ -169,6 +191,14 @@ impl Coordinator {
         self.names.look_up(&mut self.run, tiles, !self.partition.is_stalled())
     }
 
+    /// Changes the shares as if it had measured the machines, for the simulator, whose runs are too short for that.
+    #[doc(hidden)]
+    pub fn rebalance_to(&mut self, layout: Layout) {
+        if layout.nodes() == self.run.config.nodes && !self.run.is_resharding() {
+            self.balance.change_to(layout, &mut self.saves);
+        }
+    }
+
     /// Tells each policy what the others have done that concerns it.
     fn pass_on_changes(&mut self) {
         loop {
@@ -194,6 +224,8 @@ impl Coordinator {
                 self.collection.node_restarted();
                 self.saves.interrupt();
                 self.partition.forget(node);
+                self.balance.node_restarted(node);
+                self.lossy.note(node, false);
                 self.deadlock.disturb();
             }
             Change::Moved => self.relocation.look_again(),
@@ -211,8 +243,34 @@ impl Coordinator {
             Change::SaveCommitted => {
                 self.search.save_committed();
                 self.partition.save_committed();
+                if let Some(layout) = self.balance.save_committed().filter(|_| self.run.nodes.tally.computed == 0) {
+                    self.search.change_layout(&mut self.run, layout);
+                }
+            }
+            Change::Resized => {
+                self.recovery.reshaped();
+                self.stall.forget_nodes_beyond(&self.run);
+                self.run.clock.wake_at(now);
+            }
+            Change::NewLayout => {
+                self.recovery.reshaped();
+                // The walk's hash covers the placement.
+                self.walks = Walks::default();
+            }
+            Change::ReshardFailed => {
+                let saved = self.run.record.saved_layout.clone();
+                self.search.change_layout(&mut self.run, saved);
             }
             Change::RecordIsStale => self.search.record_is_stale(&mut self.run),
+        }
+    }
+
+    fn rebalance(&mut self) {
+        let (run, walk) = (&mut self.run, self.walks.end());
+        self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk));
+        if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
+            run.hosts.evacuate(machine, run.now());
+            self.relocation.look_again();
         }
     }
 
@@ -240,7 +298,7 @@ impl Coordinator {
         self.saves.interrupt();
         self.deadlock.disturb();
         self.collection.count_again();
-        for node in machine.folders.into_iter().filter(|&node| node < self.run.config.nodes) {
+        for node in machine.folders.into_iter().filter(|&node| usize::from(node) < MAX_NODES) {
             self.run.hosts.add_folder(node, machine.id);
             self.search.folder_seen(node, machine.id);
         }
@@ -318,9 +376,11 @@ impl Coordinator {
         match report {
             Report::Up(acks) => self.search.node_up(run, node, acks),
             Report::Restored => {
+                let computes = run.is_in_layout(node);
                 // An earlier leader may have started it without the wait, and then it never says that it is ready.
-                run.nodes
-                    .edit(node, |state| (state.phase, state.ready) = (Phase::Running, state.ready || state.inherited));
+                run.nodes.edit(node, |state| {
+                    (state.phase, state.ready) = (Phase::Running, state.ready || state.inherited && computes)
+                });
                 self.search.folder_in_use(run, node);
                 self.startup.needs_backups(node);
                 self.stall.found(node);
@@ -350,7 +410,7 @@ impl Coordinator {
             }
             Report::Computed => {
                 run.nodes.edit(node, |state| state.computed = true);
-                if run.nodes.all_computed() {
+                if run.all_computed() {
                     self.collection.all_computed(run.now());
                 }
             }
@@ -376,12 +436,16 @@ impl Coordinator {
             return;
         }
         status.unreachable.retain(|&other| run.has_node(other));
+        status.lossy.retain(|&other| run.has_node(other));
+        status.idle &= run.is_in_layout(node);
         status.waits_for.retain(|&(owner, _)| run.has_node(owner));
         // A node counts its restored tasks only as its walk passes them.
         status.counters.tasks_done = status.counters.tasks_done.max(run.assignment(node).tasks);
         self.deadlock.compare(&run.nodes[node].status, &status);
         self.failures.progress(node, status.counters.tasks_done);
         self.partition.note(node, !status.unreachable.is_empty(), run.now());
+        self.lossy.note(node, !status.lossy.is_empty());
+        self.balance.note(node, &status, run.now());
         self.saves.advanced(node, status.prefix);
         run.set_status(node, status);
     }

@@ -38,8 +38,8 @@ impl Deadlock {
 
     pub fn poll(&mut self, run: &mut Run) {
         let tally = run.nodes.tally;
-        let quiet = run.nodes.all_running() && tally.idle == run.nodes.count() && tally.in_flight == 0;
-        if !quiet || run.nodes.all_computed() || !run.has_begun() {
+        let quiet = run.nodes.all_running() && run.is_all(tally.idle) && tally.in_flight == 0;
+        if !quiet || run.all_computed() || !run.has_begun() || run.is_resharding() {
             return self.disturb();
         }
         let (next, probes) = *self.watch.get_or_insert((run.now() + QUIET_FOR, 0));
@@ -55,7 +55,7 @@ impl Deadlock {
     }
 
     fn deadlocked(&mut self, run: &mut Run, tasks_done: u64) {
-        let waiting = run.nodes.ids().filter(|&node| !run.nodes[node].computed).map(|node| {
+        let waiting = (0..run.layout().nodes()).filter(|&node| !run.nodes[node].computed).map(|node| {
             let status = &run.nodes[node].status;
             let wait = status.waits_for.first().map(|(owner, tile)| format!(" for tile {tile} of node {owner}"));
             format!("node {node} waits at position {}{}", status.prefix + 1, wait.unwrap_or_default())

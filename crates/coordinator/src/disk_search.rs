@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
+use ledgerline_core::control::Layout;
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
 
@@ -63,6 +64,13 @@ impl DiskSearch {
         self.draw_epoch(run);
     }
 
+    /// Restarts all nodes from the save, under a new epoch with another layout.
+    pub fn change_layout(&mut self, run: &mut Run, layout: Layout) {
+        run.restart_all();
+        self.draw_epoch(run);
+        run.set_layout(layout);
+    }
+
     pub fn epoch_used(&mut self) {
         self.epoch_unused = false;
     }
@@ -111,10 +119,10 @@ impl DiskSearch {
     }
 
     /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
-    fn whole_saves(&self, nodes: NodeId) -> Vec<Vec<Ack>> {
+    fn whole_saves(&self) -> Vec<Vec<Ack>> {
         let mut saves: BTreeMap<(u64, u64), BTreeMap<NodeId, &Ack>> = BTreeMap::new();
         let mut ambiguous = BTreeSet::new();
-        for ack in self.manifests.values().flatten().filter(|ack| ack.node < nodes) {
+        for ack in self.manifests.values().flatten() {
             let key = (ack.save.number, ack.save.epoch);
             // An old record can give a number out twice, and a node might restore the manifest that wasn't tested.
             if saves.entry(key).or_default().insert(ack.node, ack).is_some_and(|other| other != ack) {
@@ -122,13 +130,16 @@ impl DiskSearch {
             }
         }
         saves.retain(|key, _| !ambiguous.contains(key));
-        let whole = saves.into_values().filter(|owners| owners.len() == usize::from(nodes));
-        let whole = whole.map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
+        let saves = saves.into_values().map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
+        let whole = saves.filter(|acks| {
+            let has_one_layout = acks.iter().all(|ack| ack.layout == acks[0].layout);
+            has_one_layout && acks.iter().map(|ack| ack.node).eq(0..layout_of(acks).nodes())
+        });
         whole.filter(|acks| readers_behind(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
     }
 
     pub fn node_up(&mut self, run: &mut Run, node: NodeId, acks: Vec<Ack>) {
-        if acks.iter().any(|ack| self.is_unheard_of(run, ack)) {
+        if acks.iter().any(|ack| self.is_unheard_of(run, node, ack)) {
             return self.record_is_stale(run);
         }
         if let (Phase::Launching, Some(machine)) = (run.nodes[node].phase, run.machine_of(node)) {
@@ -142,9 +153,14 @@ impl DiskSearch {
     }
 
     /// Whether a manifest may be of a later save than the record knows of. Epochs have no order, but tasks do.
-    fn is_unheard_of(&self, run: &Run, ack: &Ack) -> bool {
+    fn is_unheard_of(&self, run: &Run, node: NodeId, ack: &Ack) -> bool {
         if ack.save.epoch == run.record.epoch {
             return ack.save.number > run.record.announced;
+        }
+        // Under another layout not even tasks compare. But a node that was there before this leader listed its folder
+        // before any later epoch could begin, and before it could delete the save that was resharded.
+        if ack.layout.as_ref().is_some_and(|layout| *layout != run.record.saved_layout) {
+            return self.unchecked && !run.nodes[node].inherited;
         }
         self.unchecked
             && run.record.nodes.get(usize::from(ack.node)).is_some_and(|assignment| ack.tasks > assignment.tasks)
@@ -183,23 +199,33 @@ impl DiskSearch {
         if self.sure || !run.config.rules.on(Rule::DisksAreTheTruth) {
             return true;
         }
-        if self.visit_other_folders(run) {
+        // A save of a larger layout may be among them, so each folder gets a process to list it.
+        let within_reach = self.unvisited.iter().filter(|&&(_, machine)| run.hosts.is_connected(machine));
+        if run.grow_to(within_reach.map(|&(node, _)| node + 1).max().unwrap_or(0)) || self.visit_other_folders(run) {
             return false;
         }
         let saves = self.candidates(run);
         let tasks_safe = self.tasks_safe(&saves);
         let is_on_record = |acks: &[Ack]| Some(acks[0].save) == run.record.save;
         // The newest may lack a copy. If it can't be restored, the older ones are still there.
-        let best = saves.into_iter().max_by_key(|acks| (tasks(acks), is_on_record(acks)));
+        let best = saves
+            .into_iter()
+            .max_by_key(|acks| (tasks(acks), is_on_record(acks), acks.len() == run.config.nodes.into()));
         match best {
             Some(acks) if is_on_record(&acks) => {}
             Some(_) if !self.epoch_unused => {
                 self.renew_epoch(run);
                 return false;
             }
+            Some(acks) if run.grow_to(acks.len() as NodeId) => return false,
             Some(acks) => {
+                let keeps_layout = run.config.rules.on(Rule::SavesKeepTheirLayout) || !run.is_all(acks.len() as u64);
+                let layout = if keeps_layout { layout_of(&acks) } else { run.layout().clone() };
+                if layout.nodes() == run.config.nodes && layout != *run.layout() {
+                    run.set_layout(layout.clone());
+                }
                 run.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
-                run.use_save(acks[0].save, &acks.iter().collect::<Vec<_>>());
+                run.use_save(acks[0].save, layout, &acks.iter().collect::<Vec<_>>());
                 run.record.tasks_committed = run.record.floor().max(tasks_safe);
                 self.relocated = true;
             }
@@ -219,7 +245,7 @@ impl DiskSearch {
         let is_abandoned = |save: SaveId| {
             save.epoch == run.record.epoch && save.number > self.inherited && Some(save) != run.record.save
         };
-        let mut saves = self.whole_saves(run.config.nodes);
+        let mut saves = self.whole_saves();
         saves.retain(|acks| {
             let save = acks[0].save;
             tasks(acks) >= run.record.floor() && !is_abandoned(save) && !self.unusable.contains(&save)
@@ -270,12 +296,20 @@ impl DiskSearch {
 
     /// Part of a save is here, and some nodes' folders are not. Starting from zero could throw saved work away.
     fn wait_for_folders(&mut self, run: &mut Run) -> bool {
-        if self.had_folder.len() == usize::from(run.config.nodes) || self.manifests.values().all(Vec::is_empty) {
+        let nodes = self.manifests.values().flatten().map(|ack| layout_of(std::slice::from_ref(ack)).nodes()).max();
+        if nodes.is_none_or(|nodes| (0..nodes).all(|node| self.had_folder.contains(&node))) {
             return false;
         }
         let since = *self.waiting_since.get_or_insert(run.now());
         !run.clock.due(since + run.config.stall_timeout)
     }
+}
+
+/// The layout of a save. Version 1 names none: its shares are equal, and its parts name each other as backups.
+fn layout_of(acks: &[Ack]) -> Layout {
+    let named =
+        acks.iter().flat_map(|ack| ack.disks.iter().copied().chain(ack.heard.iter().map(|&(reader, _)| reader)));
+    acks[0].layout.clone().unwrap_or_else(|| Layout::equal(named.max().map_or(1, |last| last + 1)))
 }
 
 fn tasks(acks: &[Ack]) -> u64 {

@@ -21,6 +21,8 @@ pub(crate) struct Host {
     /// Whether it has ever connected to this leader.
     met: bool,
     pub draining: bool,
+    /// Whether the coordinator itself is emptying it. Unlike draining, this outlasts a reconnection.
+    pub evacuating: bool,
     pub avoided_until: Time,
     /// The nodes that are assigned to it.
     pub nodes: BTreeSet<NodeId>,
@@ -94,6 +96,11 @@ impl Hosts {
         self.entry(machine).avoided_until = now + AVOIDED_FOR;
     }
 
+    pub fn evacuate(&mut self, machine: MachineId, now: Time) {
+        self.avoid(machine, now);
+        self.entry(machine).evacuating = true;
+    }
+
     pub fn connect(&mut self, machine: &Machine) -> Arrival {
         self.unheard.remove(&machine.id);
         let host = self.entry(machine.id);
@@ -122,11 +129,25 @@ impl Hosts {
     }
 
     pub fn assign(&mut self, node: NodeId, from: Option<MachineId>, to: MachineId) {
-        if let Some(from) = from {
-            self.entry(from).nodes.remove(&node);
-        }
+        self.unassign(node, from);
         self.entry(to).nodes.insert(node);
         self.add_folder(node, to);
+    }
+
+    pub fn unassign(&mut self, node: NodeId, from: Option<MachineId>) {
+        if let Some(host) = from.map(|from| self.entry(from)) {
+            host.nodes.remove(&node);
+            host.evacuating &= !host.nodes.is_empty();
+        }
+    }
+
+    /// The machines to place nodes on, with their shares. Those that are avoided count only if there are no others.
+    pub fn shares(&self, now: Time) -> Option<Vec<(MachineId, u32)>> {
+        let shares = |accepting: bool| -> Vec<(MachineId, u32)> {
+            let usable = self.connected().filter(|(_, host)| host.accepts_nodes(now) == accepting);
+            usable.map(|(id, host)| (id, host.share)).collect()
+        };
+        [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty())
     }
 
     pub fn add_folder(&mut self, node: NodeId, machine: MachineId) {

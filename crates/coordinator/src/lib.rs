@@ -20,6 +20,7 @@
 //! Inside, `run::Run` holds what every decision looks at: the machines, the nodes and the durable record. Each other
 //! module is one policy, which owns its state and acts on the `Run`. `coordinator.rs` routes events to them.
 
+mod balance;
 mod clock;
 mod collection;
 mod config;
@@ -29,6 +30,7 @@ mod disk_search;
 mod failures;
 mod hosts;
 mod interface;
+mod lossy;
 mod names;
 mod nodes;
 mod outbox;

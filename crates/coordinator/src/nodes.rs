@@ -113,10 +113,16 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(count: NodeId, replay_budget: u64) -> Self {
-        let mut tally = Tally::default();
-        tally.phases[Phase::Unplaced as usize] = count.into();
-        Self { nodes: (0..count).map(|_| Node::default()).collect(), replay_budget, tally }
+    pub fn new(count: usize, replay_budget: u64) -> Self {
+        let mut nodes = Self { nodes: Vec::new(), replay_budget, tally: Tally::default() };
+        nodes.resize(count);
+        nodes
+    }
+
+    pub fn resize(&mut self, count: usize) {
+        self.nodes.resize_with(count, Node::default);
+        self.tally = Tally::default();
+        self.nodes.iter().for_each(|state| self.tally.count(state, self.replay_budget, u64::wrapping_add));
     }
 
     pub fn count(&self) -> u64 {
@@ -129,10 +135,6 @@ impl Nodes {
 
     pub fn all_running(&self) -> bool {
         self.tally.of(Phase::Running) == self.count()
-    }
-
-    pub fn all_computed(&self) -> bool {
-        self.tally.computed == self.count()
     }
 
     /// Whether every node has a process that has reported.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_core::control::Counters;
+use ledgerline_core::control::Layout;
 use ledgerline_core::{Incarnation, NodeId, Position, SaveId};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,16 @@ pub struct Record {
     pub(crate) retired: Counters,
     /// The tasks whose kernels have failed once.
     pub(crate) suspect_tasks: Vec<u64>,
+    /// One for each process. Those beyond the layout's nodes only serve the folders of an earlier layout.
     pub(crate) nodes: Vec<Assignment>,
+    /// The layout of this epoch, and that of the save. While they differ, the run reshards.
+    #[serde(default)]
+    pub(crate) layout: Layout,
+    #[serde(default)]
+    pub(crate) saved_layout: Layout,
+    /// How many reshards have committed.
+    #[serde(default)]
+    pub(crate) reshards: u64,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -51,6 +61,19 @@ pub(crate) struct Assignment {
 }
 
 impl Record {
+    /// The record of a run that has yet to start.
+    pub(crate) fn new(nodes: NodeId) -> Self {
+        Self { nodes: vec![Assignment::default(); nodes.into()], ..Self::default() }.with_layouts()
+    }
+
+    /// Release 0.1 stored no layouts, and knew only equal shares.
+    pub(crate) fn with_layouts(mut self) -> Self {
+        for layout in [&mut self.layout, &mut self.saved_layout].into_iter().filter(|layout| layout.nodes() == 0) {
+            *layout = Layout::equal(self.nodes.len() as NodeId);
+        }
+        self
+    }
+
     /// The record for a new command that resumes the run: its counters and its clock start from zero.
     #[must_use]
     pub fn resumed(mut self) -> Self {
@@ -60,6 +83,7 @@ impl Record {
             saves: 0,
             recoveries: 0,
             roll_backs: 0,
+            reshards: 0,
             ran_for,
             retired: Counters::default(),
             suspect_tasks: Vec::new(),
@@ -70,6 +94,16 @@ impl Record {
     /// The save that lost nodes restart from.
     pub fn save(&self) -> Option<SaveId> {
         self.save
+    }
+
+    /// The layout of that save.
+    pub fn saved_layout(&self) -> &Layout {
+        &self.saved_layout
+    }
+
+    /// How many processes the run has. While it reshards to fewer nodes, that is still the old count.
+    pub fn processes(&self) -> NodeId {
+        self.nodes.len() as NodeId
     }
 
     /// How many saves have committed.

@@ -14,7 +14,7 @@ use crate::{Action, MachineId, placement};
 type Batch = BTreeMap<MachineId, Vec<NodeId>>;
 
 pub(crate) struct Recovery {
-    /// Whether the nodes have been given their first machines.
+    /// Whether every node has been given a first machine.
     placed: bool,
     /// Whether a node that had run has been lost since the last poll.
     work_lost: bool,
@@ -26,8 +26,13 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub fn new(run: &Run) -> Self {
-        let placed = run.nodes.ids().any(|node| run.machine_of(node).is_some());
+        let placed = run.nodes.ids().all(|node| run.machine_of(node).is_some());
         Self { placed, work_lost: false, must_roll_back: false, moved: false }
+    }
+
+    /// There may be new nodes to place, and backups to choose among other nodes than before.
+    pub fn reshaped(&mut self) {
+        (self.placed, self.moved) = (false, true);
     }
 
     pub fn work_lost(&mut self) {
@@ -71,7 +76,7 @@ impl Recovery {
     /// Spawns the nodes that wait.
     pub fn spawn(&mut self, run: &mut Run) {
         if !self.placed {
-            self.placed = place_all(run);
+            self.placed = place_new_nodes(run);
         }
         if run.to_spawn.is_empty() {
             return;
@@ -119,35 +124,25 @@ impl Recovery {
         self.moved |= in_any_case;
         let homes: Option<Vec<MachineId>> = run.nodes.ids().map(|node| run.machine_of(node)).collect();
         let Some(homes) = homes.filter(|_| take(&mut self.moved)) else { return };
-        resize_backups(run, &homes);
-        let backups: Vec<&[NodeId]> = run.record.nodes.iter().map(|assignment| &assignment.backups[..]).collect();
-        for (node, backups) in placement::repair(&homes, &backups) {
-            run.assignment_mut(node).backups = backups;
-            run.note(Change::NeedsBackups(node));
+        // The layout's nodes back each other up, so that the other processes can end at the next commit.
+        let in_layout = run.layout().nodes();
+        choose_backups(run, &homes[..in_layout.into()], 0);
+        if run.has_node(in_layout) {
+            choose_backups(run, &homes, in_layout);
         }
     }
 }
 
-/// Gives every node its first machine and backups. Says whether there was a machine.
-fn place_all(run: &mut Run) -> bool {
-    let shares = |accepting: bool| -> Vec<(MachineId, u32)> {
-        let usable = run.hosts.connected().filter(|(_, host)| host.accepts_nodes(run.now()) == accepting);
-        usable.map(|(id, host)| (id, host.share)).collect()
-    };
-    let Some(shares) = [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty()) else {
-        return false;
-    };
-    let mut homes = placement::blocks(run.config.nodes, &shares);
-    for (node, home) in (0..).zip(&mut homes) {
-        let mut folders = run.hosts.folders_of(node);
-        if !folders.clone().any(|machine| machine == *home) {
-            *home = folders.find(|&machine| run.hosts.is_connected(machine)).unwrap_or(*home);
-        }
-    }
-    let backups = placement::first_backups(&homes, run.config.copies.max(2).into());
-    for ((node, home), backups) in run.nodes.ids().zip(homes).zip(backups) {
-        run.assignment_mut(node).backups = backups;
-        run.to_spawn.insert(node, (Destination::At(home), run.now()));
+/// Gives a machine to every node that has had none. Says whether there was a machine.
+fn place_new_nodes(run: &mut Run) -> bool {
+    let Some(shares) = run.hosts.shares(run.now()) else { return false };
+    let homes = placement::blocks(run.layout().nodes(), &shares);
+    let (count, new) = (homes.len(), run.nodes.ids().filter(|&node| run.machine_of(node).is_none()));
+    for node in new.collect::<Vec<_>>() {
+        let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
+        let has_folder_at_home = folders.clone().any(|machine| machine == home);
+        let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
+        run.to_spawn.insert(node, (Destination::At(folder.unwrap_or(home)), run.now()));
     }
     true
 }
@@ -183,17 +178,26 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     best.map(|(id, _)| id)
 }
 
-/// A run may be resumed with another number of copies than its record has.
-fn resize_backups(run: &mut Run, homes: &[MachineId]) {
-    let copies = run.machines_needed();
-    if run.record.nodes.iter().all(|assignment| assignment.backups.len() + 1 == copies) {
-        return;
+/// Gives the nodes from `first` on the right number of backups, among the nodes that have `homes`, and on as many
+/// machines as there are. It keeps those that still serve.
+fn choose_backups(run: &mut Run, homes: &[MachineId], first: NodeId) {
+    let copies = usize::from(run.config.copies.max(2)).min(homes.len());
+    let mut all: Vec<Vec<NodeId>> = run.record.nodes[..homes.len()].iter().map(|it| it.backups.clone()).collect();
+    all.iter_mut().for_each(|backups| backups.retain(|&backup| usize::from(backup) < homes.len()));
+    if all.iter().any(|backups| backups.len() + 1 != copies) {
+        for (backups, fresh) in all.iter_mut().zip(placement::first_backups(homes, copies)) {
+            let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
+            backups.extend(others);
+            backups.truncate(copies - 1);
+        }
     }
-    for (node, fresh) in run.nodes.ids().zip(placement::first_backups(homes, copies)) {
-        let backups = &mut run.assignment_mut(node).backups;
-        let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
-        backups.extend(others);
-        backups.truncate(copies - 1);
-        run.note(Change::NeedsBackups(node));
+    for (node, backups) in placement::repair(homes, &all.iter().map(Vec::as_slice).collect::<Vec<_>>()) {
+        all[usize::from(node)] = backups;
+    }
+    for (node, backups) in (0..).zip(all).skip(first.into()) {
+        if run.assignment(node).backups != backups {
+            run.assignment_mut(node).backups = backups;
+            run.note(Change::NeedsBackups(node));
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! Moving live nodes to other machines: off one that drains, or to spread a run that spans too few.
+//! Moving live nodes to other machines: off one that is being emptied, to spread a run that spans too few, or to
+//! their places under another node count.
 
 use std::collections::BTreeSet;
 
@@ -6,11 +7,15 @@ use ledgerline_core::NodeId;
 
 use crate::hosts::Host;
 use crate::run::{Destination, Run};
+use crate::{Time, placement};
 
 #[derive(Default)]
 pub(crate) struct Relocation {
     /// Whether machines or assignments have changed since the last look.
     changed: bool,
+    /// The nodes that have been sent to their places under a new node count, and when the last ones were.
+    sent: BTreeSet<NodeId>,
+    sent_at: Option<Time>,
 }
 
 impl Relocation {
@@ -18,15 +23,39 @@ impl Relocation {
         self.changed = true;
     }
 
+    /// Before a reshard to another node count, spreads the new layout's nodes over the machines as a new run's would
+    /// be, so that its save has its copies on different machines. Says whether the reshard may go ahead.
+    pub fn prepare_reshard(&mut self, run: &mut Run) -> bool {
+        if !run.is_resharding() || run.record.saved_layout.nodes() == run.layout().nodes() {
+            (self.sent, self.sent_at) = (BTreeSet::new(), None);
+            return true;
+        }
+        let Some(shares) = run.hosts.shares(run.now()).filter(|_| run.nodes.all_running()) else { return false };
+        let is_due = |&(node, home): &(NodeId, _)| {
+            run.machine_of(node) != Some(home) && !self.sent.contains(&node) && run.has_elsewhere(node)
+        };
+        let moves: Vec<_> = (0..).zip(placement::blocks(run.layout().nodes(), &shares)).filter(is_due).collect();
+        // Copies that can't be made must not hold the run up for ever.
+        let limit = *self.sent_at.get_or_insert(run.now()) + run.config.stall_timeout;
+        if moves.is_empty() || run.clock.due(limit) {
+            return true;
+        }
+        if !run.nodes.ids().any(|node| run.nodes[node].short_of_copies && run.assignment(node).tasks > 0) {
+            self.sent.extend(move_some(run, moves.into_iter().map(|(node, home)| (node, Destination::At(home)))));
+            self.sent_at = Some(run.now());
+        }
+        false
+    }
+
     /// A move takes a disk out of reach for a while, so it waits until every save has all of its copies.
     pub fn poll(&mut self, run: &mut Run) {
-        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 && !run.nodes.all_computed();
+        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 && !run.all_computed();
         if !steady || !std::mem::take(&mut self.changed) {
             return;
         }
         let hosts = || run.hosts.iter().map(|(_, host)| host);
         let in_use: Vec<&Host> = hosts().filter(|host| !host.nodes.is_empty()).collect();
-        let draining = in_use.iter().filter(|host| host.draining);
+        let draining = in_use.iter().filter(|host| host.draining || host.evacuating);
         let mut leaving: Vec<NodeId> = draining.flat_map(|host| &host.nodes).copied().collect();
         if leaving.is_empty() && in_use.len() < run.machines_needed() {
             // A run that began this narrow was given no more. One that a loss has narrowed may take any machine.
@@ -45,8 +74,8 @@ impl Relocation {
     }
 }
 
-/// Makes as many of these moves as it can without taking two copies of one save out of reach.
-pub(crate) fn move_some(run: &mut Run, moves: impl IntoIterator<Item = (NodeId, Destination)>) {
+/// Makes as many of these moves as it can without taking two copies of one save out of reach, and returns those.
+pub(crate) fn move_some(run: &mut Run, moves: impl IntoIterator<Item = (NodeId, Destination)>) -> BTreeSet<NodeId> {
     let (mut moved, mut stay) = (BTreeSet::new(), BTreeSet::new());
     for (node, to) in moves {
         let backups = &run.assignment(node).backups;
@@ -58,6 +87,7 @@ pub(crate) fn move_some(run: &mut Run, moves: impl IntoIterator<Item = (NodeId, 
             run.restart(node, to);
         }
     }
+    moved
 }
 
 pub(crate) fn move_on_request(run: &mut Run, node: NodeId) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_core::control::Layout;
 use ledgerline_core::control::{Counters, Order, Status};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
@@ -39,6 +40,7 @@ pub(crate) enum Change {
     Moved,
     /// Replay can't work, so all nodes must restart.
     MustRollBack,
+    /// All nodes that had run have been restarted.
     RolledBack,
     /// A node has been given its first order under this epoch.
     Started,
@@ -52,6 +54,11 @@ pub(crate) enum Change {
     /// The record names another save to restart from.
     SaveChosen,
     SaveCommitted,
+    /// The run has gained or lost processes.
+    Resized,
+    NewLayout,
+    /// A reshard to new shares keeps failing.
+    ReshardFailed,
     /// A node knows of something that the record doesn't.
     RecordIsStale,
 }
@@ -77,7 +84,7 @@ impl Run {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             hosts: Hosts::default(),
-            nodes: Nodes::new(config.nodes, config.replay_budget),
+            nodes: Nodes::new(record.nodes.len(), config.replay_budget),
             to_spawn: BTreeMap::new(),
             unprobed: 0,
             changes: Vec::new(),
@@ -126,6 +133,71 @@ impl Run {
             self.outbox.record_changed();
             self.note(Change::Began);
         }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.record.layout
+    }
+
+    /// Call it only before any node is started under the epoch.
+    pub fn set_layout(&mut self, layout: Layout) {
+        self.grow_to(layout.nodes());
+        self.record.layout = layout;
+        self.outbox.record_changed();
+        self.note(Change::NewLayout);
+    }
+
+    /// Whether the save must be rewritten in the run's layout before any task can run.
+    pub fn is_resharding(&self) -> bool {
+        self.record.save.is_some() && self.record.saved_layout != self.record.layout
+    }
+
+    /// Whether the node is one of the layout's. Any other only serves its folder.
+    pub fn is_in_layout(&self, node: NodeId) -> bool {
+        node < self.layout().nodes()
+    }
+
+    /// Whether the node has a part in the save.
+    pub fn has_part(&self, node: NodeId) -> bool {
+        self.record.save.is_some() && node < self.record.saved_layout.nodes()
+    }
+
+    /// Whether `count` is all of the layout's nodes.
+    pub fn is_all(&self, count: u64) -> bool {
+        count == self.layout().nodes().into()
+    }
+
+    pub fn all_computed(&self) -> bool {
+        self.is_all(self.nodes.tally.computed)
+    }
+
+    /// Adds processes until there are this many. Says whether it added any.
+    pub fn grow_to(&mut self, count: NodeId) -> bool {
+        let grows = usize::from(count) > self.record.nodes.len();
+        if grows {
+            self.resize(count);
+        }
+        grows
+    }
+
+    /// Ends the processes beyond the layout's nodes.
+    pub fn shrink(&mut self) {
+        let count = self.layout().nodes();
+        for node in count..self.nodes.ids().end {
+            self.restart(node, Destination::Here);
+            self.to_spawn.remove(&node);
+            self.hosts.unassign(node, self.machine_of(node));
+        }
+        if self.has_node(count) {
+            self.resize(count);
+        }
+    }
+
+    fn resize(&mut self, count: NodeId) {
+        self.record.nodes.resize_with(count.into(), Assignment::default);
+        self.nodes.resize(count.into());
+        self.outbox.record_changed();
+        self.note(Change::Resized);
     }
 
     pub fn assignment(&self, node: NodeId) -> &Assignment {
@@ -228,20 +300,30 @@ impl Run {
             self.outbox.push(Action::Kill(machine, self.instance(node)));
         }
         let dir = self.nodes[node].dir.clone();
-        let mut next = Node { dir, short_of_copies: self.record.save.is_some(), ..Node::default() };
+        let mut next = Node { dir, short_of_copies: self.has_part(node), ..Node::default() };
         next.status.counters.tasks_done = self.assignment(node).tasks;
         let old = self.nodes.edit(node, |state| std::mem::replace(state, next));
         add_counters(&mut self.record.retired, &old.status.counters);
         let assignment = self.assignment_mut(node);
         assignment.incarnation += 1;
         assignment.counters = Counters::default();
-        self.note(Change::Restarted { node, had_run: old.may_have_run() });
+        self.note(Change::Restarted {
+            node,
+            had_run: old.may_have_run() && self.is_in_layout(node) && !self.is_resharding(),
+        });
         self.clock.wake_at(now);
     }
 
+    /// Restarts all nodes by choice, which counts as no recovery.
+    pub fn restart_all(&mut self) {
+        self.nodes.ids().for_each(|node| self.restart(node, Destination::Here));
+        self.note(Change::RolledBack);
+    }
+
     /// Makes `save`, with each node's acknowledgement in order, the one to restart from.
-    pub fn use_save(&mut self, save: SaveId, acks: &[&Ack]) {
-        self.record.save = Some(save);
+    pub fn use_save(&mut self, save: SaveId, layout: Layout, acks: &[&Ack]) {
+        self.forget_save();
+        (self.record.save, self.record.saved_layout) = (Some(save), layout);
         // A node that acts on this save then knows a probe number that exposes any record which doesn't name it.
         self.probe();
         self.note(Change::SaveChosen);
@@ -250,6 +332,13 @@ impl Run {
             let assignment = self.assignment_mut(ack.node);
             assignment.holders = ack.disks.iter().copied().filter(is_holder).collect();
             (assignment.walked, assignment.tasks) = (ack.walked, ack.tasks);
+        }
+    }
+
+    pub fn forget_save(&mut self) {
+        self.record.save = None;
+        for assignment in &mut self.record.nodes {
+            (assignment.holders, assignment.walked, assignment.tasks) = (Vec::new(), 0, 0);
         }
     }
 

@@ -10,6 +10,7 @@ use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::doubled;
 use crate::run::{Change, Destination, Run};
+use crate::walks::ADVICE;
 use crate::{Action, SaveEvery, Time};
 
 /// By default, a run shorter than this never saves.
@@ -60,6 +61,8 @@ pub(crate) struct Saves {
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
     behind: BTreeMap<NodeId, Position>,
     overruns: u32,
+    /// Whether the next save is wanted at once.
+    hurried: bool,
     /// How many numbers the next save skips.
     leap: u64,
     trouble: Option<Trouble>,
@@ -92,6 +95,10 @@ impl Saves {
         self.unsettled = true;
     }
 
+    pub fn hurry(&mut self) {
+        self.hurried = true;
+    }
+
     pub fn rolled_back(&mut self) {
         self.behind.clear();
     }
@@ -106,13 +113,8 @@ impl Saves {
         self.round.as_ref().is_some_and(|round| !round.acks.contains_key(&node))
     }
 
-    pub fn poll(&mut self, run: &mut Run) {
-        self.confirm(run);
-        self.announce_if_due(run);
-    }
-
-    fn announce_if_due(&mut self, run: &mut Run) {
-        if !run.nodes.all_running() || run.nodes.all_computed() || !run.has_begun() {
+    pub fn announce_if_due(&mut self, run: &mut Run) {
+        if !run.nodes.all_running() || run.all_computed() || !run.has_begun() {
             return;
         }
         if self.round.is_some() {
@@ -123,7 +125,8 @@ impl Saves {
             self.interrupt();
         }
         let Some(interval) = self.interval(run) else { return };
-        let worthwhile = run.nodes.tally.tasks_done > run.record.floor() && self.behind.is_empty();
+        let worthwhile =
+            (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding()) && self.behind.is_empty();
         if !worthwhile || !run.clock.due(self.not_before.max(self.since + interval)) {
             return;
         }
@@ -135,8 +138,8 @@ impl Saves {
     /// Calls the save's tasks saved once it has all its copies, and every node has answered a probe that came after
     /// it. A leader with an older record then either meets a node that exposes that record, or finds no node
     /// running, and searches the disks.
-    fn confirm(&mut self, run: &mut Run) {
-        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0;
+    pub fn confirm(&mut self, run: &mut Run) {
+        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 && !run.is_resharding();
         if steady && run.record.tasks_in_save() > run.record.tasks_saved && self.settle(run) {
             run.record.tasks_saved = run.record.tasks_in_save();
             run.outbox.record_changed();
@@ -152,6 +155,9 @@ impl Saves {
     }
 
     fn interval(&self, run: &Run) -> Option<Duration> {
+        if self.hurried || run.is_resharding() {
+            return Some(Duration::ZERO);
+        }
         let cheap = self.cost.map(|cost| cost * INTERVAL_IN_SAVES);
         let usual = match run.config.save_every {
             SaveEvery::Never => return None,
@@ -194,7 +200,7 @@ impl Saves {
     }
 
     pub fn saved(&mut self, run: &mut Run, ack: Ack) {
-        if ack.save.epoch != run.record.epoch || !run.has_node(ack.node) {
+        if ack.save.epoch != run.record.epoch || !run.is_in_layout(ack.node) {
             return;
         }
         if ack.save.number > run.record.announced {
@@ -207,7 +213,7 @@ impl Saves {
             return self.interrupt();
         }
         round.acks.insert(ack.node, ack);
-        if let Some(round) = self.round.take_if(|round| round.acks.len() == run.record.nodes.len()) {
+        if let Some(round) = self.round.take_if(|round| run.is_all(round.acks.len() as u64)) {
             self.conclude(run, &round);
         }
     }
@@ -219,21 +225,40 @@ impl Saves {
             self.behind = readers_behind(&acks);
             if !self.behind.is_empty() {
                 self.not_before = run.now() + RETRY_AFTER;
-                self.behind.retain(|&node, needed| run.nodes[node].status.prefix < *needed);
+                // A node that names itself can't say how far it must get, so the save is simply tried again.
+                let names_itself = |node: NodeId| round.acks[&node].heard.iter().any(|&(reader, _)| reader == node);
+                self.behind.retain(|&node, needed| run.nodes[node].status.prefix < *needed && !names_itself(node));
                 return;
             }
         }
         let save = SaveId { epoch: run.record.epoch, number: round.number };
-        run.use_save(save, &acks);
+        let resharded = run.is_resharding();
+        let (tasks, before) = (acks.iter().map(|ack| ack.tasks).sum::<u64>(), run.record.tasks_in_save());
+        if resharded && tasks != before {
+            let nodes = run.record.saved_layout.nodes();
+            return run.fail(format!(
+                "the save has {before} tasks, and its resharded copy {tasks}. Resume on {nodes} nodes. {ADVICE}"
+            ));
+        }
+        run.use_save(save, run.layout().clone(), &acks);
         for node in run.nodes.ids() {
             run.nodes.edit(node, |state| state.short_of_copies = false);
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
-        self.cost = Some(run.now() - self.announced_at);
-        self.since = self.announced_at;
+        self.hurried = false;
         run.note(Change::SaveCommitted);
         run.broadcast(Order::Committed(save));
+        run.shrink();
+        if resharded {
+            // The nodes have walked past the save without running a task, so they start again from it.
+            run.record.reshards += 1;
+            run.restart_all();
+            self.since = run.now();
+        } else {
+            self.cost = Some(run.now() - self.announced_at);
+            self.since = self.announced_at;
+        }
         // The folders that moved nodes have left behind are useless now.
         for (machine, node) in run.hosts.take_unused_folders() {
             run.outbox.push(Action::Discard(machine, node));
@@ -269,6 +294,15 @@ impl Saves {
             run.avoid_machine_of(disk);
             run.restart(disk, Destination::Elsewhere);
             trouble.disk_since = now;
+        } else if now >= trouble.since + run.config.patience
+            && run.is_resharding()
+            && run.record.saved_layout.nodes() == run.config.nodes
+        {
+            run.log("the new shares can't be saved, so the run goes on with the old ones".into());
+            run.note(Change::ReshardFailed);
+        } else if now < trouble.since + limit && run.is_resharding() && trouble.failures.is_multiple_of(4) {
+            // Its part of the old save may have been damaged since it was restored, and a restart repairs that.
+            run.restart(disk, Destination::Here);
         } else if now >= trouble.since + limit {
             run.fail(format!(
                 "{}. No save has succeeded for {} s. Free some space or mend the disk, then resume the run",

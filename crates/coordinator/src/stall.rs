@@ -42,6 +42,10 @@ impl Stall {
         self.lacks.remove(&node);
     }
 
+    pub fn forget_nodes_beyond(&mut self, run: &Run) {
+        self.lacks.retain(|&node, _| run.has_node(node));
+    }
+
     pub fn forget_tries(&mut self) {
         self.lacks.values_mut().for_each(|lack| (lack.tried, lack.met_silence) = Default::default());
     }
@@ -148,10 +152,7 @@ impl Stall {
             // The save was only found on the disks, and may never have had its second copy.
             run.log("no save can be restored, and none is known to have committed: starting from zero".into());
             *self = Self::default();
-            run.record.save = None;
-            for assignment in &mut run.record.nodes {
-                (assignment.holders, assignment.walked, assignment.tasks) = (Vec::new(), 0, 0);
-            }
+            run.forget_save();
             return search.renew_epoch(run);
         }
         let (why, waited) =

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Order, Peer, Start};
+use ledgerline_core::control::{Order, Peer, Role, Start};
 
 use crate::Action;
 use crate::nodes::Phase;
@@ -65,7 +65,7 @@ impl Startup {
 
 /// Lets the first tasks start once every node has filled its tiles.
 pub(crate) fn go(run: &mut Run) {
-    if !run.has_begun() && run.nodes.tally.ready == run.nodes.count() {
+    if !run.has_begun() && run.is_all(run.nodes.tally.ready) {
         run.begin();
         // A new leader that missed this would only say it again, so the run need not wait for the record.
         run.outbox.push_now(Action::Broadcast(run.record.epoch, Order::Go));
@@ -99,16 +99,30 @@ fn start(run: &mut Run, node: NodeId) {
         tasks: assignment.tasks,
         announced: run.record.announced,
         wait_for_go: !run.has_begun(),
+        layout: if run.record.save.is_some() { &run.record.saved_layout } else { run.layout() }.clone(),
+        role: role(run, node),
     };
     let holders = start.holders.iter().map(|&holder| run.instance(holder)).collect();
     run.order(node, Order::Start(start));
     run.nodes.edit(node, |state| (state.phase, state.holders) = (Phase::Restoring, holders));
 }
 
+fn role(run: &Run, node: NodeId) -> Role {
+    if !run.is_in_layout(node) {
+        Role::Serve
+    } else if run.is_resharding() {
+        let sources = run.nodes.ids().filter(|&source| run.assignment(source).tasks > 0).collect();
+        Role::Reshard { to: run.layout().clone(), sources }
+    } else {
+        Role::Compute
+    }
+}
+
 fn order_backups(run: &mut Run, node: NodeId) {
     let backups = run.assignment(node).backups.clone();
-    if let Some(save) = run.record.save {
-        run.nodes.edit(node, |state| state.short_of_copies = true);
+    let has_part = run.has_part(node);
+    run.nodes.edit(node, |state| state.short_of_copies = has_part);
+    if let Some(save) = run.record.save.filter(|_| has_part) {
         for &backup in &backups {
             if !run.assignment(node).holders.contains(&backup) {
                 run.assignment_mut(node).holders.push(backup);

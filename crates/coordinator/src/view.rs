@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use ledgerline_core::control::{Counters, WalkEnd};
+use ledgerline_core::control::{Counters, Status, WalkEnd};
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub enum State {
     Starting,
     /// All its nodes are at work.
     Running,
-    /// Some are being restarted.
+    /// Some are being restarted, or the tiles are being dealt out anew.
     Recovering,
     /// It waits for tiles that are out of reach.
     Stalled,
@@ -70,13 +70,15 @@ pub struct View {
     pub machines: Vec<MachineId>,
     /// The nodes, in order.
     pub nodes: Vec<NodeView>,
+    /// How many times the tiles were dealt out anew, for another node count or other shares.
+    #[serde(default)]
+    pub reshards: u64,
 }
 
 impl View {
     /// How far the run has got, from 0 to 1, if that is known.
     pub fn fraction(&self) -> Option<f64> {
-        let by_tasks = self.walk.filter(|walk| walk.tasks > 0).map(|walk| self.tasks_done as f64 / walk.tasks as f64);
-        by_tasks.or(self.progress)
+        fraction(self.walk, self.tasks_done, self.progress)
     }
 
     /// How long the rest would take at the run's average pace, while it is running and has a pace.
@@ -113,6 +115,26 @@ pub struct NodeView {
     pub waited_for_by: u32,
     /// Whether the save in progress waits for it.
     pub saving: bool,
+    /// Its share of the tiles, as a part of the largest, if the shares are not all equal.
+    #[serde(default)]
+    pub share: Option<f64>,
+}
+
+fn fraction(walk: Option<WalkEnd>, tasks_done: u64, progress: Option<f64>) -> Option<f64> {
+    walk.filter(|walk| walk.tasks > 0).map(|walk| tasks_done as f64 / walk.tasks as f64).or(progress)
+}
+
+/// A program speaks for its walk, which is ahead of its tasks.
+fn progress(run: &Run) -> Option<f64> {
+    let of = |status: &Status| {
+        Some(f64::from(status.progress?) / 1e6 * (status.prefix + 1) as f64 / (status.walked + 1) as f64)
+    };
+    run.nodes.ids().filter_map(|node| of(&run.nodes[node].status)).min_by(f64::total_cmp)
+}
+
+/// See [`View::fraction`].
+pub(crate) fn fraction_done(run: &Run, walk: Option<WalkEnd>) -> Option<f64> {
+    fraction(walk, run.nodes.tally.tasks_done, progress(run))
 }
 
 /// The run as it stands, but for its time and its missing tiles. `stalled` says why it is stalled, if it is.
@@ -127,7 +149,6 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
         // A node may have been lost after its part was taken.
         counters.tasks_done = end.tasks;
     }
-    let progress = run.nodes.ids().filter_map(|node| run.nodes[node].status.progress).min();
     let copies_wait = run.nodes.tally.short_of_copies > 0;
     let mut machines: Vec<MachineId> = run.record.nodes.iter().filter_map(|assignment| assignment.machine).collect();
     machines.extend(run.hosts.with_folders().filter(|_| copies_wait));
@@ -139,7 +160,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
         tasks_saved: run.outbox.tasks_saved,
         missing_tiles: Vec::new(),
         error,
-        progress: progress.map(|millionths| f64::from(millionths) / 1e6),
+        progress: progress(run),
         walk,
         counters,
         saves: run.record.saves,
@@ -154,6 +175,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
             .max_by_key(|node| node.waited_for_by)
             .map(|node| node.node),
         machines,
+        reshards: run.record.reshards,
         nodes,
     }
 }
@@ -165,7 +187,7 @@ fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<St
         (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
         (None, Some(why)) => (State::Stalled, Some(why)),
         (None, None) if !run.has_begun() => (State::Starting, None),
-        (None, None) if run.nodes.all_running() => (State::Running, saves.error()),
+        (None, None) if run.nodes.all_running() && !run.is_resharding() => (State::Running, saves.error()),
         (None, None) => (State::Recovering, saves.error()),
     }
 }
@@ -176,7 +198,7 @@ fn node_view(run: &Run, saves: &Saves, stall: &Stall, node: NodeId, waited_for_b
         _ if stall.lacks(node) => State::Stalled,
         Phase::Running if current.computed => State::Complete,
         _ if !run.has_begun() => State::Starting,
-        Phase::Running => State::Running,
+        Phase::Running if !run.is_resharding() => State::Running,
         _ => State::Recovering,
     };
     NodeView {
@@ -191,7 +213,8 @@ fn node_view(run: &Run, saves: &Saves, stall: &Stall, node: NodeId, waited_for_b
         counters: current.status.counters,
         waits_for: current.status.waits_for.clone(),
         waited_for_by,
-        saving: saves.waits_for(node),
+        saving: saves.waits_for(node) && run.is_in_layout(node),
+        share: (!run.layout().is_equal()).then(|| run.layout().share(node)),
     }
 }
 

@@ -121,6 +121,26 @@ pub struct Start {
     pub announced: u64,
     /// Whether the node holds its first task until [`Order::Go`].
     pub wait_for_go: bool,
+    /// The layout of `save`, or of the run if there is none.
+    pub layout: Layout,
+    /// What the node does once it has its part of `save`.
+    pub role: Role,
+}
+
+/// What a node is started for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It walks the list and runs its tasks.
+    Compute,
+    /// It runs no task. At [`Order::Save`] it writes its part of the same save in another layout.
+    Reshard {
+        /// That layout.
+        to: Layout,
+        /// The nodes whose parts of the save have tasks.
+        sources: Vec<NodeId>,
+    },
+    /// It only serves the saves in its folder, since the run now has fewer nodes.
+    Serve,
 }
 
 /// From the coordinator to a node.
@@ -203,6 +223,15 @@ pub struct Counters {
     pub busy_micros: u64,
 }
 
+/// How fast a node's workers run, whatever its kernels do. Both numbers only grow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The time in the kernels that were sampled.
+    pub nanos: u64,
+    /// How many thousandths of a fixed loop the processor could have run in the part of that time which it gave them.
+    pub work: u64,
+}
+
 /// A node's state. It is reported a few times a second while it changes, and not at all while it doesn't.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -227,6 +256,10 @@ pub struct Status {
     pub waits_for: Vec<(NodeId, TileId)>,
     /// Peers that it needs and can't connect to.
     pub unreachable: Vec<NodeId>,
+    /// Peers to which it has lately had to resend much.
+    pub lossy: Vec<NodeId>,
+    /// See [`Pace`].
+    pub pace: Pace,
     /// Bytes held for replay. Near the budget, a save is due.
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.

@@ -1,7 +1,11 @@
 //! What one node puts in one save.
 
+mod reshard;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::reshard::{NewPart, Reshard, ReshardError};
+use crate::control::Layout;
 use crate::{Digest, Name, NodeId, Position, SaveId};
 
 /// The set of a node's tasks that a save includes: all of its own up to `walked`, except `pending`.
@@ -14,7 +18,10 @@ pub struct Cut {
     /// The same without the placement, so equal on any number of nodes. It is absent if `walked` is 0, or comes from a
     /// save of version 1.
     pub list_hash: Option<u64>,
-    /// The node's own positions up to `walked` that had not started, ascending. The window bounds their number.
+    /// The layout of the walk. It is absent in a save of version 1.
+    pub layout: Option<Layout>,
+    /// The node's own positions up to `walked` that had not started, ascending. The window bounds their number, except
+    /// after a reshard.
     pub pending: Vec<Position>,
     /// How many tasks are in the set.
     pub tasks: u64,
@@ -69,6 +76,8 @@ pub struct Ack {
     pub node: NodeId,
     /// The nodes whose disks it is written to: the owner, then its backups.
     pub disks: Vec<NodeId>,
+    /// See [`Cut::layout`].
+    pub layout: Option<Layout>,
     /// See [`Cut::prefix`].
     pub prefix: Position,
     /// See [`Cut::walked`].
@@ -90,12 +99,18 @@ impl Manifest {
         self.entries.iter().filter(|entry| entry.name.log_segment().is_some())
     }
 
+    /// The length of the log of reads.
+    pub fn log_bytes(&self) -> usize {
+        self.log_segments().map(|entry| entry.bytes as usize).sum::<usize>() + self.cut.log_tail.len()
+    }
+
     /// The acknowledgement of this manifest.
     pub fn ack(&self) -> Ack {
         Ack {
             save: self.save,
             node: self.node,
             disks: self.disks.clone(),
+            layout: self.cut.layout.clone(),
             prefix: self.cut.prefix(),
             walked: self.cut.walked,
             tasks: self.cut.tasks,

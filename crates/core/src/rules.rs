@@ -41,6 +41,10 @@ pub enum Rule {
     OverwritesAreOwed = 17,
     /// A node that overwrites another's version reports its progress to that node.
     ProgressAfterHandover = 18,
+    /// A reshard takes the longest of the old parts' logs of reads.
+    LongestLog = 19,
+    /// A save is started from only in the layout that made it, whether a record names it or the disks do.
+    SavesKeepTheirLayout = 20,
 }
 
 /// The rules in force.

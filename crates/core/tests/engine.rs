@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_core::control::Start;
+use ledgerline_core::control::{Layout, Role, Start};
 use ledgerline_core::engine::{Action, Config, Message, Route, Work};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
@@ -218,8 +218,16 @@ fn a_saved_task_may_have_read_what_unsaved_tasks_beyond_the_window_write_again()
     let entries = vec![Entry { name, stamp: 5, bytes: 8, digest: Some(Digest([0; 16])) }];
     let cut = Cut { walked: 21, pending: (1..=20).collect(), tasks: 1, ..Cut::default() };
     let manifest = Manifest { save: SaveId { epoch: 1, number: 1 }, node: 0, disks: vec![0], cut, entries };
-    let start =
-        Start { save: Some(manifest.save), holders: vec![], walked: 21, tasks: 1, announced: 1, wait_for_go: false };
+    let start = Start {
+        save: Some(manifest.save),
+        holders: vec![],
+        walked: 21,
+        tasks: 1,
+        announced: 1,
+        wait_for_go: false,
+        layout: Layout::equal(1),
+        role: Role::Compute,
+    };
     let load = |_: &Entry| Ok::<_, ()>(Arc::new(Buffer::copy_of(&[20; 8], 5)));
     let engine = Engine::resume(Config { window: 2, ..config(0, 1) }, &start, &manifest, load, |_| Ok(())).unwrap();
     let (mut walk, mut batch) = (Walk::new(0, 1, Some(&manifest.cut)), Batch::default());

@@ -18,8 +18,8 @@ use crate::{Error, Flow, Result};
 /// Joins the run whose agent started this process, if one did.
 pub(crate) fn join() -> Option<Flow> {
     let (walk, program) = ledgerline_node_io::join()?;
-    let launch = program.launch();
-    Some(Flow::with(walk, launch.node, launch.nodes, Box::new(OnNode(program))))
+    let (node, nodes) = (program.launch().node, walk.layout().nodes());
+    Some(Flow::with(walk, node, nodes, Box::new(OnNode(program))))
 }
 
 struct OnNode(Program);

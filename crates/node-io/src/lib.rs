@@ -12,6 +12,8 @@ mod control;
 mod crash;
 mod disk;
 pub mod kernel;
+mod loss;
+mod pace;
 mod process;
 mod program;
 mod pump;

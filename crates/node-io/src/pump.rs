@@ -33,6 +33,8 @@ const LONGEST_LEASE: Duration = Duration::from_millis(4);
 /// Messages gather for about this long while a thread has short things to do.
 pub const GATHER: Duration = Duration::from_micros(50);
 
+const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_secs(1);
+
 const WAKER: u64 = u64::MAX;
 
 /// How many ticks are still to come: a reminder asks for two.
@@ -59,6 +61,8 @@ pub struct Pump {
 struct Traffic {
     sockets: Sockets,
     actions: Vec<LinkAction>,
+    /// When the sockets were last looked at for loss, in nanoseconds after the node's birth.
+    looked_at: u64,
 }
 
 impl Pump {
@@ -70,7 +74,7 @@ impl Pump {
             epoll: epoll.as_fd(),
             waker,
             thread: OnceLock::new(),
-            traffic: Mutex::new(Traffic { sockets: Sockets::new(epoll.as_fd()), actions: Vec::new() }),
+            traffic: Mutex::new(Traffic { sockets: Sockets::new(epoll.as_fd()), actions: Vec::new(), looked_at: 0 }),
             again: AtomicBool::new(false),
             poller: Mutex::new(()),
             ticking: AtomicU8::new(NOT_TICKING),
@@ -227,7 +231,7 @@ impl Process {
     /// Tells the node the sockets' events and carries out its actions on them, until neither has more.
     fn exchange(&'static self, mut traffic: MutexGuard<'static, Traffic>) {
         loop {
-            let Traffic { sockets, actions } = &mut *traffic;
+            let Traffic { sockets, actions, looked_at } = &mut *traffic;
             self.pump.again.store(false, SeqCst);
             let mut state = self.lock();
             sockets.done.drain(..).for_each(|pin| state.node.handle_link(LinkEvent::Sent(pin)));
@@ -250,7 +254,12 @@ impl Process {
                     }
                 }
                 sockets.write_queued();
-                self.pump.last_flush.store(self.clock(Instant::now()), Relaxed);
+                let now = self.clock(Instant::now());
+                self.pump.last_flush.store(now, Relaxed);
+                if Duration::from_nanos(now.saturating_sub(*looked_at)) >= LOOK_FOR_LOSS_EVERY {
+                    *looked_at = now;
+                    sockets.look_for_loss();
+                }
             }
             if sockets.done.is_empty() && sockets.events.is_empty() {
                 drop(traffic);

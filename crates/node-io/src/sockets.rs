@@ -12,6 +12,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
 
 use crate::codec::{Inbox, Outbox};
+use crate::loss::LossMeter;
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the node hears of what has arrived.
@@ -24,6 +25,7 @@ struct Connection {
     outbox: Outbox,
     /// Whether epoll is watching for room to write.
     backed_up: bool,
+    loss: LossMeter,
 }
 
 pub struct Sockets {
@@ -47,7 +49,14 @@ impl Sockets {
     /// Takes on a connection to `peer`. `opened` makes the event that tells the node of it.
     pub fn add(&mut self, peer: NodeId, stream: Stream, opened: impl FnOnce(Token) -> LinkEvent) {
         let (inbox, outbox) = Default::default();
-        let token = self.connections.insert(Connection { peer, stream, inbox, outbox, backed_up: false });
+        let token = self.connections.insert(Connection {
+            peer,
+            stream,
+            inbox,
+            outbox,
+            backed_up: false,
+            loss: LossMeter::default(),
+        });
         self.events.push(opened(token));
         let socket = self.connections[token].stream.socket();
         let watch = || Ok(epoll::add(self.epoll, socket, EventData::new_u64(token as u64), EventFlags::IN)?);
@@ -83,6 +92,13 @@ impl Sockets {
         }
         if flags.contains(EventFlags::OUT) {
             self.write(token);
+        }
+    }
+
+    /// Looks for connections that lose packets.
+    pub fn look_for_loss(&mut self) {
+        for (token, Connection { peer, stream, loss, .. }) in &mut self.connections {
+            self.events.extend(loss.look(stream.socket()).map(|is_lossy| LinkEvent::Lossy(*peer, token, is_lossy)));
         }
     }
 

@@ -4,13 +4,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::{Cores, Report};
+use ledgerline_core::control::{Cores, Pace, Report};
 use ledgerline_core::engine::Work;
 use ledgerline_core::job::{Job, Outputs, Writer};
 use ledgerline_core::{Buffer, Name};
 use ledgerline_node::{Input, Turn};
 
 use crate::kernel::{Failure, Kernel, Runner};
+use crate::pace::PaceMeter;
 use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
 use crate::{crash, trace};
@@ -33,16 +34,22 @@ pub struct Hand {
     row: u32,
     runner: Runner,
     /// About how long its tasks take. A few short ones between long ones don't hide those.
-    pace: Duration,
+    task_time: Duration,
+    meter: PaceMeter,
 }
 
 impl Hand {
     pub fn new(process: &Process, row: u32) -> Self {
-        Self { row, runner: Runner::new(process.launch.settings.audit), pace: Duration::ZERO }
+        Self {
+            row,
+            runner: Runner::new(process.launch.settings.audit),
+            task_time: Duration::ZERO,
+            meter: PaceMeter::default(),
+        }
     }
 
     fn patience(&self) -> Duration {
-        (self.pace * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
+        (self.task_time * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
     }
 }
 
@@ -127,7 +134,7 @@ impl Process {
         // Several workers that all polled for short tasks would fight over each one.
         let poll = self.launch.cores != Cores::Shared && (state.polling_workers == 0 || patience > SHORTEST_POLL);
         // Without a core of its own, the pump's thread could serve the sockets only by interrupting a kernel.
-        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.pace };
+        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.task_time };
         let (to_send, mut work_came) = (state.node.has_link_actions(), false);
         state.polling_workers += usize::from(poll);
         if to_send || poll {
@@ -207,32 +214,35 @@ impl Process {
             }
             (Some(_), _) => self.flush(),
         }
-        let (ticket, (outputs, took)) = match work {
+        let (ticket, (outputs, took, pace)) = match work {
             Work::Run(ticket, Some(kernel), job) => (ticket, self.run(hand, &kernel, job, audited)),
             Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, label, &buffer))),
         };
-        hand.pace = took.max(hand.pace / 2);
+        hand.task_time = took.max(hand.task_time / 2);
         let mut state = self.lock();
         if audit_bytes > 0 {
             state.node.return_memory(audit_bytes);
+        }
+        if let Some(pace) = pace {
+            state.node.note_pace(pace);
         }
         state.node.finish(ticket, outputs, if is_kernel { took } else { Duration::ZERO });
         (state, took)
     }
 
-    fn run(&'static self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> (Outputs, Duration) {
+    fn run(&'static self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> Timed {
         let task = if let Writer::Task(number) = job.writer { number } else { 0 };
-        match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
-            Ok((outputs, took)) => {
-                if let Some(trace) = &self.trace {
-                    trace.task(kernel.name, task, hand.row, took);
-                }
-                (outputs, took)
-            }
+        let run = || match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
+            Ok(done) => done,
             Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
             Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
+        };
+        let (outputs, took, pace) = hand.meter.measure(hand.task_time, run);
+        if let Some(trace) = &self.trace {
+            trace.task(kernel.name, task, hand.row, took);
         }
+        (outputs, took, pace)
     }
 
     fn kernel_failed(&'static self, report: Report) -> ! {
@@ -248,7 +258,10 @@ impl Process {
     }
 }
 
-fn timed(work: impl FnOnce() -> Outputs) -> (Outputs, Duration) {
+/// The outputs of some work, how long it took, and a sample of the pace if one was due.
+type Timed = (Outputs, Duration, Option<Pace>);
+
+fn timed(work: impl FnOnce() -> Outputs) -> Timed {
     let began = Instant::now();
-    (work(), began.elapsed())
+    (work(), began.elapsed(), None)
 }

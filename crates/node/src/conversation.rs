@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_store::{
-    Borrowing, Copying, Exchange, Fetching, Response, RestoreError, Restoring, Step, Store, StoreError,
+    Borrowing, Copying, Exchange, Fetching, Gathering, Response, RestoreError, Restoring, Step, Store, StoreError,
 };
 
 use crate::saves::CopyJob;
@@ -32,6 +32,9 @@ enum Kind {
     },
     Borrow(Borrowing),
     Fetch(Fetching),
+    /// So does gathering. It has the old owner of each entry.
+    ToGather(Manifest, Vec<NodeId>),
+    Gather(u64, Box<Gathering>),
 }
 
 /// How a [`Conversation`] ended.
@@ -47,6 +50,8 @@ pub enum Outcome {
     Borrowed(Vec<Arc<Manifest>>),
     /// Bytes of another node's own save have come, or can't be had.
     Fetched(Option<Vec<u8>>),
+    /// The resharded save with this number is sealed on the own disk, or has failed through the fault of the node named.
+    Gathered(u64, Result<Arc<Manifest>, (NodeId, StoreError)>),
 }
 
 impl Conversation {
@@ -64,6 +69,10 @@ impl Conversation {
 
     pub(crate) fn borrow(borrowing: Borrowing) -> Self {
         Self(Box::new(Kind::Borrow(borrowing)))
+    }
+
+    pub(crate) fn gather(manifest: Manifest, sources: Vec<NodeId>) -> Self {
+        Self(Box::new(Kind::ToGather(manifest, sources)))
     }
 
     pub(crate) fn fetch(fetching: Fetching) -> Self {
@@ -92,13 +101,20 @@ impl Exchange for Conversation {
             Kind::Restore { restoring, is_repair: false } => restoring.poll(store).map(Outcome::Restored),
             Kind::Borrow(borrowing) => borrowing.poll(store).map(Outcome::Borrowed),
             Kind::Fetch(fetching) => fetching.poll(store).map(Outcome::Fetched),
+            Kind::ToGather(manifest, sources) => {
+                *self.0 =
+                    Kind::Gather(manifest.save.number, Box::new(Gathering::new(store, manifest.clone(), sources)));
+                self.poll(store)
+            }
+            Kind::Gather(number, gathering) => gathering.poll(store).map(|outcome| Outcome::Gathered(*number, outcome)),
         }
     }
 
     fn answer(&mut self, store: &Store, response: Option<Response>) {
         match &mut *self.0 {
             Kind::Copy(_, copying) => copying.answer(store, response),
-            Kind::Unbegun { .. } => {}
+            Kind::Unbegun { .. } | Kind::ToGather(..) => {}
+            Kind::Gather(_, gathering) => gathering.answer(store, response),
             Kind::Restore { restoring, .. } => restoring.answer(store, response),
             Kind::Borrow(borrowing) => borrowing.answer(store, response),
             Kind::Fetch(fetching) => fetching.answer(store, response),
@@ -113,6 +129,7 @@ impl fmt::Debug for Conversation {
             Kind::Unbegun { .. } | Kind::Restore { .. } => f.write_str("Restore"),
             Kind::Borrow(_) => f.write_str("Borrow"),
             Kind::Fetch(_) => f.write_str("Fetch"),
+            Kind::ToGather(..) | Kind::Gather(..) => f.write_str("Gather"),
         }
     }
 }

@@ -42,7 +42,7 @@ pub enum DiskJob {
         /// The engine's bounds.
         config: engine::Config,
         /// The order to start.
-        start: Start,
+        start: Box<Start>,
         /// The node's part of the save.
         manifest: Arc<Manifest>,
     },

@@ -23,6 +23,7 @@ mod node;
 mod outbox;
 mod phases;
 mod program;
+mod reshard;
 mod roll_call;
 mod saves;
 mod status;

@@ -24,6 +24,8 @@ pub enum LinkEvent {
     Received(NodeId, Token, Message),
     /// A connection to a peer has failed. Its token stays in use until [`LinkAction::Close`].
     Broken(NodeId, Token),
+    /// A connection to a peer has begun, or ceased, to resend much of what it sends.
+    Lossy(NodeId, Token, bool),
     /// The message that came with this pin has been written, or dropped.
     Sent(Pin),
 }
@@ -127,8 +129,11 @@ impl<K: Named> Node<K> {
                 self.tell_engine(News::Message(peer, message));
             }
             LinkEvent::Broken(peer, token) if self.links.uses(peer, token) => self.reset(peer),
+            LinkEvent::Lossy(peer, token, is_lossy) if self.links.uses(peer, token) => {
+                self.links.table[usize::from(peer)].set_lossy(token, is_lossy);
+            }
             // The node has closed that connection.
-            LinkEvent::Received(..) | LinkEvent::Broken(..) => {}
+            LinkEvent::Received(..) | LinkEvent::Broken(..) | LinkEvent::Lossy(..) => {}
             LinkEvent::Sent(pin) => self.engine.release(pin),
         }
     }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_core::control::{Order, Peer, Report, Start};
+use ledgerline_core::control::{Order, Pace, Peer, Report, Start};
 use ledgerline_core::engine::{self, Ticket, Work};
 use ledgerline_core::job::Outputs;
+use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
 use ledgerline_store::Store;
 
@@ -114,6 +115,12 @@ impl<K: Named> Node<K> {
         self.engine.finish(ticket, outputs);
     }
 
+    /// Adds a sample of how fast kernels run.
+    pub fn note_pace(&mut self, sample: Pace) {
+        self.reporting.pace.nanos += sample.nanos;
+        self.reporting.pace.work += sample.work;
+    }
+
     /// Sets `bytes` of the memory bound aside for an audit, if they are free.
     pub fn borrow_memory(&mut self, bytes: u64) -> bool {
         self.engine.borrow(bytes)
@@ -155,6 +162,7 @@ impl<K: Named> Node<K> {
             Order::Start(start) => self.begin(start),
             Order::Go => self.go = true,
             Order::Backups { backups, ticket } => self.saves.duties.backups(backups, ticket),
+            Order::Save(number) if matches!(self.phase, Phase::Resharding(_)) => self.reshard_as(number),
             Order::Save(number) => self.engine.cut(number),
             Order::Abandoned { after, before } => self.saves.abandoned(after, before),
             Order::Committed(save) => self.committed(save),
@@ -182,7 +190,7 @@ impl<K: Named> Node<K> {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
             engine::Action::Save { number, cut, items } => {
-                self.saves.write(number, cut, items);
+                self.saves.write(number, Cut { layout: Some(self.started().layout.clone()), ..cut }, items);
                 self.saves.advance(&mut self.out);
             }
             engine::Action::Gone { owner, name } => self.out.report(Report::Gone { owner, tile: name.tile }),
@@ -206,10 +214,14 @@ impl<K: Named> Node<K> {
     }
 
     fn conversed(&mut self, outcome: Outcome) {
+        let reshards = matches!(self.phase, Phase::Resharding(_));
         match outcome {
             Outcome::Copied(job, outcome) => self.saves.duties.copied(job, outcome),
             Outcome::Repaired => self.saves.repaired(),
             Outcome::Restored(outcome) => self.restored(outcome),
+            Outcome::Gathered(number, outcome) => self.gathered(number, outcome),
+            Outcome::Borrowed(manifests) if reshards => self.borrowed_for_reshard(manifests),
+            Outcome::Fetched(bytes) if reshards => self.fetched_for_reshard(bytes),
             Outcome::Borrowed(manifests) => self.borrowed(manifests),
             Outcome::Fetched(bytes) => self.fetched(bytes),
         }

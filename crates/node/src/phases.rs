@@ -2,16 +2,19 @@
 //!
 //! ```text
 //! Unstarted -> Restoring -> Computing
+//!                        -> Resharding   if the run goes on in another layout
+//!                        -> Serving      if that has no place for this node
 //!                        -> RollCall     if the save is out of reach
 //! ```
 
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_core::control::{Report, Start};
+use ledgerline_core::control::{Report, Role, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_store::RestoreError;
 
+use crate::reshard::Resharding;
 use crate::roll_call::RollCall;
 use crate::{Action, Conversation, DiskJob, Engine, Named, Node};
 
@@ -30,6 +33,10 @@ pub(crate) enum Phase {
         /// Whether it is making its tiles' first values, and has yet to report that it is ready.
         filling: bool,
     },
+    /// It walks only to write its part of the save in another layout.
+    Resharding(Box<Resharding>),
+    /// It answers requests for saves, and keeps its own part's copies whole.
+    Serving,
     /// It walks only to learn its tiles' names.
     RollCall(Box<RollCall>),
 }
@@ -55,7 +62,7 @@ impl<K: Named> Node<K> {
 
     /// Begins one round of tries to make the save whole on the own disk.
     pub(crate) fn restore(&mut self) {
-        let Start { save: Some(save), holders, .. } = self.started() else { return self.compute_afresh() };
+        let Start { save: Some(save), holders, .. } = self.started() else { return self.begin_role(None) };
         let conversation = Conversation::restore(*save, holders.clone());
         self.saves.channels.converse(conversation, &mut self.out);
     }
@@ -71,11 +78,24 @@ impl<K: Named> Node<K> {
                 self.report_missing(tiles, all_answered);
             }
             (Err(RestoreError::Missing { .. }), _) => self.phase = Phase::RollCall(Box::default()),
-            (Ok(None), _) => self.compute_afresh(),
-            (Ok(Some(manifest)), _) => {
-                self.out.push(Action::Disk(DiskJob::Load { config: self.config.engine.clone(), start, manifest }));
-            }
+            (Ok(manifest), _) => self.begin_role(manifest),
         }
+    }
+
+    /// The node has its part of the save on its own disk, or needs none.
+    fn begin_role(&mut self, manifest: Option<Arc<Manifest>>) {
+        let (config, start) = (self.config.engine.clone(), self.started().clone());
+        self.phase = match (start.role.clone(), manifest) {
+            (Role::Compute, None) => return self.compute(Engine::afresh(config, &start), None),
+            (Role::Compute, Some(manifest)) => {
+                return self.out.push(Action::Disk(DiskJob::Load { config, start: start.into(), manifest }));
+            }
+            (Role::Reshard { to, sources }, _) => {
+                Phase::Resharding(Box::new(Resharding::new(to, sources, start.announced)))
+            }
+            (Role::Serve, _) => Phase::Serving,
+        };
+        self.out.report(Report::Restored);
     }
 
     pub(crate) fn loaded(&mut self, manifest: &Manifest, engine: io::Result<Box<Engine<K>>>) {
@@ -88,11 +108,6 @@ impl<K: Named> Node<K> {
             }
             (Err(error), _) => self.out.exit_with(self.config.disk_failure("read the restored save", error)),
         }
-    }
-
-    /// Begins from the start of the list.
-    fn compute_afresh(&mut self) {
-        self.compute(Engine::afresh(self.config.engine.clone(), self.started()), None);
     }
 
     fn compute(&mut self, engine: Engine<K>, restored: Option<Box<Cut>>) {

@@ -64,6 +64,7 @@ impl<K: Named> Node<K> {
             Some(Wait::Read(place)) => {
                 let value = match &self.phase {
                     Phase::RollCall(roll_call) => roll_call.value(place),
+                    Phase::Resharding(resharding) => resharding.value(place),
                     _ => self.engine.value_read(),
                 };
                 self.program.value = value.expect("the wait for it is over").to_vec();
@@ -79,20 +80,22 @@ impl<K: Named> Node<K> {
 
     /// Begins the program's pass over the list, after its first [`Turn::Go`].
     pub fn begin_walk(&mut self) -> (Walk, Walker) {
-        let (me, nodes) = (self.config.engine.me, self.config.engine.nodes);
-        let wait_for_go = self.started().wait_for_go;
+        let (me, wait_for_go, layout) =
+            (self.config.engine.me, self.started().wait_for_go, self.started().layout.clone());
+        let walk = |restored| Walk::new(me, layout.nodes(), restored).in_layout(&layout);
         match &mut self.phase {
-            Phase::Computing { restored, .. } => {
-                (Walk::new(me, nodes, restored.take().as_deref()), Walker::computing(me, wait_for_go))
-            }
-            _ => (Walk::new(me, nodes, None), Walker::listing(me)),
+            Phase::Computing { restored, .. } => (walk(restored.take().as_deref()), Walker::computing(me, wait_for_go)),
+            Phase::Resharding(resharding) => (resharding.take_walk(), Walker::computing(me, false)),
+            _ => (walk(None), Walker::listing(me)),
         }
     }
 
     /// Takes in what the program has found so far. Any thread may call this between the program's calls.
     pub fn take_in(&mut self, found: &mut Findings<K>) {
-        if !self.phase.computes() {
-            return self.take_in_roll_call(found);
+        match self.phase {
+            Phase::Computing { .. } => {}
+            Phase::Resharding(_) => return self.take_in_reshard(found),
+            _ => return self.take_in_roll_call(found),
         }
         self.names.extend(found.names.drain(..).map(|(_, tile, name)| (tile, name)));
         self.out.marks.append(&mut found.marks);
@@ -105,7 +108,11 @@ impl<K: Named> Node<K> {
     /// Like [`Node::take_in`], for the program's own thread. That then waits for `wait`, or else for the window.
     pub fn hand_over(&mut self, found: &mut Findings<K>, wait: Option<Wait>) {
         self.take_in(found);
-        let Phase::Computing { filling, .. } = &mut self.phase else { return self.wait_in_roll_call(wait) };
+        let filling = match &mut self.phase {
+            Phase::Computing { filling, .. } => filling,
+            Phase::Resharding(_) => return self.wait_in_reshard(wait),
+            _ => return self.wait_in_roll_call(wait),
+        };
         if wait == Some(Wait::Go) {
             *filling = true;
             self.engine.fill();
@@ -141,6 +148,9 @@ impl<K: Named> Node<K> {
         if self.phase.computes() {
             self.out.marks.append(&mut found.marks);
             self.out.exit_with(report);
+        } else if matches!(self.phase, Phase::Resharding(_)) {
+            self.take_in_reshard(found);
+            self.program_failed_in_reshard(report);
         } else {
             self.take_in_roll_call(found);
             self.end_roll_call();
@@ -161,7 +171,8 @@ impl<K: Named> Node<K> {
     fn wait_is_over(&mut self) -> bool {
         let (Some(wait), engine) = (&self.program.wait, &self.engine) else { return true };
         match &mut self.phase {
-            Phase::Unstarted | Phase::Restoring { .. } => false,
+            Phase::Unstarted | Phase::Restoring { .. } | Phase::Serving => false,
+            Phase::Resharding(resharding) => resharding.wait_is_over(wait),
             Phase::RollCall(roll_call) => roll_call.wait_is_over(wait),
             Phase::Computing { filling, .. } => match wait {
                 Wait::Start => true,

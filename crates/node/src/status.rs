@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use ledgerline_core::control::{Report, Status};
+use ledgerline_core::control::{Pace, Report, Status};
 
 use crate::outbox::Outbox;
 use crate::{Action, Named, Node, Timer, Wait};
@@ -38,6 +38,7 @@ impl Gauges {
 pub(crate) struct Reporting {
     gauges: Arc<Gauges>,
     pub kernel_time: Duration,
+    pub pace: Pace,
     probe: u64,
     last: Status,
 }
@@ -45,7 +46,7 @@ pub(crate) struct Reporting {
 impl Reporting {
     pub fn new(gauges: Arc<Gauges>, out: &mut Outbox) -> Self {
         out.push(Action::Timer(STATUS_EVERY, Timer::Status));
-        Self { gauges, kernel_time: Duration::ZERO, probe: 0, last: Status::default() }
+        Self { gauges, kernel_time: Duration::ZERO, pace: Pace::default(), probe: 0, last: Status::default() }
     }
 }
 
@@ -70,12 +71,12 @@ impl<K: Named> Node<K> {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let Reporting { gauges, kernel_time, probe, .. } = &self.reporting;
+        let Reporting { gauges, kernel_time, pace, probe, .. } = &self.reporting;
         let busy_workers = self.running.saturating_sub(self.program.works.into());
         let mut status = self.engine.status(!self.engine.has_work() && busy_workers < self.workers());
         let waits_for_peers = self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go));
         status.idle &= waits_for_peers && self.phase.computes();
-        status.probe = *probe;
+        (status.probe, status.pace) = (*probe, *pace);
         status.progress = gauges.progress.load(Relaxed).checked_sub(1);
         status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);
         status.counters.busy_micros = kernel_time.as_micros() as u64;

@@ -252,11 +252,12 @@ impl World {
             self.history.destroyed_at_last_search = false;
         }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
+        let program = self.program_in(record.saved_layout());
         let sealed = |node| self.history.manifests.get(&(save.epoch, save.number, node)).cloned();
-        let Some(manifests) = (0..self.program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
+        let Some(manifests) = (0..program.nodes).map(sealed).collect::<Option<Vec<_>>>() else {
             return self.violation(format!("save {} committed before every node had sealed it", save.number));
         };
-        let verdict = check_save(&self.program, &manifests, self.conditions.engine.read_fanout);
+        let verdict = check_save(&program, &manifests, self.conditions.engine.read_fanout);
         let verdict =
             verdict.and_then(|()| if committed { self.check_copies(record, save, Record::holders) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
@@ -269,7 +270,7 @@ impl World {
         let Some(save) = last.save().filter(|&save| self.history.tasks_of(save) == record.tasks_saved()) else {
             return self.violation(format!("no save has the {} tasks that are called saved", record.tasks_saved()));
         };
-        for owner in 0..self.program.nodes {
+        for owner in 0..last.saved_layout().nodes() {
             self.history.copies.insert((save.epoch, save.number, owner), [&[owner], last.backups(owner)].concat());
         }
         let verdict = self.check_copies(&last, save, Record::backups);
@@ -315,7 +316,9 @@ impl World {
         holders: fn(&Record, NodeId) -> &[NodeId],
     ) -> Result<(), String> {
         let announced = self.history.announced[&(save.epoch, save.number)];
-        let disks: Vec<Option<Store>> = (0..self.program.nodes)
+        let nodes = record.saved_layout().nodes();
+        // During a reshard, a backup may be a node of the other layout.
+        let disks: Vec<Option<Store>> = (0..nodes.max(record.processes()))
             .map(|node| {
                 let folders = &self.machines[record.machine(node)? as usize].folders;
                 let folder =
@@ -325,9 +328,9 @@ impl World {
             .collect();
         // A node may have been moved between the commit and its record.
         let stayed = |node| self.registry.records.last().is_some_and(|last| last.machine(node) == record.machine(node));
-        for owner in 0..self.program.nodes {
+        for owner in 0..nodes {
             let holders = holders(record, owner);
-            if holders.is_empty() && self.program.nodes > 1 {
+            if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
             }
             for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
@@ -361,6 +364,7 @@ impl World {
     pub fn check_outcome(&mut self, outcome: &Outcome) {
         let view = self.view().expect("a leader has ended the run");
         self.tally.add("recoveries", view.recoveries);
+        self.tally.add("reshards", view.reshards);
         self.tally.add("roll-backs", view.roll_backs);
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),

@@ -11,11 +11,12 @@ mod work;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use conduct::Conduct;
 use ledgerline_coordinator::Instance;
-use ledgerline_core::control::{Order, Report, Start};
+use ledgerline_core::control::{Order, Report, Role, Start};
 use ledgerline_core::engine::{self, Pin};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{Buffer, Incarnation, Name, NodeId};
@@ -30,6 +31,7 @@ use work::{Kernel, Running};
 use crate::dice::Micros;
 use crate::faults::Moment;
 use crate::net::{Conn, Packet, Purpose};
+use crate::program::Program;
 use crate::world::{Event, Pid, World};
 
 /// Something that happens to a process.
@@ -72,6 +74,8 @@ pub struct Driver {
     pub me: Caller,
     pub paused_until: Micros,
     pub exited: bool,
+    /// The program in the layout that the node was started in.
+    program: Rc<Program>,
     node: Node<Kernel>,
     disk: Disk,
     spill_fs: MemFs,
@@ -122,18 +126,18 @@ impl Driver {
         let config = Config {
             me,
             folder: "".into(),
-            engine: engine::Config { me: me.node, ..conditions.engine.clone() },
+            engine: engine::Config { me: me.node, nodes: conditions.coordinator.nodes, ..conditions.engine.clone() },
             workers: conditions.workers,
             borrowed_workers,
             write_step_bytes: conditions.write_step_bytes,
         };
-        let receive_bound = conditions.engine.receive_buffer.max(world.program.largest_remote_inputs(me.node));
         let mut driver = Self {
             pid,
             machine,
             me,
             paused_until: 0,
             exited: false,
+            program: world.program.clone(),
             node: Node::new(config, store.clone(), Arc::default()),
             disk: Disk { store, spill: Spill::create(Arc::new(spill_fs.clone())) },
             spill_fs,
@@ -144,7 +148,7 @@ impl Driver {
             pump_due: false,
             conduct: Conduct::default(),
             slowdown: world.dice.pick(&[1, 1, 1, 4]),
-            seen: Seen { borrows_workers: borrowed_workers > 0, receive_bound, ..Seen::default() },
+            seen: Seen { borrows_workers: borrowed_workers > 0, ..Seen::default() },
         };
         driver.handle(world, Input::Walk);
         Ok(driver)
@@ -173,7 +177,7 @@ impl Driver {
 
     fn take(&mut self, world: &mut World, input: Input) {
         match input {
-            Input::Order(order) => self.obey(order),
+            Input::Order(order) => self.obey(world, order),
             Input::Timer(timer) => self.node.handle(node::Input::Timer(timer)),
             // The handshake refuses these.
             Input::Packet(conn, Packet::Hello(caller, _)) if caller.epoch != self.me.epoch => {
@@ -202,10 +206,15 @@ impl Driver {
         }
     }
 
-    fn obey(&mut self, order: Order) {
+    fn obey(&mut self, world: &mut World, order: Order) {
         self.note_order(&order);
         match &order {
-            Order::Start(start) => _ = self.seen.start.get_or_insert_with(|| start.clone()),
+            Order::Start(start) if self.seen.start.is_none() => {
+                self.program = world.program_in(&start.layout);
+                let largest = self.program.largest_remote_inputs(self.me.node);
+                (self.seen.start, self.seen.receive_bound) =
+                    (Some(start.clone()), largest.max(world.conditions.engine.receive_buffer));
+            }
             Order::Peers(peers) => {
                 for peer in peers {
                     let newest = self.seen.incarnations.entry(peer.node).or_default();
@@ -241,6 +250,9 @@ impl Driver {
 
     fn report(&mut self, world: &mut World, report: Report) {
         match &report {
+            Report::Restored if self.seen.start.as_ref().is_some_and(|start| start.role != Role::Compute) => {
+                world.moment(Moment::Reshard);
+            }
             Report::Restored => {
                 self.seen.restored = true;
                 if let Some(save) = self.seen.start.as_ref().and_then(|start| start.save) {

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use ledgerline_coordinator as coordinator;
 use ledgerline_core::NodeId;
+use ledgerline_core::control::Layout;
 use ledgerline_store::MemFs;
 
 use crate::agent::Folder;
-use crate::conditions::SILENCE;
+use crate::conditions::{self, SILENCE};
 use crate::dice::{Dice, MS, Micros, SECOND};
 use crate::program::Program;
 use crate::world::{Event, Pid, World};
@@ -19,6 +20,7 @@ pub enum Moment {
     Restore,
     Announce,
     Commit,
+    Reshard,
     Computed,
     Collect,
 }
@@ -53,7 +55,7 @@ struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 26] = [
+const FAULTS: [Fault; 28] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -80,6 +82,8 @@ const FAULTS: [Fault; 26] = [
     ("fault: registry put back", World::put_old_registry_back),
     ("fault: node moved", |world, target| world.inform(coordinator::Event::Move(target.node))),
     ("fault: machine drained", World::drain),
+    ("fault: another node count", World::change_node_count),
+    ("fault: other shares", World::change_shares),
 ];
 
 /// Faults that are hard on one part of recovery. A seed with a focus has many of them, and few of any other kind.
@@ -89,6 +93,8 @@ pub enum Focus {
     Disks,
     /// Lost and old records, while processes and machines come and go.
     Registry,
+    /// Other node counts and shares, with faults in the middle of each change.
+    Layouts,
 }
 
 impl Focus {
@@ -97,6 +103,7 @@ impl Focus {
         match self {
             Focus::Disks => vec![("fault: rot in every copy", World::rot_all_copies), named("moved"), named("moved")],
             Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
+            Focus::Layouts => ["node count", "shares", "shares"].map(named).into(),
         }
     }
 }
@@ -113,9 +120,9 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
     }
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
-        let moment = dice
-            .one_in(2)
-            .then(|| dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Computed, Collect]));
+        let moment = dice.one_in(2).then(|| {
+            dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Reshard, Computed, Collect])
+        });
         let soon = moment.is_some() || dice.one_in(4);
         let longest = if soon { dice.pick(&[3, 20, 100]) } else { 2 * length / count };
         Planned {
@@ -342,6 +349,21 @@ impl World {
         self.history.registry_lied = true;
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
+    }
+
+    /// The run is stopped and resumed, or else taken over with its old nodes still alive.
+    fn change_node_count(&mut self, target: Target) {
+        self.conditions.coordinator.nodes = conditions::node_count(&mut self.dice);
+        if self.dice.one_in(2) { self.blackout(target) } else { self.depose(target.until - self.clock.now) }
+    }
+
+    fn change_shares(&mut self, _: Target) {
+        let weights: Vec<f64> =
+            (0..self.conditions.coordinator.nodes).map(|_| self.dice.pick(&[0.1, 0.5, 1.0])).collect();
+        if let Some(leader) = &mut self.registry.leader {
+            leader.rebalance_to(Layout::weighted(&weights));
+            self.poll_soon();
+        }
     }
 
     fn drain(&mut self, target: Target) {

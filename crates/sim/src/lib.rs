@@ -32,7 +32,7 @@ use rayon::prelude::*;
 pub use tally::Tally;
 
 /// The rules that can be switched off, in the order of their numbers.
-pub const RULES: [Rule; 18] = [
+pub const RULES: [Rule; 20] = [
     Rule::WindowCountsOnlyOpenWork,
     Rule::KeepOverwrittenStamp,
     Rule::ReadsAreOwed,
@@ -51,6 +51,8 @@ pub const RULES: [Rule; 18] = [
     Rule::RedoWhatWasHandedOver,
     Rule::OverwritesAreOwed,
     Rule::ProgressAfterHandover,
+    Rule::LongestLog,
+    Rule::SavesKeepTheirLayout,
 ];
 
 /// What is not drawn from the seed.

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_core::control::Layout;
 use ledgerline_core::stamp::{self, scramble};
+use ledgerline_core::walk::{Group, Walk};
 use ledgerline_core::{Access, Digest, Mode, Name, NodeId, Position, TileId};
 
 use crate::dice::Dice;
@@ -14,6 +16,7 @@ const LARGE: usize = 200;
 /// The odds of something that a program doesn't do.
 const NEVER: u64 = u64::MAX;
 
+#[derive(Clone)]
 pub struct Tile {
     pub bytes: usize,
     /// Until it is moved, group g's home is node g mod N.
@@ -23,6 +26,7 @@ pub struct Tile {
 }
 
 /// A task or a `flow.read`: one position of the walk.
+#[derive(Clone)]
 pub struct Step {
     /// The task's number, or `None` for a read.
     pub task: Option<u64>,
@@ -35,6 +39,7 @@ pub struct Step {
     pub moves: Vec<(u64, NodeId)>,
 }
 
+#[derive(Clone)]
 pub struct Version {
     pub stamp: u64,
     pub bytes: Vec<u8>,
@@ -58,7 +63,7 @@ enum Shape {
     Lean,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Program {
     pub nodes: NodeId,
     pub tiles: Vec<Tile>,
@@ -228,6 +233,28 @@ impl Program {
             let owner = *runner.get_or_insert(self.home(tile));
             self.write(Name { tile, version: task }, owner, next_stamp(), output_seed(mixed, tile));
         }
+    }
+
+    /// The same list, with the owners that it has in another layout.
+    pub fn in_layout(&self, layout: &Layout) -> Self {
+        let mut program = Self { nodes: layout.nodes(), ..self.clone() };
+        let walk = Walk::observer(layout.nodes()).in_layout(layout);
+        let (mut homes, mut declared) = (BTreeMap::new(), 0);
+        for step in self.steps.iter().map(Some).chain([None]) {
+            let mut own = |name: Name, first: TileId, homes: &BTreeMap<u64, NodeId>| {
+                let group = self.tiles[first as usize].group;
+                let home = homes.get(&group).copied().unwrap_or_else(|| walk.node_of(Group::from(group)));
+                program.versions.get_mut(&name).expect("the list writes it").owner = home;
+            };
+            let upto = step.map_or(self.tiles.len(), |step| step.declared);
+            (declared as TileId..upto as TileId).for_each(|tile| own(Name { tile, version: 0 }, tile, &homes));
+            declared = upto;
+            let Some(step) = step else { break };
+            homes.extend(step.moves.iter().map(|&(group, node)| (group, walk.node_of(Group::on(group, node.into())))));
+            let first = step.outputs().next().map_or(0, |(_, new)| new.tile);
+            step.outputs().for_each(|(_, new)| own(new, first, &homes));
+        }
+        program
     }
 
     pub fn owner(&self, name: Name) -> NodeId {

@@ -127,7 +127,7 @@ impl World {
         }
     }
 
-    fn poll_soon(&mut self) {
+    pub fn poll_soon(&mut self) {
         let delay = self.dice.between(0, self.conditions.control);
         self.poll_by(self.clock.now + delay);
     }

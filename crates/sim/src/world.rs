@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use ledgerline_coordinator::{self as coordinator, Outcome};
 use ledgerline_core::Rules;
+use ledgerline_core::control::Layout;
 use ledgerline_core::stamp::scramble;
 
 use crate::agent::Machine;
@@ -58,7 +59,9 @@ pub enum Event {
 pub struct World {
     pub dice: Dice,
     pub clock: Clock<Event>,
+    /// The program as it is first laid out, and in each other layout that the run has had.
     pub program: Rc<Program>,
+    layouts: Vec<(Layout, Rc<Program>)>,
     pub script: Script,
     pub conditions: Conditions,
     pub rules: Rules,
@@ -96,6 +99,7 @@ impl World {
             outcome: None,
             failure: None,
             script: Script::new(&mut dice, &program),
+            layouts: Vec::new(),
             program: Rc::new(program),
             dice,
             conditions,
@@ -177,6 +181,19 @@ impl World {
     pub fn later(&mut self, pid: Pid, usual: Micros, input: Input) {
         let delay = self.dice.delay(usual);
         self.clock.after(delay, Event::Node(pid, input));
+    }
+
+    /// The program with the owners that it has in `layout`.
+    pub fn program_in(&mut self, layout: &Layout) -> Rc<Program> {
+        if *layout == Layout::equal(self.program.nodes) {
+            return self.program.clone();
+        }
+        let known = self.layouts.iter().find(|(known, _)| known == layout).map(|(_, program)| program.clone());
+        known.unwrap_or_else(|| {
+            let program = Rc::new(self.program.in_layout(layout));
+            self.layouts.push((layout.clone(), program.clone()));
+            program
+        })
     }
 
     /// Fails the seed.

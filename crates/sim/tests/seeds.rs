@@ -1,6 +1,6 @@
 //! The fixed seeds that every change must pass, and the proof that they would notice a broken rule.
 
-use ledgerline_core::Rules;
+use ledgerline_core::{Rule, Rules};
 use ledgerline_sim::{Focus, RULES, Setup, simulate, simulate_all};
 
 #[test]
@@ -15,6 +15,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "saves missing",
         "saves without tasks done without",
         "handovers",
+        "reshards",
         "versions gone",
         "versions relayed",
         "versions spilled",
@@ -44,7 +45,7 @@ fn seeds_that_once_failed_pass() {
 /// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.
 #[test]
 fn seeds_with_a_focus_pass() {
-    for focus in [Focus::Disks, Focus::Registry] {
+    for focus in [Focus::Disks, Focus::Registry, Focus::Layouts] {
         let (tally, failures) = simulate_all(0..10_000, Setup { focus: Some(focus), ..Setup::default() });
         assert!(failures.is_empty(), "with {focus:?}: {failures:#?}");
         for path in ["disks repaired", "saves loaded at a later try"].iter().filter(|_| focus == Focus::Disks) {
@@ -56,7 +57,8 @@ fn seeds_with_a_focus_pass() {
 #[test]
 fn each_rule_is_needed() {
     for rule in RULES {
-        let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), ..Setup::default() }).is_err();
+        let focus = matches!(rule, Rule::LongestLog | Rule::SavesKeepTheirLayout).then_some(Focus::Layouts);
+        let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), focus, ..Setup::default() }).is_err();
         assert!((0..30_000).any(fails), "no seed fails without {rule:?}");
     }
 }

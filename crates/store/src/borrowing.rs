@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{Digest, NodeId, SaveId};
 
-use crate::exchange::Chunks;
+use crate::exchange::{Chunks, read_chunk};
 use crate::{Exchange, Key, Request, Response, Step, Store};
 
 /// Logs in one save differ only by the last few reads, so a few nodes are enough to ask.
@@ -34,6 +34,11 @@ impl BorrowedLog {
             (end, key)
         });
         Self { segments: segments.collect(), manifest, fetched: None }
+    }
+
+    /// The node whose log it is.
+    pub fn lender(&self) -> NodeId {
+        self.manifest.node
     }
 
     fn start_of(&self, segment: usize) -> usize {
@@ -88,7 +93,12 @@ impl Fetching {
 impl Exchange for Fetching {
     type Outcome = Option<Vec<u8>>;
 
-    fn poll(&mut self, _: &Store) -> Step<Self::Outcome> {
+    fn poll(&mut self, store: &Store) -> Step<Self::Outcome> {
+        if self.from == store.me.node {
+            for mut pieces in &mut self.chunks {
+                self.bytes.extend(read_chunk(&store.shelf(self.from), &mut pieces).unwrap_or_default());
+            }
+        }
         if std::mem::replace(&mut self.asked, true) {
             return Step::Wait(self.from);
         }
@@ -126,6 +136,11 @@ impl Borrowing {
         Self { save, to_ask, asked: false, silences: 0, lent: Vec::new() }
     }
 
+    /// Asks every one of `nodes`, which may include the node itself.
+    pub fn from_all(save: SaveId, nodes: Vec<NodeId>) -> Self {
+        Self { to_ask: nodes, ..Self::new(save, Vec::new()) }
+    }
+
     fn has_enough(&self) -> bool {
         let has_log =
             |manifest: &Arc<Manifest>| !manifest.cut.log_tail.is_empty() || manifest.log_segments().count() > 0;
@@ -136,7 +151,10 @@ impl Borrowing {
 impl Exchange for Borrowing {
     type Outcome = Vec<Arc<Manifest>>;
 
-    fn poll(&mut self, _: &Store) -> Step<Self::Outcome> {
+    fn poll(&mut self, store: &Store) -> Step<Self::Outcome> {
+        if let Some(me) = self.to_ask.pop_if(|node| *node == store.me.node) {
+            self.lent.extend(store.manifest(me, self.save));
+        }
         match self.to_ask.last().filter(|_| !self.has_enough()) {
             Some(&node) if std::mem::replace(&mut self.asked, true) => Step::Wait(node),
             Some(&node) => Step::Send(node, Request::OwnManifest(self.save)),

@@ -175,6 +175,11 @@ pub struct Entries<'a> {
 pub struct Malformed;
 
 impl Entries<'_> {
+    /// How many bytes of the list are still to come.
+    pub fn bytes_left(&self) -> usize {
+        self.rest.len()
+    }
+
     /// The next entry, or `None` at the end.
     #[inline(always)]
     pub fn next_entry(&mut self) -> Result<Option<Entry<'_>>, Malformed> {

@@ -7,11 +7,19 @@ use ledgerline::{Flow, Result};
 
 use crate::{Entry, List, Tile, mix};
 
+/// How many entries pass between two reports of progress.
+const PROGRESS_EVERY: u64 = 1 << 14;
+
 /// Adds the tiles and tasks of the compiled list at `path` to `flow`.
 pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
     let list = List::open(path)?;
     let mut entries = list.entries();
-    while let Some(entry) = entries.next_entry()? {
+    let bytes = entries.bytes_left() as f64;
+    for count in 1_u64.. {
+        if count.is_multiple_of(PROGRESS_EVERY) {
+            flow.progress(1.0 - entries.bytes_left() as f64 / bytes);
+        }
+        let Some(entry) = entries.next_entry()? else { break };
         match entry {
             Entry::Tile(tile) => declare(flow, tile)?,
             Entry::Task(task, accesses) => {

@@ -30,6 +30,7 @@ pub struct Node {
     pub dir: Option<PathBuf>,
     pub address: Option<String>,
     pub backups: Vec<usize>,
+    pub share: Option<f64>,
 }
 
 impl Node {

@@ -155,7 +155,7 @@ mod tests {
         let thinner = &mut Thinner::new(hold_among(600), 0);
         let saved = |thinner: &mut Thinner, node, number| {
             let (save, (disks, prefix, walked, tasks, heard)) = (SaveId { epoch: 1, number }, Default::default());
-            let ack = Ack { save, node, disks, prefix, walked, tasks, heard };
+            let ack = Ack { save, node, disks, layout: None, prefix, walked, tasks, heard };
             thinner.pass(Event::Report(Instance { node, ..NODE }, Report::Saved(ack)), 3).len()
         };
         assert_eq!([0, 1, 2].map(|node| saved(thinner, node, 1)), [0, 0, 3]);

@@ -243,7 +243,8 @@ impl Launcher {
                     Step::ToAll(command) => self.crews.iter_mut().for_each(|crew| crew.obey(&command)),
                     Step::Persist(record) => {
                         let path = self.record.clone();
-                        self.persisting = Some(tokio::task::spawn_blocking(move || disk::store(&path, &record)));
+                        self.persisting =
+                            Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));
                     }
                     Step::Collect(parts) => self.collect(&parts).await?,
                     Step::Log(line) => self.log(line),
@@ -311,5 +312,7 @@ pub fn reserve_descriptors(nodes: NodeId) -> std::io::Result<()> {
 
 /// The disks are the truth about what is saved, so a damaged record costs nothing but a search.
 fn load_record(path: &Path, notify: &Notify) -> Option<Record> {
-    disk::load(path).inspect_err(|error| notify(Notice::Log(format!("{error}. The nodes' disks will decide")))).ok()?
+    saves::load_record(path)
+        .inspect_err(|error| notify(Notice::Log(format!("{error}. The nodes' disks will decide"))))
+        .ok()?
 }

@@ -11,6 +11,7 @@ use ledgerline_results::{FIRST_RELEASE, RELEASE};
 
 use super::Identity;
 use crate::disk;
+use crate::registry::format_2;
 
 const IDENTITY: &str = "identity";
 const RECORD: &str = "record";
@@ -30,7 +31,7 @@ pub struct Saves(pub(super) PathBuf);
 impl Saves {
     /// Whether there may be a save to go on from. Without a record, only a search of the disks could tell.
     pub fn exist(&self) -> bool {
-        let record = disk::load::<Record>(&self.record()).unwrap_or_default();
+        let record = load_record(&self.record()).unwrap_or_default();
         self.has_disks() && record.is_none_or(|record| record.save().is_some())
     }
 
@@ -67,11 +68,7 @@ impl Saves {
                  are untouched: finish that run with {FIRST_RELEASE}"
             ),
             Some(other) => format!("the state of {other}. Repeat that command to resume it"),
-            None if earlier.nodes == identity.nodes => return None,
-            None => {
-                let (then, now) = (earlier.nodes, identity.nodes);
-                format!("this run's saves for {then} nodes, not {now}. Resume it with --nodes {then}")
-            }
+            None => return None,
         })
     }
 
@@ -111,6 +108,10 @@ impl Saves {
         self.delete();
         let _ = [IDENTITY, BEGUN_BY].map(|name| fs::remove_file(self.0.join(name)));
     }
+}
+
+pub(super) fn load_record(path: &Path) -> io::Result<Option<Record>> {
+    disk::load_by_name::<_, format_2::Record>(path)
 }
 
 /// The entries of `dir` whose names begin with `prefix`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::records::{Backing, Key, State, Version};
+use super::records::{Backing, Key, Kind, State, Version};
 use super::{Action, Config, Engine, Pin};
 use crate::control::Start;
 use crate::manifest::{Cut, Entry, Manifest};
@@ -56,7 +56,7 @@ pub(super) struct Cuts {
 impl Cuts {
     pub fn new(restored: &Cut, announced: u64) -> Self {
         let (pending, heard) = (restored.pending.clone(), restored.heard.clone());
-        let restored = Cut { pending, heard, log_tail: Vec::new(), ..*restored };
+        let restored = Cut { pending, heard, layout: None, log_tail: Vec::new(), ..*restored };
         Self { restored, newest: announced, open: None, uncommitted: Vec::new() }
     }
 }
@@ -174,6 +174,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             walked: self.reached.position,
             walk_hash: self.reached.hash,
             list_hash: self.reached.list_hash,
+            layout: None,
             pending: self
                 .tasks
                 .unstarted()
@@ -194,6 +195,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if restored.walked > cut.walked && rules.on(Rule::CutIncludesRestored) {
             cut.pending.extend(restored.pending.iter().filter(|&&position| position > cut.walked));
             (cut.walked, cut.walk_hash, cut.list_hash) = (restored.walked, restored.walk_hash, restored.list_hash);
+        }
+        // A node that did without its part has to read again what that part had logged, whose versions may be gone.
+        // Until then it claims to have heard more from itself than the cut holds, which fails the commit test.
+        let forgotten = self.reads.forgotten;
+        let rereads = self.tasks.unstarted().any(|task| task.position <= forgotten && matches!(task.kind, Kind::Read));
+        if rereads || (cut.walked < forgotten && !self.reached.ended) {
+            cut.heard.push((self.config.me, cut.prefix() + 1));
+            cut.heard.sort_unstable();
         }
         cut
     }

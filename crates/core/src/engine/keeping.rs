@@ -75,9 +75,10 @@ impl Keeping {
         version.readers.iter().any(|&(node, last)| last > self.readers[usize::from(node)].committed)
     }
 
-    /// Whether this version would be kept for replay, once nobody needs it.
+    /// Whether this version would be kept for replay, once nobody needs it. Even a bare stamp is, since a
+    /// reshard can give the task that overwrites it to another node.
     pub fn would_keep<K, S>(&self, version: &Version<K, S>) -> bool {
-        self.on && version.retention == Retention::Undecided && self.might_replay(version) && version.has_bytes()
+        self.on && version.retention == Retention::Undecided && self.might_replay(version)
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use ledgerline_core::control::{Cores, Launch, Order, Peer, Report, Settings, Start};
+use ledgerline_core::control::{Cores, Launch, Layout, Order, Peer, Report, Role, Settings, Start};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
@@ -73,6 +73,11 @@ pub fn silent_backup() -> (Peer, Receiver<Stream>) {
     (peer, ignored)
 }
 
+fn from_zero() -> Start {
+    let (layout, role) = (Layout::equal(3), Role::Compute);
+    Start { save: None, holders: Vec::new(), walked: 0, tasks: 0, announced: 0, wait_for_go: false, layout, role }
+}
+
 impl Node {
     /// A node that has had no order to start, and so only keeps others' saves.
     pub fn new(node: NodeId, incarnation: u32, memory: u64) -> Self {
@@ -103,22 +108,15 @@ impl Node {
     /// The first incarnation of the node that owns all tiles.
     pub fn owner(memory: u64) -> Self {
         let owner = Self::new(OWNER, 1, memory);
-        let start = Start { save: None, holders: Vec::new(), walked: 0, tasks: 0, announced: 0, wait_for_go: false };
-        owner.order(Order::Start(start));
+        owner.order(Order::Start(from_zero()));
         assert_eq!(owner.report(), Report::Restored);
         owner
     }
 
     /// Has it begin from a save that the backup holds.
     pub fn restore(&self, &Ack { save, walked, tasks, .. }: &Ack) {
-        let start = Start {
-            save: Some(save),
-            holders: vec![BACKUP],
-            walked,
-            tasks,
-            announced: save.number,
-            wait_for_go: false,
-        };
+        let start =
+            Start { save: Some(save), holders: vec![BACKUP], walked, tasks, announced: save.number, ..from_zero() };
         self.order(Order::Start(start));
     }
 

@@ -58,6 +58,8 @@ pub struct Link {
     incarnation: Option<Incarnation>,
     address: Option<SocketAddr>,
     connections: SmallVec<[Token; 2]>,
+    /// Whether the one that is written to resends much.
+    is_lossy: bool,
     /// Messages that wait for a connection.
     pub queued: Vec<Message>,
     /// Counts resets, so that a dial from before one is ignored.
@@ -136,11 +138,17 @@ impl Link {
         self.failed_dials = 0;
     }
 
+    pub fn set_lossy(&mut self, token: Token, is_lossy: bool) {
+        if self.connections.first() == Some(&token) {
+            self.is_lossy = is_lossy;
+        }
+    }
+
     /// Starts afresh, and drops what is queued. Close the connections that it returns, and tell the engine.
     pub fn reset(&mut self) -> impl Iterator<Item = Token> + use<> {
         self.generation += 1;
         self.queued.clear();
-        (self.dialling, self.sent, self.received) = (false, 0, 0);
+        (self.dialling, self.is_lossy, self.sent, self.received) = (false, false, 0, 0);
         std::mem::take(&mut self.connections).into_iter()
     }
 
@@ -150,6 +158,7 @@ impl Link {
         status.sent = status.sent.wrapping_add(weigh(me, peer, self.sent));
         status.received = status.received.wrapping_add(weigh(peer, me, self.received));
         status.idle &= !queued;
+        status.lossy.extend(self.is_lossy.then_some(peer));
         if queued && self.failed_dials >= UNREACHABLE_AFTER {
             status.unreachable.push(peer);
         }

@@ -142,6 +142,14 @@ impl Duties {
         }
     }
 
+    /// The same for a resharded save, whose bytes came from other disks.
+    pub fn gathered(&mut self, number: u64, outcome: Result<Arc<Manifest>, (NodeId, StoreError)>) {
+        match outcome {
+            Err((disk, error)) if disk != self.me.node && self.is_writing(number) => self.fail(disk, &error),
+            outcome => self.written(number, outcome.map_err(|(_, error)| error)),
+        }
+    }
+
     /// How a job ended.
     pub fn copied(&mut self, job: CopyJob, outcome: Result<(), (NodeId, StoreError)>) {
         if self.running.get(&job.to) != Some(&job) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_core::control::{Report, Start};
+use ledgerline_core::control::{Layout, Report, Role, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_store::{Caller, StoreError};
@@ -28,8 +28,16 @@ fn duties(backups: &[u16]) -> Duties {
 }
 
 fn restore(duties: &mut Duties, number: u64) {
-    let start =
-        Start { save: Some(id(number)), holders: vec![2], walked: 1, tasks: 1, announced: 0, wait_for_go: false };
+    let start = Start {
+        save: Some(id(number)),
+        holders: vec![2],
+        walked: 1,
+        tasks: 1,
+        announced: 0,
+        wait_for_go: false,
+        layout: Layout::equal(3),
+        role: Role::Compute,
+    };
     duties.restored(&start, Ok(manifest(id(number)))).unwrap();
 }
 

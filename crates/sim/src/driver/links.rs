@@ -49,7 +49,7 @@ impl Driver {
         if let Message::Have(name, buffer) = &mut message {
             world.check_value(*name, buffer, "on the network");
             world.history.transfers.push((*name, self.links.open[&conn].0));
-            if world.program.owner(*name) != self.me.node {
+            if self.program.owner(*name) != self.me.node {
                 world.tally.note("versions relayed");
             }
             if let Some(pin) = pin {

@@ -194,7 +194,7 @@ impl Driver {
 
     /// A node that misses its save must name its own tiles of that save, and walk as far as it can to learn their names.
     pub(super) fn check_missing(&self, world: &mut World, names: &[String]) {
-        let (program, me) = (world.program.clone(), self.me.node);
+        let (program, me) = (self.program.clone(), self.me.node);
         let saved = self.seen.start.as_ref().map_or(0, |start| start.walked);
         let walked = self.thread.walking.as_ref().map_or(0, |(walk, _)| walk.position());
         let lacks_value = matches!(world.script.0[self.thread.next], Call::Value(_)) && walked <= saved;

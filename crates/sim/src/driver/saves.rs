@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_core::SaveId;
 use ledgerline_core::control::Peer;
 use ledgerline_core::{Incarnation, NodeId, Rule};
 use ledgerline_node::{self as node, ChannelId, Conversation, Outcome};
@@ -100,6 +101,15 @@ impl Driver {
         match &outcome {
             Outcome::Restored(Err(RestoreError::Missing { tiles, .. })) => self.seen.lacks_manifest = tiles.is_none(),
             Outcome::Repaired => world.tally.note("disks repaired"),
+            Outcome::Gathered(number, outcome) => {
+                world.tally.note(if outcome.is_ok() {
+                    "resharded parts written"
+                } else {
+                    "resharded parts that failed"
+                });
+                world.filed(&self.disk.store, self.me.node, SaveId { epoch: self.me.epoch, number: *number });
+                world.moment(Moment::Reshard);
+            }
             Outcome::Borrowed(manifests) => self.seen.borrowed = Some(manifests.clone()),
             Outcome::Fetched(Some(_)) => world.tally.note("log segments borrowed"),
             Outcome::Fetched(None) => self.seen.failed_fetches += 1,

@@ -1,196 +1,14 @@
-//! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
+//! Saves, losses and stalls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Counters, Mark, Order, Report, Status, WalkEnd};
+use ledgerline_core::SaveId;
+use ledgerline_core::control::{Layout, Mark, Order, Report, Status, WalkEnd};
 use ledgerline_core::manifest::Ack;
-use ledgerline_core::{NodeId, SaveId};
 
-struct Node {
-    machine: MachineId,
-    process: Process,
-    sticky: Sticky,
-    status: Status,
-}
-
-/// Nodes that come up, start and answer probes by themselves, and otherwise say only what a story tells them to.
-struct Stage {
-    config: Config,
-    run: Coordinator,
-    now: Time,
-    record: Option<Record>,
-    nodes: BTreeMap<NodeId, Node>,
-    /// The nodes that can't restore.
-    doomed: Vec<NodeId>,
-    /// Whether they know the name of none of their tiles.
-    nameless: bool,
-    /// Whether copies of a save to new backups never get done.
-    slow_to_copy: bool,
-    /// The manifests that every disk holds.
-    on_disks: Vec<Ack>,
-    actions: Vec<Action>,
-}
-
-impl Stage {
-    fn new(nodes: NodeId, machines: u64, change: impl FnOnce(&mut Config)) -> Self {
-        let mut config = Config::new(nodes, 1000, 1);
-        config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
-        change(&mut config);
-        let run = Coordinator::new(config.clone(), None, Time::ZERO);
-        let (nodes, doomed, nameless, slow_to_copy, on_disks, actions) = Default::default();
-        let mut stage = Self {
-            config,
-            run,
-            now: Time::ZERO,
-            record: None,
-            nodes,
-            doomed,
-            nameless,
-            slow_to_copy,
-            on_disks,
-            actions,
-        };
-        stage.connect(machines);
-        stage
-    }
-
-    fn connect(&mut self, machines: u64) {
-        for id in 0..machines {
-            let here = self.nodes.values().filter(|node| node.machine == id);
-            let processes = here.map(|node| (node.process.clone(), node.sticky.clone())).collect();
-            let machine = Machine { id, name: format!("m{id}"), share: 1, processes, ..Machine::default() };
-            self.run.handle(self.now, Event::MachineUp(machine));
-        }
-        self.settle();
-    }
-
-    fn note(&mut self, node: NodeId, report: Report) {
-        let node = self.nodes.get_mut(&node).unwrap();
-        node.sticky.note(&report);
-        self.run.handle(self.now, Event::Report(node.process.instance, report));
-    }
-
-    fn say(&mut self, node: NodeId, report: Report) {
-        self.note(node, report);
-        self.settle();
-    }
-
-    fn set(&mut self, node: NodeId, change: impl FnOnce(&mut Status)) {
-        let status = &mut self.nodes.get_mut(&node).unwrap().status;
-        change(status);
-        let status = status.clone();
-        self.note(node, Report::Status(status));
-    }
-
-    fn happen(&mut self, event: Event) {
-        self.run.handle(self.now, event);
-        self.settle();
-    }
-
-    fn kill(&mut self, node: NodeId, crash: Option<&str>) {
-        let (instance, crash) = (self.nodes[&node].process.instance, crash.map(String::from));
-        self.happen(Event::Exited { instance, signalled: true, how: "signal 9".into(), crash });
-    }
-
-    fn obey(&mut self, node: NodeId, order: &Order) {
-        match order {
-            Order::Start(_) if self.doomed.contains(&node) => {
-                let tiles = if self.nameless { vec![] } else { vec![format!("depth-{node}")] };
-                self.note(node, Report::Missing { tiles, all_answered: true });
-            }
-            Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
-            Order::Probe(probe) => self.set(node, |status| status.probe = *probe),
-            &Order::Backups { ticket, .. } => {
-                if let Some(save) = self.record.as_ref().and_then(Record::save).filter(|_| !self.slow_to_copy) {
-                    self.note(node, Report::Copied { save, ticket });
-                }
-            }
-            Order::Name(tiles) => self.note(node, Report::Names(tiles.iter().map(|&t| (t, format!("t{t}"))).collect())),
-            _ => {}
-        }
-    }
-
-    fn settle(&mut self) {
-        while let actions @ [_, ..] = &self.run.poll(self.now)[..] {
-            for action in actions {
-                match action.clone() {
-                    Action::Persist(record) => {
-                        self.record = Some(record);
-                        self.run.handle(self.now, Event::Persisted);
-                    }
-                    Action::Spawn { machine, instance, .. } => {
-                        let process =
-                            Process { instance, address: ([127, 0, 0, 1], 1).into(), pid: 1, dir: "d".into() };
-                        self.run.handle(self.now, Event::Spawned(machine, process.clone()));
-                        let (sticky, status) = Default::default();
-                        self.nodes.insert(instance.node, Node { machine, process, sticky, status });
-                        self.note(instance.node, Report::Up(self.on_disks.clone()));
-                    }
-                    Action::Order(_, instance, order) => self.obey(instance.node, &order),
-                    Action::Broadcast(_, order) => (0..self.config.nodes).for_each(|node| self.obey(node, &order)),
-                    _ => {}
-                }
-            }
-            self.actions.extend_from_slice(actions);
-        }
-    }
-
-    /// Lets time pass, waking the coordinator only when it asked to be woken.
-    fn wait(&mut self, seconds: u64) {
-        self.settle();
-        let until = self.now + Duration::from_secs(seconds);
-        while let Some(deadline) = self.run.deadline().filter(|&deadline| deadline <= until) {
-            self.now = deadline.max(self.now);
-            self.settle();
-        }
-        self.now = until;
-    }
-
-    fn announced(&self) -> Option<SaveId> {
-        self.actions.iter().rev().find_map(|action| match *action {
-            Action::Broadcast(epoch, Order::Save(number)) => Some(SaveId { epoch, number }),
-            _ => None,
-        })
-    }
-
-    fn work(&mut self, tasks: u64) {
-        let counters = Counters { tasks_done: tasks, tasks_executed: tasks, ..Counters::default() };
-        (0..self.config.nodes).for_each(|node| self.set(node, |status| status.counters = counters));
-    }
-
-    /// Every node does `tasks` tasks, and saves them.
-    fn save(&mut self, tasks: u64) {
-        self.work(tasks);
-        self.wait(1);
-        let save = self.announced().unwrap();
-        for view in self.view().nodes {
-            let (node, disks) = (view.node, [vec![view.node], view.backups].concat());
-            self.say(
-                node,
-                Report::Saved(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] }),
-            );
-        }
-    }
-
-    fn view(&self) -> View {
-        self.run.view(self.now)
-    }
-
-    fn incarnations(&self) -> Vec<u32> {
-        self.view().nodes.iter().map(|node| node.incarnation).collect()
-    }
-
-    #[track_caller]
-    fn assert_failed(&self, code: u8, words: &[&str]) {
-        let Some(Action::End(outcome @ Outcome::Failed { error, .. })) = self.actions.last() else {
-            panic!("it has not failed: {:?}", self.view());
-        };
-        assert_eq!(outcome.exit_code(), code);
-        assert!(words.iter().all(|word| error.contains(word)), "{error}");
-    }
-}
+use crate::stage::Stage;
 
 #[test]
 fn a_save_of_a_thousand_nodes_takes_a_handful_of_actions() {
@@ -380,7 +198,16 @@ fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
     let mut stage = Stage::new(2, 2, |_| {});
     for (tasks, node) in [(5, 0), (5, 1), (8, 0), (8, 1)] {
         let (save, disks) = (SaveId { epoch: 1, number: tasks }, vec![node, 1 - node]);
-        stage.on_disks.push(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] });
+        stage.on_disks.push(Ack {
+            save,
+            node,
+            disks,
+            layout: Some(Layout::equal(stage.config.nodes)),
+            prefix: tasks,
+            walked: tasks,
+            tasks,
+            heard: vec![],
+        });
     }
     stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, None, stage.now);
     stage.connect(2);
@@ -406,7 +233,16 @@ fn an_old_record_is_shown_up_by_the_nodes_or_else_by_their_disks() {
         let second = stage.announced().unwrap();
         for (save, tasks, node) in [(first, 5, 0), (first, 5, 1), (second, 8, 0), (second, 8, 1)] {
             let disks = vec![node, 1 - node];
-            stage.on_disks.push(Ack { save, node, disks, prefix: tasks, walked: tasks, tasks, heard: vec![] });
+            stage.on_disks.push(Ack {
+                save,
+                node,
+                disks,
+                layout: Some(Layout::equal(stage.config.nodes)),
+                prefix: tasks,
+                walked: tasks,
+                tasks,
+                heard: vec![],
+            });
         }
         stage.nodes.retain(|_, _| nodes_survive);
         stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, old, stage.now);

@@ -1,0 +1,228 @@
+//! Giving slow machines less work.
+//!
+//! A machine's share changes only if two measures agree. Its *speed* shows that it is slow whatever the program does,
+//! and its *load* shows that the run waits for it. Load alone would chase a program's own passing imbalance, and speed
+//! alone would act where nothing is to be gained. New shares take a reshard, so they must also pay for one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_core::NodeId;
+use ledgerline_core::control::Layout;
+use ledgerline_core::control::{Pace, Status};
+
+use crate::clock::doubled;
+use crate::run::Run;
+use crate::saves::Saves;
+use crate::text::some_of;
+use crate::{MachineId, SaveEvery, Time};
+
+/// An imbalance must show in this many windows in a row. Together they last `Config::patience` at least.
+const WINDOWS: u32 = 5;
+/// A window lasts until this many tasks have ended for each worker, since time in kernels is counted at their ends.
+const TASKS_A_WINDOW: u64 = 4;
+/// New shares must promise to save this part of the run's time.
+const LEAST_GAIN: f64 = 0.06;
+/// Over the rest of the run, they must promise this many times what a reshard costs.
+const LEAST_PAYBACK: f64 = 3.0;
+/// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
+/// nothing, and too much holds everyone up.
+const SLOW: f64 = 0.75;
+const SLACK: f64 = 0.85;
+/// Every machine keeps some work, so that its speed stays known.
+const LEAST_SHARE: f64 = 0.05;
+
+/// A node's counters at one time.
+#[derive(Clone, Copy)]
+struct Sample {
+    at: Time,
+    tasks: u64,
+    busy_micros: u64,
+    pace: Pace,
+}
+
+type Samples = BTreeMap<NodeId, Sample>;
+
+/// One machine over a stretch of time. All are sums over its nodes.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    nodes: f64,
+    share: f64,
+    /// The part of the time that workers were in kernels.
+    load: f64,
+    work: f64,
+    nanos: f64,
+}
+
+/// New shares for each machine's nodes, and the part of the run's time that they would save.
+struct Proposal {
+    shares: BTreeMap<MachineId, f64>,
+    gain: f64,
+}
+
+/// An imbalance that has shown in every window since `since`.
+struct Streak {
+    since: Time,
+    samples: Samples,
+    windows: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Balance {
+    latest: Samples,
+    /// When the present window began, and the samples then.
+    window: Option<(Time, Samples)>,
+    streak: Option<Streak>,
+    /// The layout to change to as soon as a save has committed.
+    decided: Option<Layout>,
+    /// How often it has changed the shares. Each change doubles the evidence that the next one needs.
+    changes: u32,
+    /// The part of the run's time that workers were in kernels, in the last window.
+    load: Option<f64>,
+}
+
+impl Balance {
+    pub fn note(&mut self, node: NodeId, status: &Status, at: Time) {
+        let Status { counters, pace, .. } = *status;
+        self.latest
+            .insert(node, Sample { at, tasks: counters.tasks_executed, busy_micros: counters.busy_micros, pace });
+    }
+
+    /// What was measured before a restart no longer describes the run.
+    pub fn node_restarted(&mut self, node: NodeId) {
+        self.latest.remove(&node);
+        (self.window, self.streak, self.decided, self.load) = (None, None, None, None);
+    }
+
+    /// Asks for a save, and for a reshard once that has committed.
+    pub fn change_to(&mut self, layout: Layout, saves: &mut Saves) {
+        self.decided = Some(layout);
+        saves.hurry();
+    }
+
+    /// The layout to change to, now that a save has committed.
+    pub fn save_committed(&mut self) -> Option<Layout> {
+        self.decided.take().inspect(|_| self.changes += 1)
+    }
+
+    /// Whether workers are mostly at work, as far as is known.
+    pub fn is_busy(&self) -> bool {
+        self.load.is_some_and(|load| load > 0.5)
+    }
+
+    pub fn poll(&mut self, run: &mut Run, saves: &mut Saves, fraction_done: impl FnOnce(&Run) -> Option<f64>) {
+        let enabled = run.config.balance && run.config.save_every != SaveEvery::Never;
+        let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
+        if !enabled || !computing || run.is_resharding() || self.decided.is_some() {
+            return;
+        }
+        let now = run.now();
+        let (began, _) = self.window.get_or_insert_with(|| (now, self.latest.clone()));
+        // Statuses keep coming while tasks end, so no timer is needed.
+        if now < *began + run.config.patience / WINDOWS || !self.has_enough_tasks(run) {
+            return;
+        }
+        let (began, samples) = self.window.replace((now, self.latest.clone())).expect("it was just set");
+        let usage = self.usage(run, &samples);
+        self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
+        if propose(&usage).gain < LEAST_GAIN {
+            self.streak = None;
+            return;
+        }
+        let mut streak = self.streak.take().unwrap_or(Streak { since: began, samples, windows: 0 });
+        streak.windows += 1;
+        let (lasted, proposal) = (now - streak.since, propose(&self.usage(run, &streak.samples)));
+        let is_lasting = streak.windows >= WINDOWS && lasted >= doubled(run.config.patience, self.changes);
+        // With no better knowledge, a run is taken to be half done.
+        let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
+        let left = fraction_done(run).filter(|&done| done > 0.0).map_or(ran_for, |done| ran_for * (1.0 - done) / done);
+        let cost = reshard_cost(run, saves).as_secs_f64();
+        let has_cost_enough = proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
+        if is_lasting && has_cost_enough && proposal.gain >= LEAST_GAIN && proposal.gain * left >= LEAST_PAYBACK * cost
+        {
+            self.change_to(announce(run, &proposal), saves);
+        } else {
+            self.streak = Some(streak);
+        }
+    }
+
+    fn has_enough_tasks(&self, run: &Run) -> bool {
+        let Some((_, before)) = &self.window else { return false };
+        let ended = self
+            .latest
+            .iter()
+            .map(|(node, now)| now.tasks.saturating_sub(before.get(node).map_or(now.tasks, |it| it.tasks)));
+        // A node's first sample begins its share of a window, so an empty window must end too.
+        before.len() < self.latest.len()
+            || ended.sum::<u64>() >= TASKS_A_WINDOW * u64::from(run.config.workers) * u64::from(run.layout().nodes())
+    }
+
+    fn usage(&self, run: &Run, before: &Samples) -> BTreeMap<MachineId, Usage> {
+        let mut machines = BTreeMap::<MachineId, Usage>::new();
+        for node in 0..run.layout().nodes() {
+            let Some(machine) = run.machine_of(node) else { continue };
+            let usage = machines.entry(machine).or_default();
+            usage.nodes += 1.0;
+            usage.share += run.layout().share(node);
+            if let Some((old, new)) = before.get(&node).zip(self.latest.get(&node)).filter(|(old, new)| new.at > old.at)
+            {
+                let capacity = (new.at - old.at).as_secs_f64() * 1e6 * f64::from(run.config.workers);
+                usage.load += new.busy_micros.saturating_sub(old.busy_micros) as f64 / capacity;
+                usage.work += new.pace.work.saturating_sub(old.pace.work) as f64;
+                usage.nanos += new.pace.nanos.saturating_sub(old.pace.nanos) as f64;
+            }
+        }
+        machines
+    }
+}
+
+/// Logs the proposal, and returns its layout.
+fn announce(run: &mut Run, proposal: &Proposal) -> Layout {
+    let share = |node| run.machine_of(node).and_then(|machine| proposal.shares.get(&machine)).copied();
+    let layout =
+        Layout::weighted(&(0..run.layout().nodes()).map(|node| share(node).unwrap_or(1.0)).collect::<Vec<_>>());
+    let mut changed: Vec<_> = proposal.shares.iter().filter(|(_, share)| share.ln().abs() > 0.05).collect();
+    changed.sort_by(|a, b| a.1.total_cmp(b.1));
+    let describe = |(&machine, share): (_, &f64)| format!("{:.0}% on {}", share * 100.0, run.hosts.name_of(machine));
+    run.log(match some_of(changed.into_iter().map(describe)) {
+        shares if shares.is_empty() => "rebalancing: the machines are equally fast again".into(),
+        shares => format!("rebalancing by the machines' speeds: of the usual share of tiles, a node gets {shares}"),
+    });
+    layout
+}
+
+/// A save, two starts of the program, and a second save of the tiles that move.
+fn reshard_cost(run: &Run, saves: &Saves) -> Duration {
+    run.config.patience * 2 / WINDOWS + saves.last_duration().unwrap_or_default() * 2
+}
+
+/// The upper median, which among two machines is the better one.
+fn usual(values: impl Iterator<Item = Option<f64>>) -> f64 {
+    let mut values: Vec<f64> = values.flatten().collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(1.0)
+}
+
+/// The shares that would even out the load, as far as the machines' speeds explain the differences.
+fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
+    let ratio = |above: f64, below: f64| (above > 0.0 && below > 0.0).then_some(above / below);
+    let speed = |usage: &Usage| ratio(usage.work, usage.nanos);
+    let capacity = |usage: &Usage| ratio(usage.share, usage.load);
+    let (usual_speed, usual_capacity) = (usual(machines.values().map(speed)), usual(machines.values().map(capacity)));
+    let due = |usage: &Usage| {
+        // Kernels can suffer more than the speed shows, from a smaller cache or narrower vectors.
+        let limit = speed(usage).map_or(1.0, |speed| (speed / usual_speed).powi(2));
+        let share =
+            capacity(usage).map_or(1.0, |capacity| capacity / usual_capacity).clamp(limit.min(1.0), limit.max(1.0));
+        (if share < SLOW { share * SLACK } else { share }).max(LEAST_SHARE)
+    };
+    let shares: BTreeMap<MachineId, f64> = machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect();
+    let old_total: f64 = machines.values().map(|usage| usage.share).sum();
+    let new_total: f64 = machines.iter().map(|(machine, usage)| shares[machine] * usage.nodes).sum();
+    let (mut old_peak, mut new_peak) = (0.0_f64, 0.0_f64);
+    for (machine, usage) in machines {
+        old_peak = old_peak.max(usage.load / usage.nodes);
+        new_peak = new_peak.max(usage.load / usage.share * shares[machine] * old_total / new_total);
+    }
+    Proposal { shares, gain: old_peak - new_peak }
+}

@@ -1,0 +1,69 @@
+//! A machine whose link loses packets. Its nodes aren't busy, so a smaller share wouldn't help: they all move off it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_core::NodeId;
+
+use crate::clock::doubled;
+use crate::run::Run;
+use crate::{MachineId, Time};
+
+#[derive(Default)]
+pub(crate) struct LossyLinks {
+    /// The nodes that have to resend much to some peer.
+    senders: BTreeSet<NodeId>,
+    /// When they are next looked at, if there have been some ever since the last look.
+    look_at: Option<Time>,
+    /// The machine that the last look blamed.
+    suspect: Option<MachineId>,
+    /// How many machines have been given up. Each doubles the patience.
+    given_up: u32,
+}
+
+impl LossyLinks {
+    pub fn note(&mut self, node: NodeId, is_lossy: bool) {
+        if is_lossy {
+            self.senders.insert(node);
+        } else if self.senders.remove(&node) && self.senders.is_empty() {
+            (self.look_at, self.suspect) = (None, None);
+        }
+    }
+
+    /// Returns a machine to empty, once two looks in a row have blamed it. Loss does no harm to a run that `is_busy`.
+    pub fn poll(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
+        if !run.config.balance || self.senders.is_empty() || !run.nodes.all_running() {
+            return None;
+        }
+        let next = run.now() + doubled(run.config.patience / 2, self.given_up);
+        if !run.clock.due(*self.look_at.get_or_insert(next)) {
+            return None;
+        }
+        self.look_at = Some(next);
+        run.clock.wake_at(next);
+        let blamed = self.blame(run).filter(|_| !is_busy);
+        let machine = std::mem::replace(&mut self.suspect, blamed).filter(|&before| Some(before) == blamed)?;
+        let others = run.hosts.iter().filter(|&(other, host)| other != machine && host.accepts_nodes(run.now()));
+        if others.count() < run.machines_needed() {
+            return None;
+        }
+        run.log(format!("moving all nodes off {}, whose link loses packets", run.hosts.name_of(machine)));
+        (self.suspect, self.given_up) = (None, self.given_up + 1);
+        Some(machine)
+    }
+
+    /// The machine that is an end of nearly all lossy links. Loss all over the network blames none.
+    fn blame(&self, run: &Run) -> Option<MachineId> {
+        let peers = |&node: &NodeId| run.nodes[node].status.lossy.iter().map(move |&peer| (node, peer));
+        let links =
+            self.senders.iter().flat_map(peers).filter_map(|(from, to)| run.machine_of(from).zip(run.machine_of(to)));
+        let links: BTreeSet<(MachineId, MachineId)> = links.filter(|(from, to)| from != to).collect();
+        let mut ends = BTreeMap::<MachineId, (usize, usize)>::new();
+        for &(from, to) in &links {
+            ends.entry(to).or_default().0 += 1;
+            let (all, sending) = ends.entry(from).or_default();
+            (*all, *sending) = (*all + 1, *sending + 1);
+        }
+        let (machine, (count, _)) = ends.into_iter().max_by_key(|&(_, counts)| counts)?;
+        (count * 4 >= links.len() * 3).then_some(machine)
+    }
+}

@@ -1,0 +1,5 @@
+//! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
+
+mod faults;
+mod shares;
+mod stage;

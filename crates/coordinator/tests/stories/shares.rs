@@ -1,0 +1,164 @@
+//! Other node counts, slow machines and lossy links.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_coordinator::*;
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Layout, Report};
+
+use crate::stage::Stage;
+
+const TICK: Duration = Duration::from_millis(250);
+
+/// Twelve nodes on six machines, with a save that took no time.
+fn under_way(change: impl FnOnce(&mut Config)) -> Stage {
+    let mut stage = Stage::new(12, 6, change);
+    stage.save(1);
+    stage
+}
+
+/// Runs in lockstep, as a stencil does. `machine` gives each machine's speed, and the work in a usual share there.
+fn compute(stage: &mut Stage, seconds: u32, progress: f64, machine: impl Fn(MachineId) -> (f64, f64)) {
+    compute_and_save(stage, seconds, progress, machine, |stage| stage.acknowledge(stage.view().tasks_done / 12));
+}
+
+fn compute_and_save(
+    stage: &mut Stage,
+    seconds: u32,
+    progress: f64,
+    machine: impl Fn(MachineId) -> (f64, f64),
+    save: impl Fn(&mut Stage),
+) {
+    for _ in 0..seconds * 4 {
+        let layout = stage.layout();
+        let of = |node: NodeId| machine(stage.nodes[&node].machine);
+        let times: Vec<(f64, f64)> =
+            (0..12).map(|node| (of(node).0, of(node).1 * layout.share(node) / of(node).0)).collect();
+        let slowest = times.iter().map(|&(_, time)| time).fold(0.0, f64::max);
+        stage.now += TICK;
+        for (node, (speed, time)) in (0..).zip(times) {
+            let busy = (TICK.as_micros() as f64 * time / slowest) as u64;
+            stage.set(node, |status| {
+                status.counters.tasks_done += 10;
+                status.counters.tasks_executed += 10;
+                status.counters.busy_micros += busy;
+                status.pace.nanos += busy;
+                status.pace.work += (busy as f64 * speed) as u64;
+                status.progress = Some((progress * 1e6) as u32);
+            });
+        }
+        stage.settle();
+        // A save, and perhaps the reshard that follows it.
+        for _ in 0..2 {
+            if stage.view().nodes[0].saving {
+                save(stage);
+            }
+        }
+    }
+}
+
+fn one_slow(machine: MachineId) -> (f64, f64) {
+    (if machine == 2 { 1.0 / 3.0 } else { 1.0 }, 1.0)
+}
+
+fn machines(stage: &Stage) -> Vec<String> {
+    stage.view().nodes.into_iter().map(|node| node.machine.unwrap()).collect()
+}
+
+#[test]
+fn a_slow_machine_gets_a_smaller_share_once_and_has_it_back_when_it_recovers() {
+    let mut stage = under_way(|_| {});
+    compute(&mut stage, 8, 0.01, one_slow);
+    let shares = stage.layout().shares();
+    assert!((0..12).all(|node| if node / 2 == 2 { (0.25..0.34).contains(&shares[node]) } else { shares[node] == 1.0 }));
+    compute(&mut stage, 120, 0.01, one_slow);
+    let view = stage.view();
+    assert_eq!((view.reshards, view.recoveries, view.roll_backs, view.state), (1, 0, 0, State::Running));
+    compute(&mut stage, 15, 0.01, |_| (1.0, 1.0));
+    assert_eq!(stage.layout(), Layout::equal(12));
+}
+
+#[test]
+fn shares_stay_equal_unless_a_lasting_slowness_holds_up_a_run_that_has_far_to_go() {
+    let stays = |why: &str, change: fn(&mut Config), story: &dyn Fn(&mut Stage)| {
+        let mut stage = under_way(change);
+        story(&mut stage);
+        assert_eq!((stage.layout(), stage.incarnations()), (Layout::equal(12), vec![0; 12]), "{why}");
+    };
+    stays("it is turned off", |config| config.balance = false, &|stage| compute(stage, 60, 0.01, one_slow));
+    stays("the run is nearly over", |_| {}, &|stage| compute(stage, 60, 0.95, one_slow));
+    stays("the work is uneven", |_| {}, &|stage| compute(stage, 60, 0.01, |machine| (1.0, 1.0 + machine as f64)));
+    stays("the slow one has little to do", |_| {}, &|stage| {
+        compute(stage, 60, 0.01, |machine| if machine == 2 { (0.5, 0.5) } else { (1.0, 1.0) })
+    });
+    stays("speeds differ a little", |_| {}, &|stage| {
+        compute(stage, 60, 0.01, |machine| (1.0 + machine as f64 / 100.0, 1.0))
+    });
+    stays("it is slow only in bursts", |_| {}, &|stage| {
+        for _ in 0..20 {
+            compute(stage, 3, 0.01, one_slow);
+            compute(stage, 3, 0.01, |_| (1.0, 1.0));
+        }
+    });
+}
+
+#[test]
+fn new_shares_that_cant_be_saved_are_given_up_and_the_run_goes_on() {
+    let mut stage = under_way(|_| {});
+    compute_and_save(&mut stage, 20, 0.01, one_slow, |stage| match stage.announced() {
+        Some(save) if !stage.layout().is_equal() => {
+            stage.say(0, Report::SaveFailed { save: save.number, disk: 0, error: "no space left".into() })
+        }
+        _ => stage.acknowledge(stage.view().tasks_done / 12),
+    });
+    assert!(stage.actions.iter().any(|action| matches!(action, Action::Log(line) if line.contains("the old ones"))));
+    assert_eq!((stage.layout(), stage.view().state), (Layout::equal(12), State::Running));
+}
+
+#[test]
+fn a_machine_with_a_lossy_link_is_emptied_but_loss_everywhere_moves_nobody() {
+    for (lossy, emptied) in [(vec![4, 5], true), (Vec::from_iter(0..12), false)] {
+        let mut stage = under_way(|_| {});
+        for &node in &lossy {
+            stage.set(node, |status| status.lossy = vec![(node + 2) % 12, (node + 10) % 12]);
+        }
+        stage.wait(30);
+        assert_eq!(machines(&stage).contains(&"m2".into()), !emptied);
+        assert_eq!(stage.incarnations().iter().sum::<u32>(), if emptied { 2 } else { 0 });
+    }
+}
+
+#[test]
+fn a_run_goes_on_with_fewer_and_then_more_nodes_spread_as_a_new_runs_would_be() {
+    let mut stage = Stage::new(6, 3, |_| {});
+    stage.save(6);
+    for (nodes, tasks_each) in [(3, 12), (12, 3)] {
+        stage.nodes.clear();
+        stage.config.nodes = nodes;
+        stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+        stage.connect(3);
+        assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Recovering, 36));
+        stage.acknowledge(tasks_each);
+        let (view, machines) = (stage.view(), machines(&stage));
+        assert_eq!((view.state, view.tasks_saved, view.nodes.len()), (State::Running, 36, nodes.into()));
+        assert_eq!(machines, Vec::from_iter((0..nodes).map(|node| format!("m{}", node * 3 / nodes))));
+        for node in view.nodes {
+            let homes: BTreeSet<_> = node.backups.iter().map(|&backup| &machines[usize::from(backup)]).collect();
+            assert!(homes.len() == 1 && !homes.contains(&machines[usize::from(node.node)]));
+        }
+    }
+}
+
+#[test]
+fn a_resharded_save_with_other_tasks_never_replaces_the_old_one() {
+    let mut stage = Stage::new(4, 1, |_| {});
+    stage.save(6);
+    let save = stage.record.as_ref().unwrap().save();
+    stage.nodes.clear();
+    stage.run = Coordinator::new(Config { nodes: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    stage.connect(1);
+    stage.acknowledge(11);
+    stage.assert_failed(1, &["24 tasks", "Resume on 4 nodes"]);
+    assert_eq!(stage.record.unwrap().save(), save);
+}
