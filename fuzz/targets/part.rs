@@ -21,7 +21,7 @@ fn part(mut input: &[u8]) -> Vec<u8> {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (part, out) = (file_of("part", &part(input)), scratch("out"));
-    let is_whole = check_part(part.as_ref()).is_ok();
+    let is_whole = check_part(part.as_ref(), drop).is_ok();
     let report = Report { nodes: 1, tiles: input.len() as u32 % 2, ..Report::default() };
     let is_assembled = prepare(&out).unwrap().assemble(&[part], &report).is_ok();
     assert!(is_whole || !is_assembled);
