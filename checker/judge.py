@@ -12,7 +12,7 @@ from typing import NamedTuple
 from .client import ENDED, REFUSED, TILES_MISSING
 from .jobs import Build
 from .lists import Json
-from .oracle import right_results
+from .oracle import result_in, right_results
 
 # The seconds that a run may take to spread out again after a shortage of machines.
 TO_SPREAD = 3
@@ -93,7 +93,7 @@ def results_are_bit_identical_with_right_stamps(run: Run) -> Iterator[str]:
         if len(found["tiles"] or []) != len(right["tiles"]):
             yield f"it has {len(found['tiles'] or [])} tiles, not {len(right['tiles'])}"
             continue
-        pairs = [*zip(found["tiles"], right["tiles"], strict=True), (found["report"], right["report"])]
+        pairs = [*zip(found["tiles"], right["tiles"], strict=True), (result_in(found["report"]), right["report"])]
         for line, wanted in pairs:
             if {key: line.get(key) for key in wanted} != wanted:
                 yield f"{line} should have {wanted}"

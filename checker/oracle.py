@@ -55,5 +55,11 @@ def by_reference(job: Json, build: Build) -> Json:
         raise FileNotFoundError(f"{job['reference']} holds no complete run")
     for tile in found["tiles"]:
         del tile["node"]
-    report = {key: value for key, value in found["report"].items() if key not in COUNTERS}
-    return found | {"report": report, "printed": printed}
+    return found | {"report": result_in(found["report"]), "printed": printed}
+
+
+def result_in(report: Json) -> Json:
+    """The part of a report that every run of a job shares. Its paths differ, and so do the owners in `tiles.jsonl`."""
+    result = {key: value for key, value in report.items() if key not in {*COUNTERS, "provenance"}}
+    checksums = report.get("checksums", {})
+    return result | {"checksums": {file: checksums[file] for file in checksums.keys() - {"tiles.jsonl"}}}
