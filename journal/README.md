@@ -40,6 +40,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
 | [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
+| [lost-files](lost-files.md) | copies of inputs and results, and when they count as lost |
+| [full-disks](full-disks.md) | capped logs, the registry's reserve, and which run a full disk fails |
+| [child-processes](child-processes.md) | a supervisor for each node, against groups, namespaces and searches |
 | [revoking](revoking.md) | shutting a modeler out by name |
 | [watching-runs](watching-runs.md) | the page, metrics and traces behind mutual TLS |
 

@@ -33,6 +33,11 @@ impl Disk {
         let bytes = |blocks: u64| if found.f_blocks == 0 { u64::MAX } else { blocks.saturating_mul(found.f_frsize) };
         Ok(Self { free: bytes(found.f_bavail), total: bytes(found.f_blocks) })
     }
+
+    /// Whether so little is free that most writes will fail.
+    pub fn is_full(self) -> bool {
+        self.free < (self.total / 32).min(64 << 20)
+    }
 }
 
 /// Which side failed. Another source may cure only the second.

@@ -196,6 +196,25 @@ impl Log {
             self.dropped += 1;
         }
     }
+
+    /// Keeps what has happened, and about `bytes` of the newest output.
+    pub fn thinned(mut self, mut bytes: usize) -> Self {
+        let mut kept = VecDeque::new();
+        while let Some(mut line) = self.lines.pop_back() {
+            if line.printed && bytes == 0 {
+                continue;
+            } else if line.printed {
+                bytes = bytes.saturating_sub(line.text.len() + size_of::<Line>());
+                if bytes == 0 {
+                    line.text = "[output is left out here, since the registry's disks are full]".into();
+                }
+            }
+            kept.push_front(line);
+        }
+        let mut log = Self { dropped: self.dropped, ..Self::default() };
+        kept.into_iter().for_each(|line| log.push(line));
+        log
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -135,6 +135,10 @@ impl Disk {
         self.state.lock().id
     }
 
+    pub fn command_bytes(&self, from: u64) -> u64 {
+        self.state.lock().log.command_bytes(from)
+    }
+
     pub fn log(&self) -> Log {
         self.state.lock().log.clone()
     }

@@ -4,8 +4,8 @@
 //! power loss can tear only the last. A bad frame with a good one after it is therefore damage.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
@@ -15,6 +15,7 @@ use twox_hash::XxHash3_64;
 
 use crate::bookmark::{Bookmark, Mark, advance};
 use crate::disk::Trust;
+use crate::reserve::Reserve;
 
 const FILE: &str = "raft.log";
 const MAGIC: &[u8; 4] = b"LLrf";
@@ -82,9 +83,11 @@ fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some((body, rest))
 }
 
-fn write_frame(mut file: &File, body: &[u8]) -> io::Result<()> {
+fn write_frame(file: &File, body: &[u8], reserve: &Reserve) -> io::Result<()> {
     let (length, checksum) = (body.len() as u64, XxHash3_64::oneshot(body));
-    file.write_all(&[MAGIC, &length.to_le_bytes()[..], &checksum.to_le_bytes(), body].concat())?;
+    let frame = [MAGIC, &length.to_le_bytes()[..], &checksum.to_le_bytes(), body].concat();
+    let end = file.metadata()?.len();
+    reserve.spend(|| file.write_all_at(&frame, end))?;
     file.sync_data()
 }
 
@@ -120,12 +123,13 @@ pub(crate) struct Writer {
     file: Option<File>,
     mark: Option<Mark>,
     bookmark: Bookmark,
+    reserve: Reserve,
 }
 
 impl Writer {
     /// A writer of the file in `dir`, which ends at `mark` if it is proven.
     pub fn new(dir: PathBuf, mark: Option<Mark>, bookmark: Bookmark) -> Self {
-        Self { dir, file: None, mark, bookmark }
+        Self { reserve: Reserve::new(&dir), dir, file: None, mark, bookmark }
     }
 
     fn write(&mut self, batch: &[Job]) -> io::Result<()> {
@@ -147,7 +151,7 @@ impl Writer {
     fn append(&mut self, body: &[u8]) -> io::Result<()> {
         let unwritten = || io::Error::other("a frame was appended before the file was written");
         let (file, mark) = self.file.as_ref().zip(self.mark).ok_or_else(unwritten)?;
-        write_frame(file, body)?;
+        write_frame(file, body, &self.reserve)?;
         self.reach(advance(mark, body));
         Ok(())
     }
@@ -156,10 +160,10 @@ impl Writer {
         let dir = &self.dir;
         create_durably(dir)?;
         let draft = dir.join(FILE).with_extension("new");
-        let file = File::create(&draft)?;
+        let file = self.reserve.spend(|| File::create(&draft))?;
         let stamp = Some(birth(&file)?);
         let body = [&postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?, body].concat();
-        write_frame(&file, &body)?;
+        write_frame(&file, &body, &self.reserve)?;
         let mark = advance(0, &body);
         self.bookmark.write([self.mark.unwrap_or(mark), mark]);
         fs::rename(draft, dir.join(FILE))?;
@@ -172,6 +176,8 @@ impl Writer {
     fn reach(&mut self, mark: Mark) {
         self.mark = Some(mark);
         self.bookmark.write([mark, mark]);
+        // This follows at once on the deletion of a replaced file, before anything else can take its room.
+        let _ = self.file.as_ref().map(|file| self.reserve.refill(file.metadata()?.len()));
     }
 }
 
@@ -257,9 +263,11 @@ mod tests {
     #[test]
     fn another_format_is_an_error_and_not_damage() {
         let dir = tempfile::tempdir().unwrap();
-        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0]).unwrap();
+        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[FORMAT + 1, 0], &Reserve::new(dir.path()))
+            .unwrap();
         assert!(load(dir.path()).err().unwrap().to_string().contains("its format is 4"));
-        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7]).unwrap();
+        write_frame(&File::create(dir.path().join(FILE)).unwrap(), &[OLDEST_FORMAT, 0, 7], &Reserve::new(dir.path()))
+            .unwrap();
         assert_eq!(load(dir.path()).unwrap().bytes, [7]);
     }
 }

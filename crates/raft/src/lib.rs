@@ -4,6 +4,7 @@
 //! to a disk, not to a machine, and a disk that may be old is brought up to date before it takes part: see `recovery.rs`.
 
 mod bookmark;
+mod compaction;
 mod disk;
 mod encoding;
 mod file;
@@ -13,6 +14,7 @@ mod machine;
 mod member;
 mod network;
 mod recovery;
+mod reserve;
 mod voters;
 
 use std::fmt;

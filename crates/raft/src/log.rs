@@ -93,9 +93,13 @@ impl Log {
 
     /// The size of its commands and its snapshot.
     pub fn bytes(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |(_, bytes)| bytes.len() as u64) + self.command_bytes(0)
+    }
+
+    /// The size of the commands from this index on.
+    pub fn command_bytes(&self, from: u64) -> u64 {
         let size = |entry: &Entry| if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 };
-        let snapshot = self.snapshot.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        (snapshot + self.entries.values().map(size).sum::<usize>()) as u64
+        self.entries.range(from..).map(|(_, entry)| size(entry) as u64).sum()
     }
 
     /// Reads format 1 or 2, in which a member's Raft id was its machine's id, and commands were in postcard.

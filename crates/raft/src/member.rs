@@ -87,6 +87,7 @@ impl<M: Machine> Local<M> {
             let raft = self.start().await?;
             let (id, answers) = tokio::select! {
                 failed = self.report(&raft) => return failed,
+                never = crate::compaction::keep_short(&raft, &self.disk) => never,
                 never = self.replace_lost_disks(&raft) => never,
                 needed = recovery.until_needed() => needed,
             };

@@ -167,6 +167,30 @@ fn two_leaders_in_turn_are_destroyed_for_good() {
 }
 
 #[test]
+fn a_flood_outlasts_a_machine_that_is_destroyed() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4");
+    let river = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
+                 [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n";
+    fs::write(scene.path("river.toml"), river).unwrap();
+    let maps = || ["depth.tif", "max_depth.tif"].map(|map| fs::read(scene.path("out").join(map)).unwrap());
+    let (reference, expected) = (scene.run("--sequential", "flood river.toml").complete(), maps());
+    fs::remove_dir_all(scene.path("out")).and_then(|()| fs::create_dir(scene.path("brake"))).unwrap();
+    scene.script("model", &format!("cd '{}'\nexec ./program braked-flood river.toml", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 4 --save-every 0.2 ./model");
+    let mut run = Held { scene: &scene, cluster, list: List::default(), saved: 0 };
+    let status = run.until_saved_beyond(reference.count("tasks") / 10);
+    let machine = run.machine_of(&status, 1);
+    run.cluster.kill(&[machine]);
+    run.wipe(machine);
+    scene.release();
+    let ended = run.cluster.ask("ana", "wait 1 --out out").complete();
+    assert!(ended.count("recoveries") > 0);
+    assert_eq!(ended.values(), reference.values());
+    assert!(maps() == expected, "a map differs");
+}
+
+#[test]
 fn a_run_so_wide_that_its_statuses_are_thinned_outlasts_its_leader() {
     let scene = Scene::new();
     let mut run = Held::start(&scene, "--machines 4 --cores 20", "--nodes 52");

@@ -84,6 +84,13 @@ fn an_input_that_fits_only_once_fails_only_its_run() {
 }
 
 #[test]
+fn a_program_that_fills_its_working_folder_fails_only_its_run() {
+    let fill = "(while :; do cat /dev/zero >>debug.out 2>/dev/null || sleep 0.01; done) &";
+    let prepare = |scene: &Scene| scene.model("large", &List::ring(3, 4096, 2000), 100, fill);
+    only_the_large_run_fails(prepare, "", &["is full", "working folder"]);
+}
+
+#[test]
 fn an_input_that_is_larger_than_the_disks_is_refused() {
     let scene = Scene::new();
     let Some((cluster, _disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
@@ -93,6 +100,33 @@ fn an_input_that_is_larger_than_the_disks_is_refused() {
     let machines = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().clone();
     wait_for("the disks' sizes", || machines().iter().all(is_known).then_some(()));
     cluster.ask("ana", "submit --input terrain ./model").says(2, &["terrain", "--shared"]);
+}
+
+#[test]
+fn with_every_disk_full_prints_work_and_so_do_cancel_and_rm() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    // A line that can't be printed ends the node.
+    let print = "(while head -c 10000 /dev/urandom | base64 && echo more >&2; do sleep 0.05; done; kill $$) &";
+    scene.model("model", &list, 100, print);
+    (0..4).for_each(|_| _ = cluster.json("ana", "submit --nodes 3 --save-every never ./model"));
+    let runs = || cluster.json("ana", "ps --json").as_array().unwrap().clone();
+    wait_for("the runs", || runs().iter().all(|run| run["state"] == "running").then_some(()));
+    let commits = || cluster.json("ana", "cluster status --json")["load"]["commit_bytes"].as_u64().unwrap();
+    wait_for("much output", || (commits() > 16 * MIB).then_some(()));
+    // The log alone would have 12 MiB by now, even compressed.
+    assert!(size_of_tree(&disks.path("cluster/m0/registry/raft.log")) < 8 * MIB);
+    wait_for("output on full disks", || {
+        (0..3).for_each(|machine| fill(&disks, machine));
+        let logs = cluster.command("ana", "logs 1").output().unwrap().stdout;
+        (String::from_utf8(logs).unwrap().matches("disks are full").count() >= 5).then_some(())
+    });
+    assert!(runs().iter().all(|run| run["state"] == "running" && run["recoveries"] == 0));
+    for command in ["cancel 1 2 3 4", "rm 1 2 3 4"] {
+        (0..3).for_each(|machine| fill(&disks, machine));
+        cluster.ask("ana", command).says(0, &[]);
+    }
+    assert_eq!(cluster.json("ana", "cluster status --json")["reign"], 1);
 }
 
 #[test]

@@ -35,11 +35,6 @@ impl Workplace {
     }
 }
 
-/// Whether so little is free that most writes will fail.
-pub fn is_full(disk: Disk) -> bool {
-    disk.free < (disk.total / 32).min(64 << 20)
-}
-
 /// The run that has written the most, of those whose own files take over half of the room that they found, and what
 /// to tell its owner. It blocks.
 pub fn culprit(workplaces: &[Workplace], machine: &str) -> Option<(RunId, String)> {

@@ -224,7 +224,7 @@ impl Runs {
     pub async fn guard_disk(self: &Arc<Self>) -> ! {
         loop {
             sleep(room::GLANCE).await;
-            if !self.agent.disk().await.is_ok_and(room::is_full) {
+            if !self.agent.disk().await.is_ok_and(Disk::is_full) {
                 continue;
             }
             let workplaces = Vec::from_iter(self.state.lock().hosted.values().filter_map(|it| it.workplace.clone()));

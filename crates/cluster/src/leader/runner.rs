@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
+use ledgerline_blobs::Disk;
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
@@ -30,6 +31,8 @@ use crate::session::{Down, Opening, Presence};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
+/// How many bytes of a run's output are committed at a time while the registry's disks are full.
+const OUTPUT_ON_FULL_DISKS: usize = 1 << 10;
 /// Tiles of up to one in this many parts of a node's memory fit in what an agent does not offer to runs.
 const SLIGHT_MEMORY: u64 = 16;
 
@@ -330,9 +333,17 @@ impl Runner {
             self.measure_room();
         }
         if each_second && self.logging.is_none() && !self.log.lines.is_empty() {
-            let lines = std::mem::take(&mut self.log);
+            let lines = self.take_log();
             self.logging = Some(self.commit(Edit::Log(self.id, lines)));
         }
+    }
+
+    /// The lines to commit. Output must not use up the registry's reserve, which `cancel` and `rm` depend on.
+    fn take_log(&mut self) -> Log {
+        let (log, voters) = (std::mem::take(&mut self.log), self.leader.voters());
+        let files = &self.leader.live.lock().files;
+        let with_room = voters.iter().filter(|voter| !files.disk(voter.id).is_some_and(Disk::is_full)).count();
+        if 2 * with_room > voters.len() { log } else { log.thinned(OUTPUT_ON_FULL_DISKS) }
     }
 
     async fn end(mut self, outcome: Outcome) {
@@ -341,7 +352,7 @@ impl Runner {
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
         let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };
-        let log = std::mem::take(&mut self.log);
+        let log = self.take_log();
         self.leader.commit(Edit::End(self.id, ending.into(), log)).await;
         drop(pinned);
         if let Some(collecting) = self.collecting.take() {

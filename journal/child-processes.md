@@ -1,0 +1,40 @@
+# Ending a program's children with its node
+
+## The problem
+
+A node inherited its folder's lock, so that its successor would wait for its death. Its children inherited the lock
+too. The kernel's death signal reaches only the node, so after an agent's crash the workers of a `ProcessPoolExecutor`
+lived on and kept the lock. The restarted node failed with "an older process still uses this folder", and the workers
+survived `rm`. While the agent lived it killed the node's process group, which misses any child that calls `setsid`.
+
+## The options
+
+Only the last was built. The others were ruled out by reasoning, and have no numbers.
+
+| option | why not |
+| --- | --- |
+| Close the lock in children | It unblocks the folder, and leaves the children running. `fork` without `exec` keeps it anyway |
+| A PID namespace or a cgroup for each node | The kernel would do all the work, but both need privileges or delegation that a login host seldom gives |
+| Mark children by a variable, and search `/proc` | It misses `env -i`, and after a crash nobody searches until an agent is back |
+| Make the node a subreaper, with one watcher a machine | It saves a process a node. But the user's program would get children that it never started, and their zombies |
+| A supervisor forked from the agent, without `exec` | Each would keep a copy of the agent's memory as it was, the registry included |
+| **A supervisor for each node, from the command's own file** | chosen |
+
+The supervisor is a subreaper, so orphans fall to it however they detach. It holds the lock, and the node never has it.
+
+- Its death signal is SIGCONT. SIGTERM would stay pending in a supervisor that was stopped along with its machine.
+- It gets its descriptors and the command over a socket. So the agent needs no hook between `fork` and `exec`, and
+  killing by the program's command line doesn't hit the supervisor.
+- It ends by the node's own signal or exit code, so the agent keeps no further descriptor for it.
+- The agent is no longer the node's parent, and reads `/proc/PID/stat` to see whether it is stopped. It does so only for a
+  node that has said nothing since the last look.
+
+## What it costs
+
+COST
+
+## What is left
+
+If the supervisor itself gets SIGKILL, the node dies with it, and a live agent kills the node's group. Children outside
+that group survive, though they hold no lock. Children that another service starts, as `docker run` does, are not
+descendants at all.
