@@ -65,6 +65,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | page | subject |
 | --- | --- |
 | [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
+| [one node](one-node.md) | the node as a state machine with two drivers, what that cost, and the faults planted in it |
 | [promise-check](promise-check.md) | clients' records under faults, held against each promise |
 | [testing-real-runs](testing-real-runs.md) | fault tests that don't race a clock |
 | [assumptions](assumptions.md) | the code against the libraries and system calls that it relies on, and fuzzing |

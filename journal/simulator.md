@@ -91,7 +91,8 @@ writes. Deletions ran on the writer's thread, and the real ones had moved to the
 I considered a transport trait, so that one piece of code would also close sockets and drop queues. The simulator's
 transport is the whole world, borrowed for each call, and the real one is on the hot path. So `Link` returns verdicts, and
 each driver has a few lines that carry them out. Still written twice: which conversations end when a peer moves, and the loop that
-retries a missing save. Both are mostly threads on one side and events on the other.
+retries a missing save. Both are mostly threads on one side and events on the other. Later [the whole node](one-node.md) became one
+state machine, and the copies went.
 
 ## The later long runs
 

@@ -28,6 +28,8 @@ pub struct History {
     /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
     /// had to do without.
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
+    /// Whether the last node to miss its save needed a value that no other node could lend, before it met any of its tiles.
+    pub names_are_lost: bool,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
     /// When each save was announced, by epoch and number.
@@ -369,7 +371,8 @@ impl World {
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),
             Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }
-                if !missing_tiles.is_empty() && (self.history.destroyed_at_last_search || self.is_destroyed()) =>
+                if (!missing_tiles.is_empty() || self.history.names_are_lost)
+                    && (self.history.destroyed_at_last_search || self.is_destroyed()) =>
             {
                 return self.tally.note("runs stopped with every copy destroyed");
             }

@@ -223,7 +223,11 @@ impl Driver {
             }
             _ => {}
         }
+        let (commits, kept) = (matches!(order, Order::Committed(_)), self.node.engine().replay_bytes());
         self.node.handle(node::Input::Order(order));
+        if commits && self.node.engine().replay_bytes() < kept {
+            world.tally.note("commits that freed what was kept for replay");
+        }
     }
 
     /// Carries out the node's actions.

@@ -27,6 +27,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "values read from a borrowed log",
         "log segments borrowed",
         "saves found again",
+        "commits that freed what was kept for replay",
     ] {
         assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
     }

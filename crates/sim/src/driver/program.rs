@@ -206,6 +206,7 @@ impl Driver {
         if could_go_on {
             world.violation(format!("node {me} gives up on its tiles' names at position {walked} of {saved}"));
         }
+        world.history.names_are_lost = names.is_empty() && lacks_value && !could_read;
         let in_save = program.steps.get(saved as usize).map_or(program.tiles.len(), |step| step.declared);
         let own = || (0..in_save as TileId).filter(|&tile| program.ever_owns(me, tile));
         // A node knows only the numbers of the tiles that others have declared.
