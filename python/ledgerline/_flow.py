@@ -179,6 +179,20 @@ class Flow:
         """Declares a small part beside each of some tiles, and the tree that combines them. Reuse it in loops."""
         return Reduction(self, self._session.reduction(name, beside, _sizes(shape), _dtype(dtype)))
 
+    def place(self, group: int | Tile, node: int) -> None:
+        """Moves a group, or a tile's group, to `node` mod N. Later tasks whose first output is in it run there.
+
+        Results don't change. Every node must make the same moves: work them out from `read`, and never from a clock.
+        """
+        self._session.place(group, node)
+
+    def balance(self, data: Array | Grid, costs: ArrayLike) -> None:
+        """Moves a few tiles or blocks, so that each node has one compact patch with about its share of `costs`.
+
+        There is one cost for each, in any unit. They must be the same on every node, as for `place`.
+        """
+        self._session.balance(data, costs)
+
     def read(self, data: Tile | Array | Grid) -> NDArray[Any]:
         """The current value, on every node, for loops and branches that depend on data.
 

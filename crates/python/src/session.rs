@@ -162,6 +162,22 @@ impl Session {
         tile.family.note_use().and_then(|()| self.id(tile))
     }
 
+    /// The group with this number, or that of this tile.
+    fn group(&self, group: &Bound<PyAny>) -> PyResult<Group> {
+        match group.cast::<Tile>() {
+            Ok(tile) => self.id(tile.get()).and_then(|id| self.walker.quickly(|flow| flow.group_raw(id))),
+            Err(_) => Ok(group.extract::<u64>()?.into()),
+        }
+    }
+
+    /// A declared array. A reduction's parts are not one, which `refusal` explains.
+    fn raw_array(&self, data: &Bound<PyAny>, refusal: &'static str) -> PyResult<RawArray> {
+        let family = &data.cast::<Array>()?.get().family;
+        self.own(&family.walker)?;
+        let Cut::Array(tiling) = family.cut else { return Err(PyTypeError::new_err(refusal)) };
+        Ok(RawArray { first: family.first, tiling, item_bytes: family.dtype.bind(data.py()).itemsize() })
+    }
+
     fn combine(&self, py: Python, parts: &Array, code: Option<Foreign>, kernel: &raw::Kernel) -> PyResult<Tile> {
         let Family { name, dtype, first, .. } = &*parts.family;
         let reduction = RawReduction { first: *first, parts: parts.family.len() };
@@ -197,10 +213,7 @@ impl Session {
         init: Option<Code>,
     ) -> PyResult<Tile> {
         let code = init.as_ref().map(Code::foreign);
-        let group = match group.cast::<Tile>() {
-            Ok(beside) => self.id(beside.get()).and_then(|id| self.walker.quickly(|flow| flow.group_raw(id)))?,
-            Err(_) => group.extract::<u64>()?.into(),
-        };
+        let group = self.group(group)?;
         let (recipe, bytes) = (Recipe::of(init, &dtype), bytes_of(&shape, &dtype));
         let declared = Shape { bytes, group, fingerprint: name.fold(recipe.is_some().into()) };
         let local = || (name.to_owned(), recipe.map(|recipe| recipe.kernel(shape[..].into(), None)));
@@ -284,6 +297,25 @@ impl Session {
         self.combine(py, parts, Some(code), &kernel)
     }
 
+    fn place(&self, group: &Bound<PyAny>, node: usize) -> PyResult<()> {
+        let group = self.group(group)?;
+        self.walker.quickly(|flow| {
+            flow.place(group, node);
+            Ok(())
+        })
+    }
+
+    fn balance(&self, data: &Bound<PyAny>, costs: &Bound<PyAny>) -> PyResult<()> {
+        let costs: Vec<f64> = flat(costs)?.extract()?;
+        if let Ok(Grid { walker, layout, tiles, .. }) = data.cast::<Grid>().map(Bound::get) {
+            self.own(walker)?;
+            return walker.quickly(|flow| flow.balance_blocks_raw(*layout, &|block| Some(tiles[block]), &costs));
+        }
+        let array =
+            self.raw_array(data, "a reduction's parts move with the tiles that they are beside; balance those")?;
+        self.walker.quickly(|flow| flow.balance_raw(array, &costs))
+    }
+
     fn read<'py>(&self, py: Python<'py>, tile: &Tile) -> PyResult<Bound<'py, PyBytes>> {
         let id = self.id_of_value(tile)?;
         Ok(PyBytes::new(py, &self.walker.patiently(py, |flow| flow.read_raw(id))?))
@@ -304,12 +336,7 @@ impl Session {
                 flow.export_raw(id, file, start)
             });
         }
-        let family = &data.cast::<Array>()?.get().family;
-        self.own(&family.walker)?;
-        let Cut::Array(tiling) = family.cut else {
-            return Err(PyTypeError::new_err("a reduction's parts can't be exported; export its total"));
-        };
-        let array = RawArray { first: family.first, tiling, item_bytes: family.dtype.bind(data.py()).itemsize() };
+        let array = self.raw_array(data, "a reduction's parts can't be exported; export its total")?;
         export(&|flow| flow.export_npy_raw(array, descr, file))
     }
 
