@@ -226,15 +226,15 @@ fn lone_owner(flow: &mut Flow) -> Result<()> {
     Ok(())
 }
 
-/// Goes through a MiB in each round: in a `read`, an `argument`, a `capture` or a `file`. It dawdles in its last tenth while
-/// `brake` exists.
+/// Goes through a MiB in each round: in a `read`, an `argument`, a `capture` or a `file`. Small tasks follow, which
+/// dawdle while `brake` exists.
 fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
     const WORDS: usize = 1 << 17;
     let tile = flow.tile::<u64>("big", WORDS, 0);
     for round in 1..=rounds {
         let step = move |big: &mut [u64], values: &[u64]| {
             big.iter_mut().zip(values).for_each(|(word, value)| *word += value);
-            sleep(Duration::from_millis(if round > rounds / 10 * 9 && Path::new("brake").exists() { 500 } else { 5 }));
+            sleep(Duration::from_millis(5));
         };
         let ones = vec![1; WORDS];
         match what {
@@ -247,6 +247,12 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
         if what == "read" {
             assert_eq!(flow.read(tile)?[WORDS - 1], round);
         }
+    }
+    let small = flow.tile::<u64>("small", 1, 0);
+    for _ in 0..4000 {
+        flow.task("dawdle", (tile.read(), small.update()), |_| {
+            sleep(Duration::from_millis(if Path::new("brake").exists() { 100 } else { 0 }));
+        });
     }
     Ok(())
 }

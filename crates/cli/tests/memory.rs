@@ -23,7 +23,7 @@ fn reads_stay_within_memory_through_saves_and_a_lost_disk() {
     let (scene, what) = (Scene::new(), "./program hoard read 300");
     std::fs::create_dir(scene.path("brake")).unwrap();
     let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), what);
-    let status = run.until_saved(270);
+    let status = run.until_saved(300);
     assert!(status.nodes.iter().all(|node| node.peak_resident_bytes() < 200 * MIB));
     run.destroy(&[&status.nodes[1]]);
     run.until_recovered(1);
@@ -38,8 +38,9 @@ fn each_value_read_goes_to_a_backup_once_however_many_saves_there_are() {
     let scene = Scene::new();
     std::fs::create_dir(scene.path("brake")).unwrap();
     let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), "./program hoard read 100");
-    let saved = run.until_saved(90).tasks_saved;
-    run.until_saved(saved + 2);
+    let saved = run.until_saved(100).tasks_saved;
+    let saved = run.until_saved(saved + 1).tasks_saved;
+    run.until_saved(saved + 1);
     scene.release();
     let ended = run.wait().complete();
     // Two nodes log a little over 100 MiB each, and each save has at most two versions of the tile.

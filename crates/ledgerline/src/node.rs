@@ -33,6 +33,9 @@ impl OnNode {
             let delivered = for_workers.deliver_tile(&their_part, name, label, value, launch.settings.dump);
             delivered.map_err(|error| format!("{error:#}"))
         });
+        for &tile in walk.delivered().iter().filter(|&&tile| walk.owner(tile) != launch.node) {
+            part.owner(tile, walk.owner(tile))?;
+        }
         exports.deliver_rest(&part)?;
         if launch.node == 0 {
             let mut offset = 0;

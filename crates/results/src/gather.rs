@@ -52,7 +52,7 @@ pub(crate) fn gather(parts: &[impl AsRef<Path> + Sync], staging: &Path, report: 
 fn read_part(path: &Path, staging: &Path) -> Result<(NodeId, Gathered)> {
     let mut reader = PartReader::open(path)?;
     let PartEntry::Begin { node } = reader.next()? else { return Err(Error::damaged(path, "it names no node")) };
-    let mut part = Gathered::default();
+    let (mut part, mut owners) = (Gathered::default(), BTreeMap::new());
     loop {
         match reader.next()? {
             PartEntry::Tile { tile, name, version, stamp, digest } => {
@@ -66,11 +66,14 @@ fn read_part(path: &Path, staging: &Path) -> Result<(NodeId, Gathered)> {
                 let checksum = reader.settle(staging, &file, span, staged)?;
                 part.files.entry(file).or_default().push((span, checksum.crc32));
             }
+            PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
             PartEntry::Release(release) => part.release = Some(release),
             PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
-            PartEntry::End => return Ok((node, part)),
+            PartEntry::End => break,
         }
     }
+    part.tiles.iter_mut().for_each(|(tile, line)| line.node = owners.get(tile).copied().unwrap_or(node));
+    Ok((node, part))
 }
 
 /// Checks that the sorted `numbers` are exactly `0..count`.

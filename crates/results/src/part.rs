@@ -21,7 +21,7 @@ use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
 /// Its last byte is the format's version.
 const MAGIC: &[u8; 8] = b"LLPART\0\x02";
-/// The first format lacks only [`PartEntry::Release`].
+/// The first format lacks only [`PartEntry::Release`] and [`PartEntry::Owner`].
 const MAGIC_1: &[u8; 8] = b"LLPART\0\x01";
 const FRAMING: Framing = Framing { magic: b"", length_bytes: 4 };
 /// Longer pieces are split, so that a reader holds no more than this at a time.
@@ -53,6 +53,11 @@ pub(crate) enum PartEntry {
     End,
     /// The release that computed the part.
     Release(String),
+    /// Another node wrote the final version of one of the part's tiles.
+    Owner {
+        tile: TileId,
+        node: NodeId,
+    },
 }
 
 /// Where a piece lies in its file, and what it holds.
@@ -103,6 +108,11 @@ impl PartWriter {
     /// Adds a tile's final version.
     pub fn tile(&self, tile: TileId, name: &str, version: u64, stamp: u64, digest: Digest) -> Result<()> {
         self.append(&PartEntry::Tile { tile, name: name.into(), version, stamp, digest }, &[])
+    }
+
+    /// Says that `node`, and not the part's own, owns a tile that is added before or after.
+    pub fn owner(&self, tile: TileId, node: NodeId) -> Result<()> {
+        self.append(&PartEntry::Owner { tile, node }, &[])
     }
 
     /// Puts `bytes` at `offset` of the output folder's `file`. Gaps read as zeros. Pieces may not overlap, though

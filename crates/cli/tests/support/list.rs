@@ -138,7 +138,7 @@ impl List {
     pub fn results(&self, nodes: u64) -> Vec<Value> {
         let line = |(number, tile): (usize, &Tile)| {
             json!({"tile": format!("t{number}"), "version": tile.version, "stamp": format!("{:016x}", tile.stamp),
-                   "xxh3": Digest::of(&self.bytes(number)).to_string(), "node": tile.group % nodes})
+                   "xxh3": Digest::of(&self.bytes(number)).to_string(), "node": tile.writer % nodes})
         };
         self.tiles.iter().enumerate().map(line).collect()
     }
