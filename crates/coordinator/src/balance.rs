@@ -29,6 +29,8 @@ const LEAST_PAYBACK: f64 = 3.0;
 /// nothing, and too much holds everyone up.
 const SLOW: f64 = 0.75;
 const SLACK: f64 = 0.85;
+/// From this load on, workers count as busy.
+const BUSY: f64 = 0.6;
 /// Every machine keeps some work, so that its speed stays known.
 const LEAST_SHARE: f64 = 0.05;
 
@@ -107,27 +109,33 @@ impl Balance {
 
     /// Whether workers are mostly at work, as far as is known.
     pub fn is_busy(&self) -> bool {
-        self.load.is_some_and(|load| load > 0.5)
+        self.load.is_some_and(|load| load > BUSY)
     }
 
-    pub fn poll(&mut self, run: &mut Run, saves: &mut Saves, fraction_done: impl FnOnce(&Run) -> Option<f64>) {
+    /// Returns a layout to change to at once, from the last save. Mostly it asks for a fresh save first.
+    pub fn poll(
+        &mut self,
+        run: &mut Run,
+        saves: &mut Saves,
+        fraction_done: impl FnOnce(&Run) -> Option<f64>,
+    ) -> Option<Layout> {
         let enabled = run.config.balance && run.config.save_every != SaveEvery::Never;
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
         if !enabled || !computing || run.is_resharding() || self.decided.is_some() {
-            return;
+            return None;
         }
         let now = run.now();
         let (began, _) = self.window.get_or_insert_with(|| (now, self.latest.clone()));
         // Statuses keep coming while tasks end, so no timer is needed.
         if now < *began + run.config.patience / WINDOWS || !self.has_enough_tasks(run) {
-            return;
+            return None;
         }
         let (began, samples) = self.window.replace((now, self.latest.clone())).expect("it was just set");
         let usage = self.usage(run, &samples);
         self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
         if propose(&usage).gain < LEAST_GAIN {
             self.streak = None;
-            return;
+            return None;
         }
         let mut streak = self.streak.take().unwrap_or(Streak { since: began, samples, windows: 0 });
         streak.windows += 1;
@@ -138,12 +146,20 @@ impl Balance {
         let left = fraction_done(run).filter(|&done| done > 0.0).map_or(ran_for, |done| ran_for * (1.0 - done) / done);
         let cost = reshard_cost(run, saves).as_secs_f64();
         let has_cost_enough = proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
-        if is_lasting && has_cost_enough && proposal.gain >= LEAST_GAIN && proposal.gain * left >= LEAST_PAYBACK * cost
-        {
-            self.change_to(announce(run, &proposal), saves);
-        } else {
+        let pays = proposal.gain >= LEAST_GAIN && proposal.gain * left >= LEAST_PAYBACK * cost;
+        if !(is_lasting && has_cost_enough && pays) {
             self.streak = Some(streak);
+            return None;
         }
+        // What runs during a save is lost at the restart, so a fresh one is worth less than it seems.
+        let (layout, unsaved) = (announce(run, &proposal), saves.unsaved_for(now));
+        let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
+        if at_risk > saves.last_duration().unwrap_or(run.config.patience).as_secs_f64() {
+            self.change_to(layout, saves);
+            return None;
+        }
+        self.changes += 1;
+        Some(layout)
     }
 
     fn has_enough_tasks(&self, run: &Run) -> bool {
@@ -209,12 +225,18 @@ fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
     let speed = |usage: &Usage| ratio(usage.work, usage.nanos);
     let capacity = |usage: &Usage| ratio(usage.share, usage.load);
     let (usual_speed, usual_capacity) = (usual(machines.values().map(speed)), usual(machines.values().map(capacity)));
+    let is_idle = usual(machines.values().map(|usage| Some(usage.load / usage.nodes))) < BUSY;
     let due = |usage: &Usage| {
         // Kernels can suffer more than the speed shows, from a smaller cache or narrower vectors.
         let limit = speed(usage).map_or(1.0, |speed| (speed / usual_speed).powi(2));
-        let share =
-            capacity(usage).map_or(1.0, |capacity| capacity / usual_capacity).clamp(limit.min(1.0), limit.max(1.0));
-        (if share < SLOW { share * SLACK } else { share }).max(LEAST_SHARE)
+        let even = capacity(usage).map_or(1.0, |capacity| capacity / usual_capacity);
+        match even.clamp(limit.min(1.0), limit.max(1.0)) {
+            share @ ..SLOW => (share * SLACK).max(LEAST_SHARE),
+            // Cores that mostly wait run faster than they will under load, and some machines' much more so.
+            _ if is_idle => 1.0,
+            // Too much work on one machine holds all up, so a fast one is only half believed.
+            share => share.min(share.sqrt()),
+        }
     };
     let shares: BTreeMap<MachineId, f64> = machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect();
     let old_total: f64 = machines.values().map(|usage| usage.share).sum();

@@ -267,8 +267,9 @@ impl Coordinator {
 
     fn rebalance(&mut self) {
         let (run, walk) = (&mut self.run, self.walks.end());
-        self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk));
-        if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
+        if let Some(layout) = self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk)) {
+            self.search.change_layout(run, layout);
+        } else if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
             run.hosts.evacuate(machine, run.now());
             self.relocation.look_again();
         }

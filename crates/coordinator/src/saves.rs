@@ -80,6 +80,11 @@ impl Saves {
         self.cost
     }
 
+    /// How long the run has computed since the cuts of its last save.
+    pub fn unsaved_for(&self, now: Time) -> Duration {
+        now.saturating_sub(self.since)
+    }
+
     /// Why saves keep failing, if they do.
     pub fn error(&self) -> Option<String> {
         self.trouble.as_ref().map(|trouble| trouble.error.clone())

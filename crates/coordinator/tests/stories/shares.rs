@@ -162,3 +162,17 @@ fn a_resharded_save_with_other_tasks_never_replaces_the_old_one() {
     stage.assert_failed(1, &["24 tasks", "Resume on 4 nodes"]);
     assert_eq!(stage.record.unwrap().save(), save);
 }
+
+#[test]
+fn a_machine_that_seems_fast_while_all_wait_for_a_slow_one_gets_no_more_than_the_rest() {
+    let mut stage = under_way(|_| {});
+    compute(&mut stage, 8, 0.01, |machine| if machine == 0 { (1.5, 1.0) } else { one_slow(machine) });
+    assert!(stage.layout().share(4) < 0.34 && stage.layout().share(2) == 1.0);
+}
+
+#[test]
+fn a_run_that_has_just_begun_starts_again_with_new_shares_and_no_save() {
+    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Fixed(Duration::from_secs(60)));
+    compute(&mut stage, 8, 0.01, one_slow);
+    assert_eq!((stage.layout().is_equal(), stage.view().saves, stage.view().recoveries), (false, 0, 0));
+}
