@@ -5,32 +5,31 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_files::{about, if_present, sync_parent};
+use ledgerline_files::{Envelope, Trailer, about, if_present, sync_parent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-/// Begins every file of [`store`], and names its format.
-const HEADER: &[u8] = b"ledgerline state 1\n";
-/// The same for [`store_by_name`].
-const NAMED_HEADER: &[u8] = b"ledgerline state 2\n";
+/// A file of [`store`]. Its first line names its format.
+const PLAIN: Envelope = Envelope { magic: b"ledgerline state 1\n", trailer: Trailer::Blake3 };
+/// A file of [`store_by_name`].
+const NAMED: Envelope = Envelope { magic: b"ledgerline state 2\n", ..PLAIN };
 
 /// Replaces the file at `path` with `value`, atomically and durably.
 pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    replace(path, postcard::to_extend(value, HEADER.to_vec()).map_err(io::Error::other)?)
+    replace(path, &PLAIN.seal(&postcard::to_stdvec(value).map_err(io::Error::other)?))
 }
 
 /// Like [`store`], for a value whose type may gain fields.
 pub fn store_by_name(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    replace(path, [NAMED_HEADER, &serde_json::to_vec(value)?].concat())
+    replace(path, &NAMED.seal(&serde_json::to_vec(value)?))
 }
 
-fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
-    bytes.extend(*blake3::hash(&bytes).as_bytes());
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let write = || {
         let mut file = File::create(&draft)?;
-        file.write_all(&bytes)?;
+        file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         sync_parent(path)
@@ -40,23 +39,21 @@ fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
 
 /// Reads a file of [`store`], if there is one.
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
-    read(path, |body| postcard::from_bytes(body.strip_prefix(HEADER)?).ok())
+    read(path, |file| postcard::from_bytes(PLAIN.open(file)?).ok())
 }
 
 /// Reads a file of [`store_by_name`], or one in which [`store`] put an `Old`, whose fields `T` still has.
 pub fn load_by_name<T: DeserializeOwned, Old: DeserializeOwned + Serialize>(path: &Path) -> io::Result<Option<T>> {
-    read(path, |body| match body.strip_prefix(HEADER) {
+    read(path, |file| match PLAIN.open(file) {
         Some(old) => serde_json::from_value(serde_json::to_value(postcard::from_bytes::<Old>(old).ok()?).ok()?).ok(),
-        None => serde_json::from_slice(body.strip_prefix(NAMED_HEADER)?).ok(),
+        None => serde_json::from_slice(NAMED.open(file)?).ok(),
     })
 }
 
 fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
     let Some(bytes) = if_present(fs::read(path)).map_err(about(path))? else { return Ok(None) };
-    let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
-    let value = whole.and_then(|(body, _)| decode(body));
     let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another release of Ledgerline");
-    value.map(Some).ok_or_else(damaged).map_err(about(path))
+    decode(&bytes).map(Some).ok_or_else(damaged).map_err(about(path))
 }
 
 /// Makes `dir` and locks it. `None` means that another process still held it after `patience`.

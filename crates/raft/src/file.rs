@@ -1,7 +1,7 @@
 //! One file of checksummed frames, and the thread that writes it.
 //!
-//! A frame is a magic word, the body's length, its XXH3, and the body. Each sync covers exactly one frame, so a
-//! power loss can tear only the last. A bad frame with a good one after it is therefore damage.
+//! Each sync covers exactly one frame, so a power loss can tear only the last. A bad frame with a good one after it is
+//! therefore damage.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -10,15 +10,14 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
-use ledgerline_files::{create_durably, if_present, sync};
-use twox_hash::XxHash3_64;
+use ledgerline_files::{Framing, create_durably, if_present, sync};
 
 use crate::bookmark::{Bookmark, Mark, advance};
 use crate::disk::Trust;
 use crate::reserve::Reserve;
 
 const FILE: &str = "raft.log";
-const MAGIC: &[u8; 4] = b"LLrf";
+const FRAMING: Framing = Framing { magic: b"LLrf", length_bytes: 8 };
 /// The version of the file and of all that is in it. It opens the first frame, under that frame's checksum.
 pub(crate) const FORMAT: u8 = 3;
 /// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.
@@ -40,13 +39,13 @@ pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     let Some(file) = if_present(fs::read(&path))? else { return Ok(Loaded::default()) };
     let marks = bookmark.read(fs::metadata(&path)?.uid());
     let (mut bodies, mut rest, mut mark, mut reached) = (Vec::new(), &file[..], 0, false);
-    while let Some((body, after)) = split_frame(rest) {
+    while let Some((body, after)) = FRAMING.split(0, rest) {
         bodies.extend_from_slice(body);
         (rest, mark) = (after, advance(mark, body));
         reached |= marks.is_some_and(|marks| marks.contains(&mark));
     }
     // The first frame is never torn, as it is synced before the file gets its name.
-    let damaged = bodies.is_empty() || (1..rest.len()).any(|start| split_frame(&rest[start..]).is_some());
+    let damaged = bodies.is_empty() || (1..rest.len()).any(|start| FRAMING.split(0, &rest[start..]).is_some());
     if damaged {
         fs::copy(&path, path.with_extension("damaged"))?;
         eprintln!(
@@ -76,16 +75,8 @@ fn birth(file: &File) -> io::Result<u128> {
     Ok(born.map_or(0, |age| age.as_nanos()))
 }
 
-fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (length, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (body, rest) = rest.split_at_checked(usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
-    (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum)).then_some((body, rest))
-}
-
 fn write_frame(file: &File, body: &[u8], reserve: &Reserve) -> io::Result<()> {
-    let (length, checksum) = (body.len() as u64, XxHash3_64::oneshot(body));
-    let frame = [MAGIC, &length.to_le_bytes()[..], &checksum.to_le_bytes(), body].concat();
+    let frame = [&FRAMING.header(0, &[body]), body].concat();
     let end = file.metadata()?.len();
     reserve.spend(|| file.write_all_at(&frame, end))?;
     file.sync_data()
@@ -210,7 +201,7 @@ mod tests {
     fn the_bookmark_tells_a_torn_write_from_a_lost_frame() {
         let dir = tempfile::tempdir().unwrap();
         let whole = three_frames(dir.path(), Trust::Proven);
-        let torn = [&whole[..], MAGIC].concat();
+        let torn = [&whole[..], FRAMING.magic].concat();
         for (bytes, trust) in
             [(&whole[..], Trust::Proven), (&torn, Trust::Proven), (&whole[..whole.len() - 25], Trust::Unsound)]
         {
