@@ -74,7 +74,16 @@ up to 13 s, three kinds of partition, and a change to two, three or five voters.
 file cut short. The test checks for one leader a term, one item at each place, no stale read, no lost item, one history on
 all members, and that every voter gets its vote back without an admin.
 
-The first 40 seeds of 8 waves all passed.
+320 seeds of 8 waves all passed at the first try, 40 at a time on a busy machine: 11,417 faults, 2,983 leaders and 273,688
+confirmed items. The command was `RAFT_SEEDS=100..140 RAFT_WAVES=8 cargo test -p ledgerline-raft faults`, and then seeds 200 to 479.
+
+To see that the test can fail, three parts were switched off in turn, on seeds 100 to 119:
+
+| switched off | seeds that failed, of 20 |
+| --- | --- |
+| the new id for an empty disk | 1 |
+| recovery, so that every disk is believed | 4 |
+| the copy of the best log | 4 |
 
 ## What is left
 

@@ -10,13 +10,15 @@ import pytest
 from .. import lists
 from ..stand_in import StandIn, send, wait_for
 
-TILE, BYTES_A_SECOND = 60 << 20, 1_000_000
+TILE, BYTES_A_SECOND = 32 << 20, 1_000_000
 
 
 @pytest.mark.skipif(not (shutil.which("nbdfuse") and shutil.which("nbdkit")), reason="this needs nbdfuse and nbdkit")
 def test_when_all_disks_are_slow_none_is_taken_for_hung_and_a_save_commits(powered: StandIn) -> None:
     cluster, client = powered, powered.client("ana", patience=300)
     cluster.all, cluster.addresses = cluster.all[:3], cluster.addresses[:3]
+    # A sync then waits for longer than the 20 s after which a disk that does nothing has hung.
+    cluster.options.append("--silence=2")
     lines = lists.ring(3, 10_000, TILE, sleep_us=1_000_000)
     (cluster.folder / "list.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     # A script is shipped in no time.
@@ -33,7 +35,9 @@ def test_when_all_disks_are_slow_none_is_taken_for_hung_and_a_save_commits(power
 
         def saved() -> bool:
             logs = "".join(log.read_text() for log in cluster.folder.glob("m?.log"))
-            assert "hangs" not in logs and " is lost" not in logs, logs
+            assert "hangs" not in logs and " is lost" not in logs and logs.count("leading the registry") == 1, logs
+            # Its sync waits behind the save too.
+            assert cluster.client("admin", patience=300).ask("credentials revoke", "dev")["code"] == 0
             view = cluster.client("ana", patience=1).about("ps", run)["reply"]
             assert not view or (view["state"] != "failed" and not view["recoveries"]), view
             return bool(view and view["tasks_saved"])

@@ -13,7 +13,7 @@ use openraft::raft::StreamAppendResult;
 use openraft::{Instant, RaftMetrics, ReadPolicy, SnapshotPolicy};
 use serde::Serialize;
 use tokio::sync::{Mutex, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::disk::{Disk, Trust};
 use crate::machine::Replica;
@@ -23,7 +23,7 @@ use crate::{Config, Error, Machine, Member, Snapshot, Status, Types};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(4);
-/// How long a request waits for a majority.
+/// How long a request waits for a majority that is out of touch.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
@@ -127,10 +127,10 @@ impl<M: Machine> Local<M> {
 
     /// Returns once a majority has confirmed that this member leads, and it has applied all that was committed.
     pub async fn confirm_lead(&self, raft: &Raft<M>) -> Result<(), Error> {
-        match timeout(REQUEST_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
-            Ok(Ok(_)) => Ok(()),
-            Ok(Err(RaftError::Fatal(fatal))) => Err(stopped(fatal)),
-            Ok(Err(error)) if error.forward_to_leader().is_some() => Err(self.not_leader()),
+        match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
+            Ok(_) => Ok(()),
+            Err(RaftError::Fatal(fatal)) => Err(stopped(fatal)),
+            Err(error) if error.forward_to_leader().is_some() => Err(self.not_leader()),
             _ => Err(Error::Unknown),
         }
     }
@@ -139,12 +139,24 @@ impl<M: Machine> Local<M> {
         &self,
         write: impl Future<Output = Result<T, RaftError<Types, ClientWriteError<Types>>>>,
     ) -> Result<T, Error> {
-        timeout(REQUEST_TIMEOUT, write).await.map_err(|_| Error::Unknown)?.map_err(|error| match error {
+        self.while_leading(write).await?.map_err(|error| match error {
             RaftError::Fatal(fatal) => stopped(fatal),
             RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => self.not_leader(),
             // An entry that was discarded here may still commit through another member.
             RaftError::APIError(_) => Error::Unknown,
         })
+    }
+
+    /// A majority that answers heartbeats is waited for however long its syncs take, as they may behind a large save.
+    async fn while_leading<T>(&self, request: impl Future<Output = T>) -> Result<T, Error> {
+        let given_up = async {
+            sleep(REQUEST_TIMEOUT).await;
+            drop(self.status.subscribe().wait_for(|status| !status.leading).await);
+        };
+        tokio::select! {
+            outcome = request => Ok(outcome),
+            () = given_up => Err(Error::Unknown),
+        }
     }
 
     fn not_leader(&self) -> Error {
