@@ -254,7 +254,8 @@ pub struct ClusterView {
     /// The modelers who are shut out.
     pub revoked: Vec<String>,
     /// How many leaders the registry has had.
-    pub reign: u64,
+    #[serde(rename = "reign")]
+    pub leaders: u64,
     /// What this leader has handled.
     pub load: Load,
 }

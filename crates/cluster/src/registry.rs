@@ -26,7 +26,7 @@ pub struct Registry {
     /// Tells this cluster from another that was founded with the same credentials.
     pub cluster: u64,
     /// Counts leaders. A change made for an earlier one is ignored, however late it arrives.
-    pub reign: u64,
+    pub fencing_token: u64,
     pub machines: BTreeMap<MachineId, Enrolled>,
     pub runs: BTreeMap<RunId, Run>,
     pub last_run: RunId,
@@ -219,9 +219,9 @@ impl Log {
 
 #[derive(Serialize, Deserialize)]
 pub enum Change {
-    /// Begins a reign, and answers its number. The first one also gives the cluster this random identity.
+    /// Answers a new fencing token. The first one also gives the cluster this random identity.
     Lead(u64),
-    /// A change made in this reign.
+    /// A change by the leader that has this fencing token.
     In(u64, Edit),
 }
 
@@ -325,7 +325,7 @@ impl Registry {
 
 impl ledgerline_raft::Machine for Registry {
     type Command = Change;
-    /// The reign after the change, which tells a leader whether its edit counted.
+    /// The fencing token after the change, which tells a leader whether its edit counted.
     type Reply = u64;
     type OldState = format_2::Registry;
     type OldCommand = format_2::Change;
@@ -333,14 +333,14 @@ impl ledgerline_raft::Machine for Registry {
     fn apply(&mut self, change: Change) -> u64 {
         match change {
             Change::Lead(cluster) => {
-                if self.reign == 0 {
+                if self.fencing_token == 0 {
                     self.cluster = cluster;
                 }
-                self.reign += 1;
+                self.fencing_token += 1;
             }
-            Change::In(reign, edit) if reign == self.reign => drop(self.edit(edit)),
+            Change::In(fencing_token, edit) if fencing_token == self.fencing_token => drop(self.edit(edit)),
             Change::In(..) => {}
         }
-        self.reign
+        self.fencing_token
     }
 }

@@ -304,9 +304,9 @@ impl Agent {
             }
             if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
                 self.leader.send_replace(Some(leader.clone()));
-                let reigned = leader.reign().await;
+                let led = leader.lead().await;
                 self.leader.send_replace(None);
-                reigned?;
+                led?;
             }
             sleep(Duration::from_millis(100)).await;
         }

@@ -157,7 +157,7 @@ impl Live {
             || self.short_of_copies(registry).iter().any(|(blob, _)| held.contains(blob))
     }
 
-    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed the reign.
+    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed that it leads.
     ///
     /// Whatever is about to need a file pins it and then asks for it on the same sessions, so it finds the file either
     /// kept or already gone.

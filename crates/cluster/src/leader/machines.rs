@@ -261,7 +261,7 @@ impl Leader {
                 machines,
                 short_of_copies: live.short_of_copies(registry).len() as u64,
                 revoked: registry.revoked.0.iter().cloned().collect(),
-                reign: self.reign,
+                leaders: self.fencing_token,
                 load,
             }
         })

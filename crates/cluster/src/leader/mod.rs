@@ -2,7 +2,7 @@
 //! their coordinators, keeps the copies of every file, and answers clients.
 //!
 //! All that a leader knows beyond the registry, it learns again from the agents' rolls. So on any doubt it simply
-//! ends its reign, and the next one, here or elsewhere, starts afresh.
+//! steps down, and the next leader, here or elsewhere, starts afresh.
 
 mod collection;
 mod files;
@@ -43,11 +43,11 @@ use crate::registry::{Change, Edit, Registry};
 /// How often the leader looks round.
 const TICK: Duration = Duration::from_millis(250);
 
-/// One reign.
+/// A leader, from when it takes over until it steps down.
 pub struct Leader {
     group: Group<Registry>,
     id: MachineId,
-    reign: u64,
+    fencing_token: u64,
     policy: Policy,
     dialer: Dialer,
     began: Instant,
@@ -74,14 +74,14 @@ struct Live {
 }
 
 impl Leader {
-    /// Begins a reign, which fences off the changes of all earlier ones, and takes over the runs under way.
+    /// Takes a fencing token, which shuts out the changes of all earlier leaders, and takes over the runs under way.
     pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
-        let reign = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
+        let fencing_token = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
         let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
         let leader = Arc::new(Self {
             group,
             id,
-            reign,
+            fencing_token,
             policy,
             dialer,
             began: Instant::now(),
@@ -91,12 +91,12 @@ impl Leader {
             endings: watch::Sender::new(()),
         });
         leader.launch_started();
-        log(format_args!("leading the registry, in reign {reign}"));
+        log(format_args!("leading the registry, with fencing token {fencing_token}"));
         Some(leader)
     }
 
     /// Leads until this member no longer does. After an error it must make way for another.
-    pub async fn reign(self: &Arc<Self>) -> std::io::Result<()> {
+    pub async fn lead(self: &Arc<Self>) -> std::io::Result<()> {
         let _ends = self.over.drop_guard_ref();
         let mut status = self.group.status();
         let deserted = tokio::select! {
@@ -105,13 +105,13 @@ impl Leader {
             _ = async { tokio::join!(self.tend_voters(), self.tend_queue(), self.tend_files()) } => false,
             () = self.watch_machines() => true,
         };
-        log(format_args!("reign {} is over", self.reign));
+        log("no longer leading");
         if deserted { Err(std::io::Error::other("it led, and no other agent reached it")) } else { Ok(()) }
     }
 
-    /// Commits an edit. If that fails the reign ends, and the caller, which runs within it, is dropped.
+    /// Commits an edit. If that fails this leader steps down, and the caller is dropped.
     async fn commit(&self, edit: Edit) {
-        let change = Change::In(self.reign, edit);
+        let change = Change::In(self.fencing_token, edit);
         let bytes = postcard::experimental::serialized_size(&change).unwrap_or(0);
         let committed = self.group.propose(change).await;
         self.hold_on(committed).await;
@@ -120,14 +120,14 @@ impl Leader {
         load.commit_bytes += bytes as u64;
     }
 
-    /// Returns only if a majority confirms that the reign still stands, so that the registry here is up to date.
+    /// Returns only if a majority confirms that this is still the leader, so that the registry here is up to date.
     async fn confirm(&self) {
-        self.hold_on(self.group.read(|registry| registry.reign).await).await;
+        self.hold_on(self.group.read(|registry| registry.fencing_token).await).await;
     }
 
-    async fn hold_on(&self, reign: Result<u64, ledgerline_raft::Error>) {
-        if reign != Ok(self.reign) {
-            let _ = reign.inspect_err(|error| log(error));
+    async fn hold_on(&self, fencing_token: Result<u64, ledgerline_raft::Error>) {
+        if fencing_token != Ok(self.fencing_token) {
+            let _ = fencing_token.inspect_err(|error| log(error));
             self.over.cancel();
             std::future::pending().await
         }
@@ -139,7 +139,7 @@ impl Leader {
         self.group.peek(|registry| look(&mut live, registry))
     }
 
-    /// Runs `work` in the background, for as long as the reign lasts.
+    /// Runs `work` in the background, for as long as this leader leads.
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.over.clone().run_until_cancelled_owned(work));
     }

@@ -21,7 +21,7 @@ const WAIT: Duration = Duration::from_secs(1);
 type Verdict = Result<Reply, String>;
 
 impl Leader {
-    /// The reply to a client's request, or `None` if the reign ends first.
+    /// The reply to a client's request, or `None` if this leader steps down first.
     pub async fn answer(self: Arc<Self>, role: &Role, request: Request) -> Option<Reply> {
         self.live.lock().load.requests += 1;
         let answer = async {

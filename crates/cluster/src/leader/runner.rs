@@ -74,7 +74,7 @@ impl Active {
     }
 }
 
-/// Starts to drive a run. It goes on until the run ends, the handle is dropped, or the reign is over.
+/// Starts to drive a run. It goes on until the run ends, the handle is dropped, or this leader steps down.
 pub fn launch(
     leader: &Arc<Leader>,
     registry: &Registry,

@@ -50,7 +50,7 @@ impl Session {
 }
 
 impl Leader {
-    /// Serves an agent until its link breaks, it is replaced or declared lost, or the reign ends.
+    /// Serves an agent until its link breaks, it is replaced or declared lost, or this leader steps down.
     pub async fn serve_agent(self: Arc<Self>, link: Link) -> io::Result<()> {
         self.over.run_until_cancelled(self.converse(link)).await.unwrap_or(Ok(()))
     }

@@ -18,7 +18,7 @@ macro_rules! stored {
 stored! {
     pub struct Registry {
         cluster: u64,
-        reign: u64,
+        fencing_token: u64,
         machines: BTreeMap<u64, Enrolled>,
         runs: BTreeMap<u64, Run>,
         last_run: u64,

@@ -23,7 +23,7 @@ const OF_THE_CLUSTER: &[Metric<ClusterView>] = &[
     ("files_short_of_copies", "Programs, inputs and results that are short of a copy", |cluster| {
         Some(cluster.short_of_copies as f64)
     }),
-    ("registry_leaders_total", "Leaders that the registry has had", |cluster| Some(cluster.reign as f64)),
+    ("registry_leaders_total", "Leaders that the registry has had", |cluster| Some(cluster.leaders as f64)),
     ("registry_commits_total", "Changes committed by this leader", |cluster| Some(cluster.load.commits as f64)),
     ("registry_messages_total", "Agents' messages to this leader", |cluster| Some(cluster.load.messages_in as f64)),
 ];
