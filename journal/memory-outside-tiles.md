@@ -45,6 +45,9 @@ of 1 MiB. The figures before the change are those above.
 | arguments | 52 MiB | 9 MiB |
 | captured values | 66 MiB | 10 MiB |
 
+The same from Python on 2 nodes: 600 rounds took 1,259 MiB with reads and 574 MiB with arguments before the change. After it,
+1,500 rounds took 58 MiB with reads, and 100 MiB with the arguments of a pure kernel.
+
 Looking for more of the kind found `write_file`, whose bytes waited in node 0's memory until the end, twice over. They
 now wait in a temporary file, as does the log of reads of a program that runs alone.
 

@@ -77,3 +77,14 @@ Keeping directions is most of the gain. A stronger preference moves up to 6% few
 they are turned. The 5% threshold does nothing here, where the load never rests. It is there so that a steady load with
 a little noise moves nothing. At every step the busiest node was within 15% of its share, and the cut edges within 25% of
 a fresh cut's. Diffusion between neighbouring patches was not tried.
+
+## What it costs other programs
+
+Skipping a million tasks, as the last of 600 nodes, took 524 million instructions in `skip_cost` against 542 million
+before, by Cachegrind. The check that outputs share a group is gone, and that outweighs storing the owner. The best of 15
+alternating runs was 18.4 ns a task against 17.9, on a loaded machine whose runs ranged up to 28. A tile still takes 26 bytes.
+
+Nine benchmark lists on 8 nodes, seven alternating runs each, gave medians from 12% faster to 17% slower, and CPU times from
+equal to 16% higher. The machine's load was about 100 on 32 cores, and the new build held other changes too. Profiles of
+`skip` and `zipf` just afterwards had 5% fewer samples in the new build, with no new function near the top. So these runs
+don't resolve a difference of 5% either way.
