@@ -31,7 +31,18 @@ The supervisor is a subreaper, so orphans fall to it however they detach. It hol
 
 ## What it costs
 
-COST
+A supervisor has about 1 MB of private memory, and is one more process for each node.
+
+We expected 1,000 more starts of the command to slow a run's start. We timed a list of one task on 1,000 nodes, three times
+each, alternately, on 32 cores that other work kept at a load of over 60:
+
+| build | wall time, s | user + system time, s |
+| --- | --- | --- |
+| 0.1.0, release profile | 8.1, 11.3, 8.8 | 13.7, 14.1, 14.0 |
+| with supervisors, development profile | 5.6, 7.3, 6.5 | 13.6, 13.5, 14.7 |
+
+User time doubled and system time fell by a third, probably because the launcher no longer forks itself for each node.
+The builds differ in more than the supervisor, so this shows only that the start has not become slower.
 
 ## What is left
 
