@@ -42,14 +42,15 @@ impl Leader {
         let is_member = |address: &_| self.live.lock().sessions().any(|session| session.profile.address == *address);
         let hints: Vec<_> = submission.sources.iter().copied().filter(is_member).collect();
         let run = self.group.peek(|registry| admit(registry, owner, submission))?;
-        let misfit = |room| {
-            let mut files = run.spec.package.files.iter().filter(|file| !file.shared);
+        let misfit = |first, room| {
+            let mut files = run.spec.package.files.iter().skip(first).filter(|file| !file.shared);
             let file = self.with(|live, registry| files.find(|file| live.lacks_room(registry, file.blob, room)))?;
             Some(format!("{} ({})", file.path.display(), ByteSize(file.blob.bytes)))
         };
-        if let Some(file) = misfit(|disk| disk.total) {
+        // The program comes first, and can't be given in another way.
+        if let Some(file) = misfit(1, |disk| disk.total) {
             return Err(format!("no two machines have a disk that could hold {file}: give it with --shared"));
-        } else if let Some(file) = misfit(|disk| disk.free) {
+        } else if let Some(file) = misfit(0, |disk| disk.free) {
             return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
         }
         let copy = |blob: Blob| {
