@@ -24,9 +24,13 @@ const MOST_SIGNAL_M_S: f64 = 2000.0;
 const RELEASE: f64 = 2.4;
 /// Water that spreads from a source of q per unit width has a signal of about this many times ∛(g·q).
 const SOURCE: f64 = 3.0;
-/// The share of a signal that is still allowed for one batch later.
+/// For how many batches of growth a step allows: the two that no survey has seen, and some to spare.
+const BATCHES_AHEAD: f64 = 2.5;
+/// The share of a signal, or of its growth, that is still allowed for one batch later.
 const MEMORY: f64 = 0.9;
-/// Once a batch has been redone, the restart point moves up this often. Until then it is time 0, which takes no memory.
+/// The restart point is time 0, which takes no memory, until this share of the duration has had to be redone.
+const MOST_REDONE: f64 = 0.1;
+/// From then on it moves up this often.
 const BATCHES_A_RESTART_POINT: usize = 16;
 
 /// Equal steps from one time to another.
@@ -90,12 +94,13 @@ pub struct Clock {
     sound: usize,
     /// The newest sound batch, and the fastest signal in it.
     seen: (Range<f64>, f64),
-    /// By how much that signal exceeds the one before.
+    /// The most that the signal has lately grown in one batch. It grows in bursts, as streams meet.
     growth_m_s: f64,
     /// A signal to allow for because of earlier batches.
     remembered_m_s: f64,
     steps: usize,
     steps_redone: usize,
+    redone_s: f64,
     /// The greatest Courant number of a sound batch.
     courant: f64,
 }
@@ -119,6 +124,7 @@ impl Clock {
             remembered_m_s: RELEASE * signal_m_s,
             steps: 0,
             steps_redone: 0,
+            redone_s: 0.0,
             courant: 0.0,
         }
     }
@@ -149,6 +155,7 @@ impl Clock {
             // The signal itself may be the nonsense that followed the first broken step.
             self.remembered_m_s = 1.5 * limit_m_s;
             self.steps_redone += self.batches.iter().map(|batch| batch.steps).sum::<usize>();
+            self.redone_s += self.now_s - self.batches[0].start_s;
             self.batches.truncate(self.sound);
             self.now_s = batch.start_s;
             return Ok(Verdict::Broken);
@@ -161,9 +168,9 @@ impl Clock {
         self.courant = self.courant.max(signal_m_s / limit_m_s);
         // A short batch says little of the next whole one.
         let whole = batch.steps as f64 / self.model.settings.steps_per_batch as f64;
-        let fading = |share: f64| 1.0 - whole * (1.0 - share);
-        self.growth_m_s = (fading(0.0) * self.growth_m_s + signal_m_s - self.seen.1).max(0.0);
-        self.remembered_m_s = signal_m_s.max(fading(MEMORY) * self.remembered_m_s);
+        let fading = 1.0 - whole * (1.0 - MEMORY);
+        self.growth_m_s = (signal_m_s - self.seen.1).max(fading * self.growth_m_s);
+        self.remembered_m_s = signal_m_s.max(fading * self.remembered_m_s);
         self.seen = (batch.start_s..batch.end_s, signal_m_s);
         Ok(Verdict::Sound)
     }
@@ -175,7 +182,7 @@ impl Clock {
 
     /// Whether the restart point should move up to the clock's time, once all the batches have been found sound.
     pub fn wants_restart_point(&self) -> bool {
-        self.steps_redone > 0 && self.batches.len() >= BATCHES_A_RESTART_POINT
+        self.redone_s > MOST_REDONE * self.model.scenario.duration_s && self.batches.len() >= BATCHES_A_RESTART_POINT
     }
 
     /// Notes that it has.
@@ -198,7 +205,7 @@ impl Clock {
     /// The longest Δt that suits the signal expected by the batch's end.
     fn longest_step(&self, stop_s: f64) -> f64 {
         let settings = &self.model.settings;
-        let trend_m_s = self.seen.1 + (2.0 * self.growth_m_s).min(self.seen.1);
+        let trend_m_s = self.seen.1 + (BATCHES_AHEAD * self.growth_m_s).min(self.seen.1);
         let mut dt_s = self.for_signal(trend_m_s.max(self.remembered_m_s)).min(settings.max_dt_s);
         // A shorter step also brings the batch's end nearer, and so lowers the signal to expect.
         loop {
