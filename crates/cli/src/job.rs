@@ -9,9 +9,11 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use ledgerline_blobs::Blob;
 use ledgerline_cluster::host::{self, is_python};
+use ledgerline_cluster::sizing::JobSize;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Provenance, RELEASE, Source, Start};
+use ledgerline_tasks::List;
 
 use crate::exit::{self, bad_input};
 use crate::imports::own_modules;
@@ -39,6 +41,28 @@ impl Job {
         let mut command = host::command(&self.program);
         command.args(&self.args);
         command
+    }
+
+    /// Whether its kernels run on the program's own thread, as Python's do.
+    pub fn is_single_threaded(&self) -> bool {
+        let is_interpreter = |name: &OsStr| name.as_encoded_bytes().starts_with(b"python");
+        is_python(&self.program) || self.program.file_name().is_some_and(is_interpreter)
+    }
+
+    /// What it can put to use. It blocks, for a pass over a task list.
+    pub fn size(&self) -> Result<JobSize> {
+        let unknown = JobSize { single_threaded: self.is_single_threaded(), ..JobSize::UNKNOWN };
+        Ok(match (self.built_in, self.args.last().map(Path::new)) {
+            (Some(BuiltIn::Tasks), Some(list)) => {
+                let effort = List::open(list)?.effort()?;
+                JobSize { cores: effort.cores, memory: effort.memory, ..unknown }
+            }
+            (Some(BuiltIn::Flood), Some(scenario)) => {
+                let effort = Model::new(Scenario::open(scenario).map_err(bad_input)?).map_err(bad_input)?.effort();
+                JobSize { cores: effort.cores, memory: effort.memory, ..unknown }
+            }
+            _ => unknown,
+        })
     }
 
     /// Refuses a Python script that does not compile. Whatever else is wrong with a script shows when it runs.

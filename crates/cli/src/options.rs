@@ -12,10 +12,11 @@ use ledgerline_core::names::MAX_NODES;
 /// How a run is run. None of it changes the result.
 #[derive(clap::Args, Clone, Debug)]
 pub struct Options {
-    /// Node processes, 1 to 1000 [default: 4, or one a core if there are fewer]
+    /// Node processes, 1 to 1000 [default: to suit the job and the machines]
     #[arg(long, value_name = "N", value_parser = value_parser!(NodeId).range(1..=MAX_NODES as i64))]
     pub nodes: Option<NodeId>,
-    /// Kernel threads on each node [default: with `run`, the cores divided by the nodes; with `submit`, 1]
+    /// Kernel threads on each node [default: with `run`, the cores divided by the nodes; with `submit`, to suit the machines,
+    /// or 1 if --nodes is given]
     #[arg(long, value_name = "W", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
     /// Each node's bound on the tile data in its memory; the rest goes to its disk [default: its share of 3/4 of the
@@ -73,11 +74,11 @@ pub enum Balance {
 }
 
 impl Options {
-    /// The plan that these options describe.
+    /// The plan that these options describe. Without `--nodes` it has the fewest that hold each copy of a save.
     pub fn plan(&self) -> Plan {
-        let few = || std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4) as NodeId);
         Plan {
-            nodes: self.nodes.unwrap_or_else(few),
+            nodes: self.nodes.unwrap_or(self.copies.into()),
+            fit_to: None,
             workers: self.workers,
             memory: self.memory,
             receive_buffer: self.receive_buffer,

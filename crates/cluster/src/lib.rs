@@ -21,4 +21,5 @@ pub mod protocol;
 mod queue;
 mod registry;
 mod session;
+pub mod sizing;
 pub mod web;

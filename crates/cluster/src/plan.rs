@@ -10,6 +10,8 @@ use ledgerline_core::names::MAX_NODES;
 use serde::{Deserialize, Serialize};
 use sysinfo::{MemoryRefreshKind, System};
 
+use crate::sizing::JobSize;
+
 /// The default receive buffer, where memory allows.
 pub const RECEIVE_BUFFER: u64 = 64 << 20;
 
@@ -23,6 +25,9 @@ pub const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 pub struct Plan {
     /// How many nodes.
     pub nodes: NodeId,
+    /// If the user named no node count: what the job can use. The cluster then sets `nodes`.
+    #[serde(default)]
+    pub fit_to: Option<JobSize>,
     /// See [`Settings::workers`].
     pub workers: Option<u32>,
     /// See [`Settings::memory`].

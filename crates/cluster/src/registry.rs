@@ -152,6 +152,10 @@ impl Ending {
 }
 
 impl Run {
+    pub fn has_never_started(&self) -> bool {
+        matches!(self.stage, Stage::Queued) && self.kept.is_none()
+    }
+
     pub fn ending(&self) -> Option<&Ending> {
         match &self.stage {
             Stage::Ended(ending) => Some(ending),
@@ -231,6 +235,8 @@ pub enum Edit {
     Stand(MachineId, Standing),
     /// Queues the run, unless its owner has used the token before.
     Submit(String, Fingerprint, Box<Run>),
+    /// Gives a run other nodes and settings, if it has never started.
+    Refit(RunId, Box<(Plan, Settings)>),
     Start(Vec<(RunId, Allotment)>, SystemTime),
     Record(RunId, Box<Record>),
     Log(RunId, Log),
@@ -275,6 +281,11 @@ impl Registry {
                 self.runs.insert(self.last_run, *run);
             }
             Edit::Submit(..) => {}
+            Edit::Refit(id, fitted) => {
+                let run = self.runs.get_mut(&id).filter(|run| run.has_never_started())?;
+                let ((plan, settings), Spec { package, secret, .. }) = (*fitted, &*run.spec);
+                run.spec = Arc::new(Spec { plan, settings, package: package.clone(), secret: *secret });
+            }
             Edit::Start(runs, at) => {
                 for (id, allotment) in runs {
                     if let Some(run) = self.runs.get_mut(&id).filter(|run| matches!(run.stage, Stage::Queued)) {

@@ -5,6 +5,7 @@
 
 mod compile;
 mod compiled;
+mod effort;
 mod error;
 mod line;
 pub mod mix;
@@ -12,5 +13,6 @@ mod program;
 
 pub use compile::compile;
 pub use compiled::{Entries, Entry, List, Malformed, Tile};
+pub use effort::Effort;
 pub use error::Error;
 pub use program::program;

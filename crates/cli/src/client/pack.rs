@@ -8,6 +8,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::Result;
 use ledgerline_blobs::Blob;
 use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
+use ledgerline_cluster::sizing::JobSize;
 use ledgerline_files::in_parallel;
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::Start;
@@ -27,6 +28,7 @@ pub(super) struct Packed {
     pub files: HashMap<Blob, PathBuf>,
     /// For the folder that gets its results.
     pub start: Start,
+    pub size: JobSize,
 }
 
 /// Checks and hashes what `words` name, with the further files and folders `inputs` and `shared`. It blocks.
@@ -69,7 +71,7 @@ pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], s
     }
     let package = Package { files, args, folder, env: env.into_iter().collect(), provenance: start.provenance.clone() };
     package.check().map_err(bad_input)?;
-    Ok(Packed { package, files: local, start })
+    Ok(Packed { package, files: local, start, size: job.size()? })
 }
 
 /// An argument that names an input is rewritten on each machine, unless it stays inside the working folder.

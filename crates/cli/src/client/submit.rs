@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{StreamExt, stream};
 use ledgerline_blobs::Blob;
 use ledgerline_cluster::client::Client;
-use ledgerline_cluster::plan::random;
+use ledgerline_cluster::plan::{Plan, random};
 use ledgerline_cluster::protocol::{Reply, Request, RunId, Submission};
 use ledgerline_results::Folder;
 use ledgerline_wire::link::Dialer;
@@ -83,7 +83,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
         signal = stop.heard() => bail!("stopped by {signal}: {}", doubt()),
     };
     drop(scratch);
-    if args.options.plan().nodes == 1 {
+    if args.options.nodes == Some(1) {
         eprintln!(
             "one node has no backup: the run stops if its machine is lost. Use --nodes 2 or more to survive that"
         );
@@ -117,7 +117,7 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
     let mut submission = Submission {
         token: token.into(),
         name: args.name.clone().unwrap_or_else(|| default_name(&args.words)),
-        plan: args.options.plan(),
+        plan: Plan { fit_to: args.options.nodes.is_none().then_some(packed.size), ..args.options.plan() },
         package: packed.package.clone(),
         sources: Vec::new(),
     };

@@ -5,6 +5,8 @@ use std::path::Path;
 use anyhow::Result;
 use ledgerline_cluster::host::{Exec, Pin};
 use ledgerline_cluster::local::{self, Identity, Saves, State};
+use ledgerline_cluster::plan::{Plan, Size};
+use ledgerline_cluster::sizing::local_nodes;
 use ledgerline_files::in_parallel;
 use ledgerline_results::{Folder, Start};
 
@@ -15,6 +17,7 @@ use crate::job::{self, Job};
 /// A job whose files have been checked, pinned and hashed.
 pub(super) struct Checked {
     pub job: Job,
+    pub plan: Plan,
     pub pins: Vec<Pin>,
     pub identity: Identity,
     pub start: Start,
@@ -31,14 +34,16 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let mut start = job.start(&args.words, &hashes)?;
     folder.admits(&start).map_err(bad_input)?;
 
-    let nodes = args.options.plan().nodes;
+    let fewest = args.machines.max(args.options.copies.into());
+    let by_default = || local_nodes(Size::of_this_machine().cores, job.is_single_threaded(), fewest);
+    let nodes = args.options.nodes.unwrap_or_else(by_default);
     let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
     match args.sequential {
         true => inputs.iter().try_for_each(|(input, _)| start.pin(input))?,
         false => local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
     let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
-    Ok(Checked { job, pins, identity, start })
+    Ok(Checked { job, plan: Plan { nodes, ..args.options.plan() }, pins, identity, start })
 }
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.

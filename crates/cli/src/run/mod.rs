@@ -101,8 +101,7 @@ impl Launch {
         };
         let saves = (!args.sequential).then(|| admit::choose_saves(&args, &state, &checked)).transpose()?;
         folder.begin(checked.start.clone())?;
-        let report =
-            Report { nodes: if args.sequential { 1 } else { args.options.plan().nodes.into() }, ..Report::default() };
+        let report = Report { nodes: if args.sequential { 1 } else { checked.plan.nodes.into() }, ..Report::default() };
         Ok(Self { args, checked, began, stop, state, saves, folder: Some(folder), report })
     }
 
@@ -114,7 +113,7 @@ impl Launch {
     }
 
     async fn on_nodes(&mut self, saves: &Saves) -> Result<()> {
-        let (Checked { job, pins, identity, .. }, plan) = (&self.checked, self.args.options.plan());
+        let Checked { job, plan, pins, identity, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
@@ -132,7 +131,7 @@ impl Launch {
             exec: Exec::of(&job.command()),
             pins: pins.clone(),
             machines: self.args.machines.min(plan.nodes),
-            plan,
+            plan: plan.clone(),
             silence: self.args.silence,
             began: self.began,
         };

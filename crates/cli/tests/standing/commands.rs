@@ -15,7 +15,7 @@ use crate::stand_in::{StandIn, lossy_way_to};
 use crate::support::{COMMAND, List, Run, Scene, Task, signal, wait_for};
 
 /// A run that holds its cores until it is cancelled.
-fn endless() -> List {
+pub fn endless() -> List {
     let mut list = List::default();
     let tile = list.tile(8, 0);
     list.task(Task::update(tile, &[]).sleeping(3_600_000_000));

@@ -8,6 +8,7 @@ mod hosting;
 mod machines;
 mod network;
 mod resume;
+mod sizes;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;

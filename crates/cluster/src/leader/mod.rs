@@ -15,6 +15,7 @@ mod resume;
 mod runner;
 mod schedule;
 mod sessions;
+mod sizes;
 mod submit;
 
 use std::cell::OnceCell;

@@ -35,7 +35,7 @@ fn pace(view: &View) -> Option<Pace> {
 }
 
 impl Live {
-    fn capacity(&self, registry: &Registry) -> Room {
+    pub(super) fn capacity(&self, registry: &Registry) -> Room {
         let room: Room = self.working(registry).map(|session| (session.id, session.profile.size)).collect();
         // A run that starts on a lone machine would be lost with it.
         if room.len() < COPIES { Room::new() } else { room }
@@ -92,6 +92,9 @@ impl Leader {
     pub(super) async fn tend_queue(self: &Arc<Self>) {
         loop {
             let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
+            for edit in self.with(|live, registry| live.refits(registry)) {
+                self.commit(edit).await;
+            }
             let starts = self.with(|live, registry| {
                 // The first machines to dial a new leader would get all the runs.
                 if self.began.elapsed() < RECONSIDER && !live.is_settled() {

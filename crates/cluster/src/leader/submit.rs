@@ -8,11 +8,10 @@ use futures_util::StreamExt;
 use ledgerline_blobs::Blob;
 
 use super::files::{AT_ONCE, COPIES, Uncopied};
-use super::{Leader, schedule};
+use super::{Leader, Live, schedule, sizes};
 use crate::package::Arg;
 use crate::plan::{Size, random};
 use crate::protocol::{Reply, Submission};
-use crate::queue::Room;
 use crate::registry::{Edit, Fingerprint, Log, Registry, Run, Spec, Stage};
 
 const TEXT_BYTES: usize = 200;
@@ -41,7 +40,7 @@ impl Leader {
         }
         let is_member = |address: &_| self.live.lock().sessions().any(|session| session.profile.address == *address);
         let hints: Vec<_> = submission.sources.iter().copied().filter(is_member).collect();
-        let run = self.group.peek(|registry| admit(registry, owner, submission))?;
+        let run = self.with(|live, registry| admit(live, registry, owner, submission))?;
         let misfit = |first, room| {
             let mut files = run.spec.package.files.iter().skip(first).filter(|file| !file.shared);
             let file = self.with(|live, registry| files.find(|file| live.lacks_room(registry, file.blob, room)))?;
@@ -96,16 +95,13 @@ fn fingerprint(Submission { plan, package, .. }: &Submission) -> Fingerprint {
 }
 
 /// Settles what the submission leaves open, and refuses a run that could never start.
-fn admit(registry: &Registry, owner: &str, Submission { name, plan, package, .. }: Submission) -> Result<Run, String> {
+fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) -> Result<Run, String> {
+    let Submission { name, plan, package, .. } = submission;
     let queued = registry.runs.values().filter(|run| run.owner == owner && matches!(run.stage, Stage::Queued));
     if queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
     }
-    let machines = registry.members().filter(|&(id, _)| registry.is_active(id));
-    let room: Room = machines.map(|(id, machine)| (id, machine.profile.size)).collect();
-    // With this much memory for each core, memory never keeps a core idle.
-    let per_core = room.values().filter_map(|size| size.memory.checked_div(size.cores.into())).min().unwrap_or(0);
-    let settings = plan.settings(Size { cores: 1, memory: per_core.saturating_mul(plan.workers.unwrap_or(1).into()) });
+    let (room, (plan, settings)) = (sizes::enrolled(registry), live.settle(registry, owner, plan));
     let spec = Arc::new(Spec { plan, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
     let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log, kept: None };
