@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ledgerline_cluster::agent::{self, Config};
-use ledgerline_cluster::client::resolve;
-use ledgerline_cluster::plan::Size;
+use ledgerline_agent::Config;
+use ledgerline_api::client::resolve;
+use ledgerline_api::options::Size;
 use ledgerline_wire::credentials::{Credentials, Role};
 
 use crate::connect::{self, PORT};
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
         let mut stop = Stop::new()?;
         let config = configure(args).await?;
         tokio::select! {
-            result = agent::run(config, hosting.handle().clone()) => result,
+            result = ledgerline_agent::run(config, hosting.handle().clone()) => result,
             _ = stop.heard() => Ok(()),
         }
     });
@@ -138,7 +138,7 @@ async fn configure(args: Args) -> Result<Config> {
         found: args.found,
         trust_disk: args.trust_disk,
         size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
-        policy: agent::Policy { voters, silence, replace_voter, keep_files },
+        policy: ledgerline_leader::Policy { voters, silence, replace_voter, keep_files },
     })
 }
 

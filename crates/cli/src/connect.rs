@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_cluster::client::{self, Client};
-use ledgerline_cluster::protocol::{Reply, Request};
+use ledgerline_api::client::{self, Client};
+use ledgerline_api::{Reply, Request};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
 

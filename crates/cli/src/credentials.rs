@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use ledgerline_cluster::protocol::{Reply, Request};
+use ledgerline_api::{Reply, Request};
 use ledgerline_wire::credentials::{Credentials, Role};
 
 use crate::connect::{Connect, call, unexpected};

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::{env, fs};
 
-use ledgerline_cluster::host::{is_python, settled_environment};
+use ledgerline_host::{is_python, settled_environment};
 
 use crate::job::Job;
 

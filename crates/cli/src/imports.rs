@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use ledgerline_cluster::host::is_python;
+use ledgerline_host::is_python;
 use walkdir::WalkDir;
 
 /// The files in the script's folder that it imports, directly or through each other.

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::host::{self, is_python};
-use ledgerline_cluster::sizing::JobSize;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
+use ledgerline_host::is_python;
 use ledgerline_results::{Provenance, RELEASE, Source, Start};
 use ledgerline_tasks::List;
 
@@ -38,7 +38,7 @@ pub struct Job {
 impl Job {
     /// The command that runs it.
     pub fn command(&self) -> Command {
-        let mut command = host::command(&self.program);
+        let mut command = ledgerline_host::command(&self.program);
         command.args(&self.args);
         command
     }

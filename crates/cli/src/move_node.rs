@@ -1,8 +1,8 @@
 //! `ledgerline move`: restarts one node on another machine.
 
 use anyhow::{Result, bail};
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Reply, Request, RunId};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_coordinator::View;
 use ledgerline_core::NodeId;
 

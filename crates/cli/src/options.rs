@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
-use ledgerline_cluster::plan::{LONGEST, MAX_WORKERS, Plan};
+use ledgerline_api::options::{LONGEST, MAX_WORKERS, Plan};
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;

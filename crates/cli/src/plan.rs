@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use indicatif::{HumanBytes, HumanCount};
 use ledgerline::plan::{End, FORMAT, Limits, Load, PLAN_ENV, Plan, Request};
-use ledgerline_cluster::plan::Size;
+use ledgerline_api::options::Size;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
 

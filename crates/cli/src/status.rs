@@ -23,7 +23,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let view = ledgerline_cluster::local::status(&args.state)?;
+    let view = ledgerline_local::status(&args.state)?;
     say(if args.json { serde_json::to_string(&view)? } else { describe(&view) }).map(drop)
 }
 

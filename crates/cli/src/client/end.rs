@@ -1,7 +1,7 @@
 //! `ledgerline cancel` and `ledgerline rm`. The cluster decides who may do either.
 
 use anyhow::Result;
-use ledgerline_cluster::protocol::{Reply, Request, RunId};
+use ledgerline_api::{Reply, Request, RunId};
 use serde_json::json;
 
 use crate::connect::{Connect, call, unexpected};

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Report, Start};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Line, Reply, Request, RunId, unix_seconds};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Line, Reply, Request, RunId, unix_seconds};
 use ledgerline_core::NodeId;
 use serde_json::json;
 

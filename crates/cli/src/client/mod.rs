@@ -11,8 +11,8 @@ mod wait;
 mod web;
 
 use anyhow::Result;
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Reply, Request, RunView};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunView};
 
 use crate::connect::{call, unexpected};
 use crate::progress::say_where_earlier_results_are;

@@ -6,9 +6,9 @@ use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
+use ledgerline_api::package::{Arg, Input, MAX_FILES, Package, normalized};
+use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::package::{Arg, Input, MAX_FILES, Package, normalized};
-use ledgerline_cluster::sizing::JobSize;
 use ledgerline_files::in_parallel;
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::Start;

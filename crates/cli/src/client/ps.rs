@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use indicatif::FormattedDuration;
-use ledgerline_cluster::protocol::{Reply, Request, RunId, RunView};
+use ledgerline_api::{Reply, Request, RunId, RunView};
 use serde_json::Value;
 
 use super::run_view;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use ledgerline_cluster::protocol::{Request, RunId};
+use ledgerline_api::{Request, RunId};
 use ledgerline_results::Folder;
 use serde_json::json;
 

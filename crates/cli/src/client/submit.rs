@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{StreamExt, stream};
+use ledgerline_api::client::Client;
+use ledgerline_api::options::{Plan, random};
+use ledgerline_api::{Reply, Request, RunId, Submission};
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::plan::{Plan, random};
-use ledgerline_cluster::protocol::{Reply, Request, RunId, Submission};
 use ledgerline_results::Folder;
 use ledgerline_wire::link::Dialer;
 use serde_json::json;

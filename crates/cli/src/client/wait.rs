@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{Request, RunId, RunView};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_results::Folder;
 
 use super::logs::Tail;

@@ -4,8 +4,8 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ledgerline_cluster::protocol::{Request, RunId};
-use ledgerline_cluster::web::{PATIENCE, Site};
+use ledgerline_api::{Request, RunId};
+use ledgerline_web::{PATIENCE, Site};
 use tokio::net::TcpListener;
 
 use crate::connect::{Connect, call};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::protocol::{ClusterView, MachineView, Reply, Request, Standing};
+use ledgerline_api::client::Client;
+use ledgerline_api::{ClusterView, MachineView, Reply, Request, Standing};
 
 use crate::connect::{Connect, call, unexpected};
 use crate::signals::block_on;

@@ -7,8 +7,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ledgerline_cluster::host::Machine;
-use ledgerline_cluster::plan::{Size, random};
+use ledgerline_api::options::{Size, random};
+use ledgerline_host::Machine;
 use ledgerline_wire::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -64,7 +64,7 @@ struct StandIn {
 
 pub async fn run(args: Args) -> Result<()> {
     let mut stop = Stop::new()?;
-    ledgerline_cluster::host::raise_descriptor_limit()?;
+    ledgerline_host::raise_descriptor_limit()?;
     fs::create_dir_all(&args.dir).with_context(|| args.dir.display().to_string())?;
     let dir = args.dir.canonicalize()?;
     let lock = File::open(&dir)?;
@@ -159,8 +159,8 @@ async fn until_ready(connect: &Connect, machines: usize, most_voters: usize) -> 
     loop {
         let view = super::look(&mut client).await?;
         let up = || view.machines.iter().filter(|machine| machine.up);
-        let active = up().filter(|machine| machine.standing == ledgerline_cluster::protocol::Standing::Active).count();
-        let voters = ledgerline_cluster::agent::voters_among(active, most_voters);
+        let active = up().filter(|machine| machine.standing == ledgerline_api::Standing::Active).count();
+        let voters = ledgerline_leader::voters_among(active, most_voters);
         if up().count() >= machines && up().filter(|machine| machine.voter).count() >= voters {
             return Ok(());
         }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
-use ledgerline_cluster::host::{Exec, Pin};
-use ledgerline_cluster::local::{self, Identity, Saves, State};
-use ledgerline_cluster::plan::{Plan, Size};
-use ledgerline_cluster::sizing::local_nodes;
+use ledgerline_api::options::{Plan, Size};
+use ledgerline_api::sizing::local_nodes;
 use ledgerline_files::in_parallel;
+use ledgerline_host::{Exec, Pin};
+use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{Folder, Start};
 
 use super::{Args, reads};
@@ -40,7 +40,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
     match args.sequential {
         true => inputs.iter().try_for_each(|(input, _)| start.pin(input))?,
-        false => local::reserve_descriptors(nodes).map_err(bad_input)?,
+        false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
     let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
     Ok(Checked { job, plan: Plan { nodes, ..args.options.plan() }, pins, identity, start })

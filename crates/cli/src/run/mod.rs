@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use futures_util::FutureExt;
-use ledgerline_cluster::host::{Exec, Machine, Supervised};
-use ledgerline_cluster::local::{self, Notice, Request, Saves, State};
-use ledgerline_cluster::plan::Size;
+use ledgerline_api::options::Size;
 use ledgerline_coordinator::{Outcome, SaveEvery};
+use ledgerline_host::{Exec, Machine, Supervised};
+use ledgerline_local::{Notice, Request, Saves, State};
 use ledgerline_results::{Folder, Report, START_ENV, TILES_FILE};
 
 use self::admit::Checked;
@@ -142,7 +142,8 @@ impl Launch {
         let folder = self.folder.clone().expect("only a sequential run lets go of it");
         let mut signal = "";
         let (outcome, report) =
-            local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await }).await;
+            ledgerline_local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await })
+                .await;
         let _ = printer.join();
         self.report = report;
         let error = match &outcome {

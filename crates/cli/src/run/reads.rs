@@ -15,7 +15,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use ledgerline_cluster::host::is_python;
+use ledgerline_host::is_python;
 use rustix::fs::inotify::{self, CreateFlags, Event, Reader, WatchFlags};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};

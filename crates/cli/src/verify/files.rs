@@ -5,9 +5,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::host::is_python;
 use ledgerline_core::Digest;
 use ledgerline_files::in_parallel;
+use ledgerline_host::is_python;
 use ledgerline_results::{Checksum, Report, dump_file, published_files};
 
 use super::{Findings, Results};

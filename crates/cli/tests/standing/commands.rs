@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use ledgerline_api::client::Client;
+use ledgerline_api::package::{Input, Package};
+use ledgerline_api::{REQUEST_BYTES, Reply, Request, Submission};
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::client::Client;
-use ledgerline_cluster::package::{Input, Package};
-use ledgerline_cluster::protocol::{REQUEST_BYTES, Reply, Request, Submission};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{Dialer, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,7 +23,7 @@ pub fn endless() -> List {
 }
 
 /// One node, and no other option.
-pub fn default_plan() -> ledgerline_cluster::plan::Plan {
+pub fn default_plan() -> ledgerline_api::options::Plan {
     #[derive(clap::Parser)]
     struct Defaults {
         #[command(flatten)]

@@ -2,9 +2,9 @@
 
 use std::fs;
 
+use ledgerline_api::package::{Arg, Input, Package};
+use ledgerline_api::{Reply, Request, Submission};
 use ledgerline_blobs::Blob;
-use ledgerline_cluster::package::{Arg, Input, Package};
-use ledgerline_cluster::protocol::{Reply, Request, Submission};
 use serde::Deserialize;
 
 use crate::commands::{client, default_plan};

@@ -1,0 +1,301 @@
+//! The one process that a machine runs for a standing cluster.
+//!
+//! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
+//! while that member leads, so does this agent.
+
+mod output;
+mod room;
+mod runs;
+mod scrub;
+mod thin;
+mod uplink;
+mod watchdog;
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::FutureExt;
+use ledgerline_api::client::{Client, resolve};
+use ledgerline_api::options::{Size, random};
+use ledgerline_api::{REQUEST_BYTES, Reply, Request};
+use ledgerline_blobs::Store;
+use ledgerline_files::{about, create_durably};
+use ledgerline_host::disk::{self, blocking};
+use ledgerline_leader::{Leader, Policy, log};
+use ledgerline_raft::Group;
+use ledgerline_registry::{Profile, Registry, Revoked, machine_id};
+use ledgerline_wire::credentials::{Credentials, Role};
+use ledgerline_wire::link::{self, Dialer, Link, Service};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use self::runs::Runs;
+
+/// How long a client's connection may stay unused.
+const CLIENT_IDLE: Duration = Duration::from_secs(600);
+/// How long a client that seeks the leader is kept waiting, in case this agent is about to lead.
+const LEADER_WAIT: Duration = Duration::from_millis(500);
+/// How long a modeler's connection waits for an agent that has yet to hear from a leader who is revoked.
+const REVOKED_WAIT: Duration = Duration::from_secs(5);
+/// The pause before a member whose disk has failed is opened again.
+const REOPEN: Duration = Duration::from_secs(2);
+/// A machine that has lost its disk waits this long before it founds a cluster, so that a live one can claim it.
+const FOUNDING_DELAY: Duration = Duration::from_secs(1);
+/// Where a voter notes how far its disk has got. It is in memory, so no image of the disk includes it.
+const BOOKMARKS: &str = "/dev/shm";
+
+/// How to run an agent.
+pub struct Config {
+    /// The machine's name, unique in the cluster.
+    pub name: String,
+    /// Its disk.
+    pub dir: PathBuf,
+    /// A machine's credentials.
+    pub credentials: Credentials,
+    /// Where the agent listens. Its nodes listen on the same interface.
+    pub listen: SocketAddr,
+    /// Where other machines reach the agent.
+    pub advertise: SocketAddr,
+    /// The ports for its nodes, if not any free one.
+    pub node_ports: Option<RangeInclusive<u16>>,
+    /// Other agents, each a `host:port`.
+    pub join: Vec<String>,
+    /// Whether to make a new cluster, if neither this disk nor any of `join` knows of one.
+    pub found: bool,
+    /// Whether the admin has made sure that this disk was not put back from an image.
+    pub trust_disk: bool,
+    /// What the machine offers to runs.
+    pub size: Size,
+    /// How this agent acts while it leads.
+    pub policy: Policy,
+}
+
+/// What a machine remembers of its cluster.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Memory {
+    cluster: Option<u64>,
+    voters: Vec<SocketAddr>,
+}
+
+/// A running agent.
+pub struct Agent {
+    config: Config,
+    profile: Profile,
+    dialer: Dialer,
+    store: Store,
+    memory: watch::Sender<Memory>,
+    group: watch::Sender<Option<Group<Registry>>>,
+    leader: watch::Sender<Option<Arc<Leader>>>,
+    /// As a leader last gave it, if one has.
+    revoked: watch::Sender<Option<Revoked>>,
+}
+
+/// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
+///
+/// Nodes are hosted on `hosting`, where a slow disk can't delay this runtime's heartbeats.
+pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> {
+    ledgerline_host::raise_descriptor_limit()?;
+    let dir = std::path::absolute(&config.dir)?;
+    create_durably(&dir).map_err(about(&dir))?;
+    let lock = disk::lock(&dir, Duration::from_secs(2)).await?;
+    let _lock = lock.with_context(|| format!("another agent is using {}", dir.display()))?;
+    let listener =
+        TcpListener::bind(config.listen).await.with_context(|| format!("can't listen on {}", config.listen))?;
+    let dialer = Dialer::new(&config.credentials)?;
+    let memory = disk::load(&dir.join(uplink::MEMORY_FILE)).inspect_err(|error| log(error)).unwrap_or_default();
+    let (name, address, size) = (config.name.clone(), config.advertise, config.size);
+    let agent = Arc::new(Agent {
+        profile: Profile { name, address, size, boot: u64::from_le_bytes(random()) },
+        store: Store::open(dir.join("files"), address, dialer.clone())?,
+        dialer,
+        memory: watch::Sender::new(memory.unwrap_or_default()),
+        group: watch::Sender::new(None),
+        leader: watch::Sender::new(None),
+        revoked: watch::Sender::new(None),
+        config: Config { dir, ..config },
+    });
+    let runs = Runs::new(agent.clone(), hosting)?;
+    log(format_args!("{} listens on {}, and is reached at {address}", agent.config.name, agent.config.listen));
+    let server = agent.clone();
+    let result = tokio::select! {
+        result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
+        result = agent.take_part(&runs) => result,
+        never = runs.guard_disk() => never,
+        never = scrub::for_ever(&agent) => never,
+    };
+    runs.dismiss_all().await;
+    result
+}
+
+impl Agent {
+    /// A client of this agent's cluster, with the machine's credentials.
+    pub fn client(&self, patience: Duration) -> Client {
+        Client::new(self.dialer.clone(), self.seeds(), patience)
+    }
+
+    /// The agents that may lead, or know who does.
+    fn seeds(&self) -> Vec<String> {
+        let known = self.voters().into_iter().chain([self.profile.address]);
+        known.map(|address| address.to_string()).chain(self.config.join.iter().cloned()).collect()
+    }
+
+    fn voters(&self) -> Vec<SocketAddr> {
+        let members = self.group.borrow().as_ref().map(|group| group.status().borrow().voters.clone());
+        let mut voters = self.memory.borrow().voters.clone();
+        voters.extend(members.into_iter().flatten().map(|member| member.address));
+        voters.sort_unstable();
+        voters.dedup();
+        voters
+    }
+
+    async fn serve(self: Arc<Self>, service: Service, link: Link) -> io::Result<()> {
+        let (group, leader) = (self.group.borrow().clone(), self.leader.borrow().clone());
+        let role = link.peer().clone();
+        match (service, group, leader) {
+            (Service::Blobs, ..) => self.unless_revoked(&role, self.store.serve(link)).await,
+            (Service::Client, ..) => self.serve_client(link).await,
+            (Service::Http, ..) => {
+                self.unless_revoked(&role, ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE)).serve(link))
+                    .await
+            }
+            (Service::Raft, Some(group), _) => group.serve(link).await,
+            (Service::Agent, _, Some(leader)) => leader.serve_agent(link).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Does `work` for as long as `role` is known not to be revoked. The leader judges clients' requests by itself.
+    async fn unless_revoked(&self, role: &Role, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let mut revoked = self.revoked.subscribe();
+        let is_known = |revoked: &Option<Revoked>| revoked.is_some() || !matches!(role, Role::Modeler(_));
+        timeout(REVOKED_WAIT, revoked.wait_for(is_known).map(drop)).await?;
+        tokio::select! {
+            biased;
+            _ = revoked.wait_for(|revoked| revoked.as_ref().is_some_and(|it| it.includes(role))) => Ok(()),
+            done = work => done,
+        }
+    }
+
+    async fn serve_client(&self, mut link: Link) -> io::Result<()> {
+        let (role, mut first) = (link.peer().clone(), true);
+        loop {
+            let request = match link::within(CLIENT_IDLE, link.recv(REQUEST_BYTES)).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return link.send(&Reply::Refused(error.to_string())).await;
+                }
+                request => request?,
+            };
+            if !std::mem::take(&mut first) && matches!(request, Request::Leader) {
+                let _ = timeout(LEADER_WAIT, self.leader.subscribe().wait_for(Option::is_some)).await;
+            }
+            let leader = self.leader.borrow().clone();
+            let answer = async { leader?.answer(&role, request).await };
+            tokio::pin!(answer);
+            let reply = loop {
+                match timeout(ledgerline_api::client::ANSWER_EVERY, &mut answer).await {
+                    Ok(reply) => break reply.unwrap_or_else(|| Reply::Elsewhere(self.voters())),
+                    Err(_) => link.send(&Reply::Pending).await?,
+                }
+            };
+            link.send(&reply).await?;
+        }
+    }
+
+    /// Stays in session and in the registry, except while the disk hangs. The others then take the machine for lost.
+    async fn take_part(self: &Arc<Self>, runs: &Arc<Runs>) -> Result<()> {
+        loop {
+            let probe = tokio::select! {
+                result = uplink::keep(self, runs) => return result,
+                never = self.keep_member() => never,
+                probe = watchdog::until_hung(&self.config.dir, self.config.policy.silence) => probe?,
+            };
+            // The log may be on that disk.
+            let line =
+                format!("the disk of {} hangs: this machine stays out until it answers", self.config.dir.display());
+            tokio::task::spawn_blocking(|| log(line));
+            runs.disconnect();
+            self.leader.send_replace(None);
+            self.close_member().await;
+            let _ = probe.await;
+            log("the disk answers again");
+        }
+    }
+
+    async fn close_member(&self) {
+        if let Some(group) = self.group.send_replace(None) {
+            group.shutdown().await;
+        }
+    }
+
+    /// Keeps this machine's member of the registry open. It is idle unless a leader makes it a voter.
+    async fn keep_member(&self) -> ! {
+        loop {
+            let Err(error) = self.be_member().await;
+            log(format_args!("this machine can't take part in the registry for now: {error}"));
+            self.close_member().await;
+            sleep(REOPEN).await;
+        }
+    }
+
+    async fn be_member(&self) -> io::Result<std::convert::Infallible> {
+        let Profile { ref name, address, .. } = self.profile;
+        let dir = self.config.dir.join("registry");
+        // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
+        let founding = self.config.found && self.memory.borrow().cluster.is_none();
+        // A disk in doubt may wait for every seed. A sole voter has no other to hear of, and may have had another address.
+        let mut seeds = Some(self.memory.borrow().voters.clone()).filter(|voters| voters.len() > 1).unwrap_or_default();
+        for seed in self.config.join.iter().filter(|_| founding || self.config.policy.voters > 1) {
+            match resolve(seed).await {
+                Ok(found) if found.contains(&address) => {}
+                Ok(found) => seeds.extend(found.iter().min_by_key(|seed| seed.is_ipv4() != address.is_ipv4())),
+                Err(error) if founding => return Err(error),
+                Err(error) => log(error),
+            }
+        }
+        seeds.retain(|&seed| seed != address);
+        let alone = seeds.is_empty();
+        let (id, bookmarks, trust_disk) = (machine_id(name), BOOKMARKS.into(), self.config.trust_disk);
+        let dialer = self.dialer.clone();
+        let config = ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds };
+        let group = Group::open(config).await?;
+        self.group.send_replace(Some(group.clone()));
+        if founding {
+            log("founding a cluster, unless an agent of --join knows of one. All of them must answer first");
+            sleep(if alone { FOUNDING_DELAY } else { Duration::ZERO }).await;
+            group.found().await?;
+        }
+        let mut status = group.status();
+        loop {
+            let changed = status.wait_for(|status| status.leading || status.stopped.is_some()).await;
+            if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {
+                return Err(io::Error::other(why));
+            }
+            if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
+                self.leader.send_replace(Some(leader.clone()));
+                let led = leader.lead().await;
+                self.leader.send_replace(None);
+                led?;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn disk(&self) -> io::Result<ledgerline_blobs::Disk> {
+        let dir = self.config.dir.clone();
+        blocking(move || ledgerline_blobs::Disk::of(&dir)).await
+    }
+
+    /// The files that this machine holds.
+    async fn files(&self) -> Vec<ledgerline_blobs::Blob> {
+        let store = self.store.clone();
+        // A file that can't be listed counts as lost, and is copied again.
+        blocking(move || store.list()).await.inspect_err(|error| log(error)).unwrap_or_default()
+    }
+}

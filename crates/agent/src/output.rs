@@ -1,0 +1,107 @@
+//! What a run's first node prints, on its way to the leader. A flood of it is thinned to its newest lines, which keeps
+//! `logs` up to date and spares the network and the registry.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use ledgerline_coordinator::Instance;
+use ledgerline_host::Event;
+use ledgerline_registry::Log;
+
+/// How much may be sent at once, and how much a second after that.
+const BURST_BYTES: f64 = (16 << 20) as f64;
+const BYTES_A_SECOND: f64 = (32 << 10) as f64;
+/// What a line costs beyond its text.
+const LINE_BYTES: usize = 32;
+/// How often lines that are held back are offered again.
+pub const RETRY: Duration = Duration::from_millis(250);
+
+/// The newest lines, within a bound on their size.
+#[derive(Default)]
+struct Newest {
+    lines: VecDeque<(Instance, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl Newest {
+    /// Returns how many lines it has dropped. The newest always stays.
+    fn push(&mut self, line: (Instance, Vec<u8>), bound: usize) -> u64 {
+        self.bytes += line.1.len() + LINE_BYTES;
+        self.lines.push_back(line);
+        let mut dropped = 0;
+        while self.bytes > bound && self.lines.len() > 1 {
+            self.bytes -= self.lines.pop_front().map_or(0, |(_, text)| text.len() + LINE_BYTES);
+            dropped += 1;
+        }
+        dropped
+    }
+}
+
+pub struct Output {
+    /// For a leader that may have missed them.
+    sent: Newest,
+    held: Newest,
+    left_out: u64,
+    /// How many more bytes may be sent. A line may overdraw it.
+    allowance: f64,
+    as_of: Instant,
+}
+
+impl Output {
+    pub fn new(now: Instant) -> Self {
+        Self { sent: Newest::default(), held: Newest::default(), left_out: 0, allowance: BURST_BYTES, as_of: now }
+    }
+
+    pub fn push(&mut self, speaker: Instance, line: Vec<u8>) {
+        self.left_out += self.held.push((speaker, line), Log::BYTES / 4);
+    }
+
+    /// Lets all that is held through, and the lines that follow for a while: a node's last lines matter most.
+    pub fn make_room(&mut self) {
+        self.allowance = self.allowance.max(Log::BYTES as f64 * 2.0);
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.lines.is_empty()
+    }
+
+    /// The lines that may be sent now.
+    pub fn release(&mut self, now: Instant) -> Vec<Event> {
+        let earned = now.duration_since(std::mem::replace(&mut self.as_of, now)).as_secs_f64() * BYTES_A_SECOND;
+        self.allowance = BURST_BYTES.min(self.allowance + earned);
+        let Some(&(speaker, _)) = self.held.lines.front().filter(|_| self.allowance > 0.0) else { return Vec::new() };
+        let Newest { mut lines, bytes } = std::mem::take(&mut self.held);
+        self.allowance -= bytes as f64;
+        if let count @ 1.. = std::mem::take(&mut self.left_out) {
+            lines.push_front((speaker, format!("[{count} lines came too fast, and are left out]").into()));
+        }
+        lines.iter().for_each(|line| _ = self.sent.push(line.clone(), Log::BYTES / 2));
+        lines.into_iter().map(|(speaker, line)| Event::Output(speaker, line)).collect()
+    }
+
+    /// The latest lines that have been sent.
+    pub fn latest(&self) -> Vec<(Instance, Vec<u8>)> {
+        self.sent.lines.iter().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_thinned_to_a_steady_rate_and_its_newest_line_always_follows() {
+        let (began, speaker) = (Instant::now(), Instance { epoch: 1, node: 0, incarnation: 0 });
+        let (mut output, mut sent) = (Output::new(began), Vec::new());
+        let text = |event| if let Event::Output(_, line) = event { String::from_utf8(line).unwrap() } else { panic!() };
+        for millis in 0..100_000 {
+            output.push(speaker, format!("{millis:1000}").into());
+            sent.extend(output.release(began + Duration::from_millis(millis)).into_iter().map(text));
+        }
+        assert!(sent.concat().len() as f64 <= BURST_BYTES + 103.0 * BYTES_A_SECOND);
+        assert!(sent.iter().take(1000).zip(0..).all(|(line, number)| line.trim() == format!("{number}")));
+        assert!(sent.iter().any(|line| line.contains("left out")));
+        sent.extend(output.release(began + Duration::from_secs(103)).into_iter().map(text));
+        assert_eq!((sent.last().unwrap().trim(), output.is_holding()), ("99999", false));
+    }
+}

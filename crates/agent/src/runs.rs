@@ -1,0 +1,379 @@
+//! The runs that have nodes or folders on this machine.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use ledgerline_api::options::Size;
+use ledgerline_api::{Reply, Request, RunId};
+use ledgerline_blobs::{Blob, Disk};
+use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Cores, PART_FILE, Report};
+use ledgerline_files::{about, create_durably};
+use ledgerline_host::disk::{self, blocking};
+use ledgerline_host::{Command, Crew, Event, Machine, Preparing, Setup, Unready};
+use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
+use ledgerline_registry::{Contents, Spec};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::output::{self, Output};
+use super::room::{self, Workplace};
+use super::thin::Thinner;
+use super::{Agent, log};
+
+/// The pause before asking where a file is again.
+const REFETCH: Duration = Duration::from_millis(500);
+
+pub struct Runs {
+    agent: Arc<Agent>,
+    machine: Arc<Machine>,
+    hosting: Handle,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    hosted: HashMap<RunId, Hosted>,
+    /// A late order for a run that has ended must not bring it back.
+    closed: HashSet<RunId>,
+    /// The tidying after a run that may be resumed, which must be over before it is laid out again.
+    stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
+    uplink: Option<mpsc::UnboundedSender<Up>>,
+    /// Whether the one timer that releases held reports is set. A second would go on setting itself for ever.
+    releasing: bool,
+}
+
+impl State {
+    fn tell(&self, run: RunId, events: Vec<Event>) {
+        if let Some(uplink) = self.uplink.as_ref().filter(|_| !events.is_empty()) {
+            let _ = uplink.send(Up::Events(run, events));
+        }
+    }
+}
+
+struct Hosted {
+    crew: Crew,
+    spec: Arc<Spec>,
+    processes: HashMap<NodeId, (Process, Sticky)>,
+    workplace: Option<Workplace>,
+    output: Output,
+    /// Whether the timer that releases held output is set.
+    releasing_output: bool,
+    thinner: Thinner,
+}
+
+impl Runs {
+    pub fn new(agent: Arc<Agent>, hosting: Handle) -> io::Result<Arc<Self>> {
+        let _hosting = hosting.enter();
+        let config = &agent.config;
+        let machine = Arc::new(Machine::new(config.listen.ip(), config.advertise.ip(), config.node_ports.clone())?);
+        Ok(Arc::new(Self { agent, machine, hosting: hosting.clone(), state: Mutex::default() }))
+    }
+
+    fn dir(&self, run: RunId) -> PathBuf {
+        self.agent.config.dir.join("runs").join(run.to_string())
+    }
+
+    fn logs(&self, run: RunId) -> PathBuf {
+        self.agent.config.dir.join("logs").join(run.to_string())
+    }
+
+    /// Sends the roll to `uplink`, and from then on every event.
+    pub async fn connect(self: &Arc<Self>, uplink: mpsc::UnboundedSender<Up>, files: Vec<Blob>) {
+        let runs = self.clone();
+        let mut roll: BTreeMap<RunId, Presence> = blocking(move || {
+            let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
+            let presence = |run| Presence { folders: ledgerline_host::folders(&runs.dir(run)), ..Presence::default() };
+            found.into_iter().map(|run| (run, presence(run))).collect()
+        })
+        .await;
+        let mut state = self.state.lock();
+        for (&run, hosted) in &state.hosted {
+            let presence = roll.entry(run).or_default();
+            presence.processes = hosted.processes.values().cloned().collect();
+            presence.output = hosted.output.latest();
+        }
+        let _ = uplink.send(Up::Roll(roll.into_iter().collect(), files));
+        state.uplink = Some(uplink);
+    }
+
+    pub fn disconnect(&self) {
+        self.state.lock().uplink = None;
+    }
+
+    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, sources, hold }: Opening) {
+        let state = &mut *self.state.lock();
+        if state.closed.contains(&run) || state.hosted.contains_key(&run) {
+            return;
+        }
+        let runs = Arc::downgrade(self);
+        let sink = Arc::new(move |event| {
+            if let Some(runs) = runs.upgrade() {
+                runs.note(run, event);
+            }
+        });
+        let prepare = self.prepare(run, spec.clone(), sources);
+        let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
+        let crew = Crew::new(self.machine.clone(), prepare, self.dir(run), sink);
+        let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
+        let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
+        state
+            .hosted
+            .insert(run, Hosted { crew, spec, processes, workplace: None, output, releasing_output: false, thinner });
+    }
+
+    pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
+        let _hosting = self.hosting.enter();
+        match (self.state.lock().hosted.get_mut(&run), command) {
+            (Some(hosted), _) => {
+                if matches!(command, Command::Spawn { .. }) {
+                    hosted.crew.prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), Vec::new()));
+                }
+                hosted.crew.obey(command);
+            }
+            (None, &Command::Discard(node)) => {
+                // It is renamed first, as the run may come back here before a large folder is gone.
+                let (dir, bin) =
+                    (ledgerline_host::node_dir(&self.dir(run), node), self.dir(run).join(format!("discarded-{node}")));
+                if std::fs::rename(dir, &bin).is_ok() {
+                    self.hosting.spawn_blocking(|| std::fs::remove_dir_all(bin));
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn note(self: Arc<Self>, run: RunId, event: Event) {
+        let state = &mut *self.state.lock();
+        let Some(hosted) = state.hosted.get_mut(&run) else { return };
+        let events = hosted.note(event);
+        if hosted.output.is_holding() && !std::mem::replace(&mut hosted.releasing_output, true) {
+            self.hosting.spawn(self.clone().release_output(run));
+        }
+        if let Some(hold) = hosted.thinner.hold.filter(|_| !state.releasing && !hosted.thinner.is_empty()) {
+            state.releasing = true;
+            self.hosting.spawn(self.clone().release_after(hold));
+        }
+        state.tell(run, events);
+    }
+
+    async fn release_output(self: Arc<Self>, run: RunId) {
+        loop {
+            sleep(output::RETRY).await;
+            let state = &mut *self.state.lock();
+            let Some(hosted) = state.hosted.get_mut(&run) else { return };
+            let lines = hosted.output.release(Instant::now().into_std());
+            hosted.releasing_output = hosted.output.is_holding();
+            if !hosted.releasing_output {
+                return state.tell(run, lines);
+            }
+        }
+    }
+
+    async fn release_after(self: Arc<Self>, hold: Duration) {
+        sleep(hold).await;
+        let state = &mut *self.state.lock();
+        state.releasing = false;
+        let held: Vec<_> = state.hosted.iter_mut().map(|(&run, hosted)| (run, hosted.thinner.release())).collect();
+        held.into_iter().for_each(|(run, events)| state.tell(run, events));
+    }
+
+    pub fn close(&self, run: RunId, keep: Keep) {
+        let mut state = self.state.lock();
+        let dead = state.hosted.remove(&run).map(|hosted| hosted.crew.dismiss());
+        let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
+        // What can't be removed now is in the next roll, and is closed again.
+        let tidy = move || {
+            if keep != Keep::Saves {
+                let _ =
+                    [Some(dir), (keep == Keep::Nothing).then_some(logs)].map(|dir| dir.map(std::fs::remove_dir_all));
+                return;
+            }
+            let _ = std::fs::remove_dir_all(dir.join("files"));
+            ledgerline_host::folders(&dir)
+                .into_iter()
+                .for_each(|node| _ = std::fs::remove_file(ledgerline_host::node_dir(&dir, node).join(PART_FILE)));
+        };
+        let closing = futures_util::future::join(join_all(earlier), join_all(dead)).then(|_| blocking(tidy));
+        let closing = self.hosting.spawn(closing).map(drop).boxed().shared();
+        match keep {
+            Keep::Saves => drop(state.stopping.insert(run, closing)),
+            Keep::Logs | Keep::Nothing => drop(state.closed.insert(run)),
+        }
+    }
+
+    /// Tells the leader which of a stopped run's nodes have a folder here. None has a process.
+    pub async fn recall(&self, run: RunId) {
+        let dir = self.dir(run);
+        let presence =
+            Presence { folders: blocking(move || ledgerline_host::folders(&dir)).await, ..Presence::default() };
+        if let Some(uplink) = &self.state.lock().uplink {
+            let _ = uplink.send(Up::Present(run, presence));
+        }
+    }
+
+    /// Fails any run whose program fills the disk, which frees the room for the others.
+    pub async fn guard_disk(self: &Arc<Self>) -> ! {
+        loop {
+            sleep(room::GLANCE).await;
+            if !self.agent.disk().await.is_ok_and(Disk::is_full) {
+                continue;
+            }
+            let workplaces = Vec::from_iter(self.state.lock().hosted.values().filter_map(|it| it.workplace.clone()));
+            let machine = self.agent.config.name.clone();
+            let Some((run, error)) = blocking(move || room::culprit(&workplaces, &machine)).await else { continue };
+            let any_node = |hosted: &Hosted| hosted.processes.values().next().map(|(process, _)| process.instance);
+            let speaker = self.state.lock().hosted.get(&run).and_then(any_node);
+            if let Some(speaker) = speaker {
+                self.clone().note(run, Event::Report(speaker, Report::Failed { error, bad_input: false }));
+            }
+        }
+    }
+
+    /// Kills all nodes, and waits for their deaths. Their folders stay.
+    pub async fn dismiss_all(&self) {
+        let dead: Vec<_> = self.state.lock().hosted.drain().map(|(_, hosted)| hosted.crew.dismiss()).collect();
+        join_all(dead).await;
+    }
+
+    pub fn answer(self: &Arc<Self>, ask: Ask, uplink: mpsc::UnboundedSender<Up>, number: u64) {
+        let runs = self.clone();
+        self.hosting.spawn(async move {
+            let answer = runs.work_out(ask).await.map_err(|error| error.to_string());
+            let _ = uplink.send(Up::Answer(number, answer));
+        });
+    }
+
+    async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
+        let store = &self.agent.store;
+        match ask {
+            Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held),
+            Ask::Adopt(run, node, mut room) => {
+                // The held copy is what is checked, since the hash vouches for those bytes from here on.
+                let blob = store.adopt(ledgerline_host::node_dir(&self.dir(run), node).join(PART_FILE)).await?;
+                let held = store.path(blob);
+                let mut contents = Contents::default();
+                let check = move || {
+                    let note = |name: String| {
+                        room = room.saturating_sub(name.len() + 1);
+                        contents.tiles += 1;
+                        contents.names.extend((room > 0).then_some(name));
+                    };
+                    ledgerline_results::check_part(&held, note).map(|()| contents)
+                };
+                Ok(Answer::Adopted(blob, blocking(check).await?))
+            }
+            Ask::Log(run, node) => {
+                let logs = self.logs(run);
+                blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)
+            }
+        }
+    }
+
+    /// Fetches the run's files and lays them out, once a node waits for that.
+    fn prepare(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) -> Preparing {
+        let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
+        let runs = Arc::downgrade(self);
+        let prepare = async move {
+            let mut sources = sources.into_iter();
+            for file in spec.package.files.iter().filter(|file| !file.shared) {
+                let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.plan.stall_timeout);
+                fetched.await.map_err(|unready| unready.about(&file.path))?;
+                if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
+                    let _ = uplink.send(Up::Fetched(file.blob));
+                }
+            }
+            blocking(move || {
+                create_durably(&dir).map_err(about(&dir))?;
+                let files = dir.join("files");
+                // Inputs that don't fit must not keep the room that they did get.
+                let laid_out = spec.package.lay_out(&files, &agent.store);
+                let (exec, pins) = laid_out.inspect_err(|_| drop(std::fs::remove_dir_all(&files)))?;
+                let workplace = Workplace::new(run, files, Disk::of(&dir)?);
+                if let Some(runs) = runs.upgrade() {
+                    runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));
+                }
+                // An agent that offers other than its machine's cores shares them with something.
+                let has_machine = agent.config.size.cores == Size::of_this_machine().cores;
+                let cores = if has_machine { Cores::Spare } else { Cores::Shared };
+                let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
+                let silence = agent.config.policy.silence;
+                let (staging, unshown) = Default::default();
+                Ok(Arc::new(Setup { exec, pins, logs, staging, secret, nodes, cores, settings, silence, unshown }))
+            })
+            .await
+        };
+        prepare.boxed().shared()
+    }
+}
+
+/// Gets a run's file, asking the leader where it is whenever `sources` fail.
+async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience: Duration) -> Result<(), Unready> {
+    let (deadline, mut client) = (Instant::now() + patience, None);
+    loop {
+        let Err(error) = agent.store.fetch(blob, &sources).await else { return Ok(()) };
+        if ledgerline_host::is_disk_trouble(&error) {
+            return Err(error.into());
+        }
+        if client.is_some() {
+            if Instant::now() > deadline {
+                let machine = &agent.config.name;
+                return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): submit the run again")));
+            }
+            sleep(REFETCH).await;
+        } else if !sources.is_empty() {
+            log(format_args!("can't fetch a file yet: {error}"));
+        }
+        let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
+        if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
+            if found.iter().any(|location| location.gone) {
+                return Err(Unready::Run("no machine has a copy of it any more: submit the run again".into()));
+            }
+            sources = found.pop().map(|location| location.put_on).unwrap_or_default();
+        }
+    }
+}
+
+impl Hosted {
+    /// Keeps what a new leader will need to know, and returns what to tell the present one.
+    fn note(&mut self, event: Event) -> Vec<Event> {
+        let current = |processes: &HashMap<NodeId, (Process, Sticky)>, instance: &Instance| {
+            processes.get(&instance.node).is_some_and(|(process, _)| process.instance == *instance)
+        };
+        match &event {
+            Event::Spawned(process) => {
+                drop(self.processes.insert(process.instance.node, (process.clone(), Sticky::default())))
+            }
+            Event::Report(instance, report) if current(&self.processes, instance) => {
+                self.processes.entry(instance.node).and_modify(|(_, sticky)| sticky.note(report));
+            }
+            Event::Exited { instance, .. } if current(&self.processes, instance) => {
+                drop(self.processes.remove(&instance.node))
+            }
+            Event::Report(..) | Event::Exited { .. } | Event::Output(..) => {}
+        }
+        let is_ending = |report: &_| matches!(report, Report::Computed | Report::Delivered | Report::Failed { .. });
+        let other = match event {
+            Event::Output(speaker, line) => {
+                self.output.push(speaker, line);
+                None
+            }
+            other => Some(other),
+        };
+        if matches!(other, Some(Event::Exited { .. })) || matches!(&other, Some(Event::Report(_, it)) if is_ending(it))
+        {
+            self.output.make_room();
+        }
+        let events = self.output.release(Instant::now().into_std()).into_iter().chain(other);
+        events.flat_map(|event| self.thinner.pass(event, self.processes.len())).collect()
+    }
+}

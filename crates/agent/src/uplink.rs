@@ -1,0 +1,171 @@
+//! An agent's session with the leader, whoever that is.
+//!
+//! Without a leader the machine's nodes go on computing. The next leader hears of them in the roll, and kills those
+//! that have been replaced meanwhile.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ledgerline_api::client::Search;
+use ledgerline_blobs::Disk;
+use ledgerline_host::disk::{self, blocking};
+use ledgerline_registry::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
+use ledgerline_wire::link::Service;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{sleep, timeout};
+
+use super::runs::Runs;
+use super::{Agent, Memory, log, room};
+
+pub const MEMORY_FILE: &str = "cluster";
+/// How long a leader has to answer a hello.
+const WELCOME_LIMIT: Duration = Duration::from_secs(5);
+/// How often the machine's files are listed, which is how the leader learns of lost and unwanted ones.
+const INVENTORY: Duration = Duration::from_secs(30);
+/// How often a machine that has no leader says so.
+const COMPLAINT: Duration = Duration::from_secs(10);
+
+/// Stays in session until the machine leaves the cluster or is refused.
+pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
+    let mut found = None;
+    loop {
+        let leader = match found.take() {
+            Some(leader) => leader,
+            None => find_leader(agent).await,
+        };
+        let hello = Hello { profile: agent.profile.clone(), cluster: agent.memory.borrow().cluster };
+        let greet = async {
+            let mut link = agent.dialer.dial(leader, Service::Agent).await?;
+            io::Result::Ok((link.call(&hello, FRAME_BYTES, WELCOME_LIMIT).await?, link))
+        };
+        let ended = match greet.await {
+            Ok((Verdict::Refused(why), _)) => bail!(why),
+            Ok((Verdict::Dismissed, _)) => {
+                log("this machine has left the cluster");
+                return Ok(());
+            }
+            Ok((Verdict::Welcome { cluster }, link)) => {
+                remember(agent, |memory| memory.cluster = Some(cluster));
+                log(format_args!("in session with the leader at {leader}"));
+                let ended = converse(agent, runs, link).await;
+                runs.disconnect();
+                ended
+            }
+            Err(error) => Err(error),
+        };
+        match ended {
+            Ok(other) => found = Some(other),
+            Err(error) => {
+                log(format_args!("no session with the leader at {leader}: {error}"));
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+}
+
+async fn find_leader(agent: &Agent) -> SocketAddr {
+    let mut known = Default::default();
+    loop {
+        let mut search = Search::new(agent.dialer.clone(), agent.seeds());
+        search.known = known;
+        match timeout(COMPLAINT, search.leader()).await {
+            Ok(Ok((leader, _))) => return leader,
+            Ok(Err(error)) => {
+                log(error);
+                sleep(COMPLAINT).await;
+            }
+            Err(_) => log(format_args!("still looking for the leader: {}", search.trouble)),
+        }
+        known = search.known;
+    }
+}
+
+/// Obeys the leader until the link breaks, or until it is quiet and a leader answers elsewhere, whose address is
+/// returned. Giving up only then means that a leader which is merely slow is never left for nobody.
+async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::link::Link) -> io::Result<SocketAddr> {
+    let (mut from, to) = tokio::io::split(link);
+    let (up, queue) = mpsc::unbounded_channel();
+    let heard = Notify::new();
+    let obey = async {
+        runs.connect(up.clone(), agent.files().await).await;
+        loop {
+            for message in session::hear(&mut from).await? {
+                obey(agent, runs, &up, message).await;
+            }
+            heard.notify_one();
+        }
+    };
+    let watch = async {
+        loop {
+            tokio::select! {
+                biased;
+                () = heard.notified() => {}
+                leader = async { sleep(HEARTBEAT * 3).await; find_leader(agent).await } => return leader,
+            }
+        }
+    };
+    let list = async {
+        loop {
+            sleep(HEARTBEAT).await;
+            let _ = timeout(INVENTORY, agent.store.missed()).await;
+            let _ = up.send(Up::Files(agent.files().await));
+        }
+    };
+    let measure = async {
+        let mut told = None;
+        loop {
+            sleep(room::GLANCE).await;
+            let is_news = |disk: &Disk| told.is_none_or(|told: u64| told.abs_diff(disk.free) > told / 16);
+            if let Some(disk) = agent.disk().await.ok().filter(is_news) {
+                told = Some(disk.free);
+                let _ = up.send(Up::Room(disk));
+            }
+        }
+    };
+    tokio::select! {
+        broken = session::speak(to, queue) => Err(broken.expect_err("this function holds a sender")),
+        broken = obey => broken,
+        leader = watch => Ok(leader),
+        never = list => never,
+        never = measure => never,
+    }
+}
+
+async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<Up>, message: Down) {
+    match message {
+        Down::Voters(voters) => remember(agent, |memory| memory.voters = voters),
+        Down::Open(run, opening) => runs.open(run, opening),
+        Down::Command(run, command) => runs.obey(run, &command),
+        Down::Close(run, keep) => runs.close(run, keep),
+        Down::Recall(run) => runs.recall(run).await,
+        // This is done before the next message, which may ask for one of these files again.
+        Down::Delete(blobs) => {
+            let store = agent.store.clone();
+            let deleted = blocking(move || blobs.into_iter().try_for_each(|blob| store.remove(blob))).await;
+            let _ = deleted.inspect_err(|error| log(format_args!("can't delete a file: {error}")));
+        }
+        Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
+        Down::Revoked(revoked) => _ = agent.revoked.send_replace(Some(revoked)),
+    }
+}
+
+/// Changes the memory, and stores it in the background. A full disk costs only the head start that it gives.
+fn remember(agent: &Arc<Agent>, change: impl FnOnce(&mut Memory)) {
+    static WRITING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let changed = agent.memory.send_if_modified(|memory| {
+        let before = memory.clone();
+        change(memory);
+        *memory != before
+    });
+    if changed {
+        let agent = agent.clone();
+        tokio::task::spawn_blocking(move || {
+            let _writing = WRITING.lock();
+            let memory = agent.memory.borrow().clone();
+            let _ = disk::store(&agent.config.dir.join(MEMORY_FILE), &memory).inspect_err(|error| log(error));
+        });
+    }
+}

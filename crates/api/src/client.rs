@@ -1,0 +1,191 @@
+//! Talking to whichever agent leads the registry.
+
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use ledgerline_wire::link::{Dialer, Link, Service, within};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::{REPLY_BYTES, Reply, Request};
+
+/// An agent answers at least this often, if only with [`Reply::Pending`].
+pub const ANSWER_EVERY: Duration = Duration::from_secs(2);
+/// How long to wait for an answer before looking for another leader.
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// The pause before asking the same agent again.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster said no.
+    #[error("{0}")]
+    Refused(String),
+    /// There was no answer in time. The request may or may not have taken effect.
+    #[error("the cluster did not answer within {patience:?}: {why}")]
+    Unanswered {
+        /// How long the client tried.
+        patience: Duration,
+        /// The last thing that went wrong.
+        why: String,
+    },
+}
+
+/// A connection to a cluster that follows its leader.
+pub struct Client {
+    search: Search,
+    link: Option<Link>,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client that starts from `seeds`, each a `host:port`, and tries each request for `patience`.
+    pub fn new(dialer: Dialer, seeds: Vec<String>, patience: Duration) -> Self {
+        Self { search: Search::new(dialer, seeds), link: None, patience }
+    }
+
+    /// Its dialer, for moving files.
+    pub fn dialer(&self) -> &Dialer {
+        &self.search.dialer
+    }
+
+    /// Repeats `request` until a leader answers it. The reply is never `Elsewhere`, `Later`, `Pending` or `Refused`.
+    pub async fn call(&mut self, request: &Request) -> Result<Reply, Error> {
+        let (patience, at_work) = (self.patience, Notify::new());
+        tokio::select! {
+            answer = self.insist(request, &at_work) => return answer,
+            () = async { while timeout(patience, at_work.notified()).await.is_ok() {} } => {}
+        }
+        Err(Error::Unanswered { patience, why: self.search.trouble.clone() })
+    }
+
+    async fn insist(&mut self, request: &Request, at_work: &Notify) -> Result<Reply, Error> {
+        loop {
+            // The link is put back only between requests, so that a dropped future can't leave half a frame in it.
+            let mut link = match self.link.take() {
+                Some(link) => link,
+                None => self.search.leader().await.map_err(|error| Error::Refused(error.to_string()))?.1,
+            };
+            match exchange(&mut link, request, at_work).await {
+                Err(error) => self.search.trouble = format!("the registry's leader: {error}"),
+                Ok(Reply::Elsewhere(voters)) => self.search.known.extend(voters),
+                Ok(reply) => {
+                    self.link = Some(link);
+                    match reply {
+                        Reply::Later(why) => self.search.trouble = why,
+                        Reply::Refused(why) => return Err(Error::Refused(why)),
+                        reply => return Ok(reply),
+                    }
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+async fn exchange(link: &mut Link, request: &Request, at_work: &Notify) -> io::Result<Reply> {
+    let mut reply = link.call(request, REPLY_BYTES, ANSWER_LIMIT).await?;
+    while matches!(reply, Reply::Pending) {
+        at_work.notify_one();
+        reply = within(ANSWER_LIMIT, link.recv(REPLY_BYTES)).await?;
+    }
+    Ok(reply)
+}
+
+/// The addresses that `name`, a `host:port`, stands for.
+pub async fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
+    let found = tokio::net::lookup_host(name).await;
+    found.map(Iterator::collect).map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))
+}
+
+/// The agents that may know the leader.
+pub struct Search {
+    /// Dials with the client's credentials.
+    pub dialer: Dialer,
+    seeds: Vec<String>,
+    /// The agents that it has heard of, besides the seeds.
+    pub known: HashSet<SocketAddr>,
+    /// The last reason why no leader was found.
+    pub trouble: String,
+}
+
+/// A host name or an address.
+type Place = String;
+
+impl Search {
+    /// Starts from `seeds`, each a `host:port`.
+    pub fn new(dialer: Dialer, seeds: Vec<String>) -> Self {
+        Self { dialer, seeds, known: HashSet::new(), trouble: "no agent answers".into() }
+    }
+
+    /// Asks all agents that it knows of at once, so that a silent one costs no time, until one says that it leads.
+    /// It fails only if they all refuse these credentials.
+    pub async fn leader(&mut self) -> io::Result<(SocketAddr, Link)> {
+        let dialer = self.dialer.clone();
+        let mut asked: HashSet<Place> =
+            self.known.iter().map(SocketAddr::to_string).chain(self.seeds.clone()).collect();
+        let mut asking: FuturesUnordered<_> =
+            asked.iter().map(|place| ask(&dialer, place.clone(), None, Duration::ZERO)).collect();
+        let (mut refusers, mut heard) = (HashSet::new(), false);
+        while let Some((place, answer)) = asking.next().await {
+            let link = match answer {
+                Ok((link, Reply::Elsewhere(voters))) => {
+                    (heard, self.trouble) = (true, "the registry has no leader: are most of its voters up?".into());
+                    let new = voters.iter().map(SocketAddr::to_string).filter(|voter| asked.insert(voter.clone()));
+                    asking.extend(new.map(|voter| ask(&dialer, voter, None, Duration::ZERO)));
+                    self.known.extend(voters);
+                    Some(link)
+                }
+                Ok((link, Reply::Leading(others))) => match link.socket().peer_addr() {
+                    Ok(address) => {
+                        self.known.extend(others);
+                        return Ok((address, link));
+                    }
+                    Err(_) => None,
+                },
+                Ok(_) => None,
+                Err(error) => {
+                    if error.kind() == ErrorKind::PermissionDenied
+                        && refusers.insert(place.clone())
+                        && refusers.len() == asked.len()
+                    {
+                        return Err(error);
+                    }
+                    if !heard {
+                        self.trouble = error.to_string();
+                    }
+                    None
+                }
+            };
+            asking.push(ask(&dialer, place, link, PAUSE));
+        }
+        Err(io::Error::other("no address of an agent was given"))
+    }
+}
+
+async fn ask(dialer: &Dialer, place: Place, link: Option<Link>, pause: Duration) -> (Place, io::Result<(Link, Reply)>) {
+    if !pause.is_zero() {
+        sleep(pause).await;
+    }
+    let answer = async {
+        let mut link = match link {
+            Some(link) => link,
+            None => {
+                let addresses = resolve(&place).await?.into_iter();
+                let dials: Vec<_> = addresses.map(|address| Box::pin(dialer.dial(address, Service::Client))).collect();
+                if dials.is_empty() {
+                    return Err(io::Error::other(format!("{place} has no address")));
+                }
+                futures_util::future::select_ok(dials).await?.0
+            }
+        };
+        let reply = exchange(&mut link, &Request::Leader, &Notify::new()).await?;
+        Ok((link, reply))
+    };
+    let answer = answer.await;
+    (place, answer)
+}

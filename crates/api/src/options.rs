@@ -1,0 +1,137 @@
+//! How a user wants a run to be run. None of it changes the result.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use ledgerline_coordinator::{Config, SaveEvery};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::Settings;
+use ledgerline_core::names::MAX_NODES;
+use serde::{Deserialize, Serialize};
+use sysinfo::{MemoryRefreshKind, System};
+
+use crate::sizing::JobSize;
+
+/// The default receive buffer, where memory allows.
+pub const RECEIVE_BUFFER: u64 = 64 << 20;
+
+/// The most kernel threads that a node may have.
+pub const MAX_WORKERS: u32 = 1024;
+/// The longest time that any option takes, which keeps deadlines far from overflow.
+pub const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A run's options. What is `None` follows from the machines that run it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// How many nodes.
+    pub nodes: NodeId,
+    /// If the user named no node count: what the job can use. The cluster then sets `nodes`.
+    #[serde(default)]
+    pub fit_to: Option<JobSize>,
+    /// See [`Settings::workers`].
+    pub workers: Option<u32>,
+    /// See [`Settings::memory`].
+    pub memory: Option<u64>,
+    /// See [`Settings::receive_buffer`].
+    pub receive_buffer: Option<u64>,
+    /// See [`Settings::replay_budget`].
+    pub replay_budget: Option<u64>,
+    /// Whether every loss restarts all nodes.
+    pub roll_back: bool,
+    /// Whether each machine keeps its share of the tiles, however slow it is.
+    #[serde(default)]
+    pub fixed_shares: bool,
+    /// See [`Config::copies`].
+    pub copies: u8,
+    /// See [`Config::save_every`].
+    pub save_every: SaveEvery,
+    /// See [`Config::stall_timeout`].
+    pub stall_timeout: Duration,
+    /// See [`Settings::audit`].
+    pub audit: f64,
+    /// See [`Settings::dump`].
+    pub dump: bool,
+    /// See [`Settings::trace`].
+    pub trace: bool,
+}
+
+/// Cores, and memory for tiles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// Cores.
+    pub cores: u32,
+    /// Bytes.
+    pub memory: u64,
+}
+
+impl Size {
+    /// Both together.
+    pub fn plus(self, other: Self) -> Self {
+        Self { cores: self.cores.saturating_add(other.cores), memory: self.memory.saturating_add(other.memory) }
+    }
+
+    /// What is left, if anything.
+    pub fn minus(self, other: Self) -> Self {
+        Self { cores: self.cores.saturating_sub(other.cores), memory: self.memory.saturating_sub(other.memory) }
+    }
+
+    /// The cores that this process may use, and three quarters of its memory: programs and buffers need the rest.
+    pub fn of_this_machine() -> Self {
+        let mut system = System::new();
+        system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+        let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self { cores: cores as u32, memory: system.total_memory().min(limit) / 4 * 3 }
+    }
+}
+
+impl Plan {
+    /// Refuses values that no command would send.
+    pub fn check(&self) -> Result<(), String> {
+        let interval = if let SaveEvery::Fixed(interval) = self.save_every { interval } else { LONGEST };
+        let rules = [
+            ((1..=MAX_NODES).contains(&self.nodes.into()), "1 to 1,000 nodes"),
+            (self.workers.is_none_or(|workers| (1..=MAX_WORKERS).contains(&workers)), "1 to 1,024 workers a node"),
+            (self.memory != Some(0) && self.receive_buffer != Some(0), "some memory and some receive buffer"),
+            ((2..=3).contains(&self.copies), "2 or 3 copies"),
+            ((0.0..=1.0).contains(&self.audit), "an audit share from 0 to 1"),
+            (!interval.is_zero() && interval.max(self.stall_timeout) <= LONGEST, "times above 0, of up to a year"),
+        ];
+        rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(format!("a run has {rule}")))
+    }
+
+    /// The nodes' settings, with `default` for a node's workers and memory where the plan leaves them open.
+    pub fn settings(&self, default: Size) -> Settings {
+        let memory = self.memory.unwrap_or(default.memory);
+        let replays = !self.roll_back && self.nodes > 1 && self.save_every != SaveEvery::Never;
+        Settings {
+            workers: self.workers.unwrap_or(default.cores.max(1)),
+            receive_buffer: self.receive_buffer.unwrap_or(RECEIVE_BUFFER.min(memory / 4)),
+            memory,
+            replay_budget: if replays { self.replay_budget.unwrap_or(memory / 4) } else { 0 },
+            audit: self.audit,
+            dump: self.dump,
+            trace: self.trace,
+        }
+    }
+
+    /// How to coordinate nodes that have these settings.
+    pub fn config(&self, settings: &Settings) -> Config {
+        Config {
+            workers: settings.workers,
+            balance: !self.fixed_shares,
+            copies: self.copies,
+            save_every: self.save_every,
+            force_roll_back: self.roll_back,
+            stall_timeout: self.stall_timeout,
+            ..Config::new(self.nodes, settings.replay_budget, u64::from_le_bytes(random()))
+        }
+    }
+}
+
+/// Bits from the system's secure generator.
+pub fn random<const BYTES: usize>() -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    getrandom::fill(&mut bytes).expect("Linux always has random bytes to give");
+    bytes
+}

@@ -1,0 +1,173 @@
+//! A submitted program with its files, and how a machine lays them out.
+//!
+//! Every file has the absolute path that it had for the submitter. A machine mirrors these paths under a folder of the
+//! run's own and starts the program in the mirror of the submitter's working folder, so relative paths still work.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs;
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+use ledgerline_blobs::{Blob, Store};
+use ledgerline_files::about;
+use ledgerline_host::{Exec, Pin, Unready};
+use ledgerline_results::{Provenance, RELEASE};
+use serde::{Deserialize, Serialize};
+
+/// The most files that a package may have.
+pub const MAX_FILES: usize = 10_000;
+
+/// What to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Package {
+    /// The executable or script, and then its inputs.
+    pub files: Vec<Input>,
+    /// Its arguments.
+    pub args: Vec<Arg>,
+    /// The submitter's working folder.
+    pub folder: PathBuf,
+    /// Additions to its environment, such as [`ledgerline_host::settled_environment`].
+    pub env: Vec<(String, String)>,
+    /// How the submitter's command described it, for the report.
+    #[serde(default)]
+    pub provenance: Provenance,
+}
+
+/// One of a package's files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    /// Its path, as [`normalized`] gives it.
+    pub path: PathBuf,
+    /// Its contents.
+    pub blob: Blob,
+    /// Whether every machine reads it at `path`, on shared storage, instead of being sent a copy.
+    pub shared: bool,
+}
+
+/// An argument of a package's program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arg {
+    /// Passed as it is.
+    Text(OsString),
+    /// The machine's own path to this one of [`Package::files`].
+    File(u32),
+}
+
+/// `path` made absolute, without `.` or `..`. Symbolic links are not followed, so relative positions are kept.
+pub fn normalized(path: &Path) -> io::Result<PathBuf> {
+    let mut normal = PathBuf::new();
+    for step in std::path::absolute(path)?.components() {
+        match step {
+            Component::ParentDir => drop(normal.pop()),
+            step => normal.push(step),
+        }
+    }
+    Ok(normal)
+}
+
+impl Package {
+    /// The files that the cluster must hold.
+    pub fn shipped(&self) -> impl Iterator<Item = Blob> {
+        self.files.iter().filter(|file| !file.shared).map(|file| file.blob)
+    }
+
+    /// Refuses a package that could not be laid out inside a run's folder.
+    pub fn check(&self) -> Result<(), String> {
+        if !(1..=MAX_FILES).contains(&self.files.len()) {
+            return Err(format!("a run has 1 to {MAX_FILES} files, and this one has {}", self.files.len()));
+        }
+        let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
+        folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
+        let mut seen = HashSet::new();
+        check_path(&self.folder)?;
+        for Input { path, .. } in &self.files {
+            check_path(path)?;
+            if folders.contains(path.as_path()) || !seen.insert(path) {
+                return Err(format!("{path:?} is given twice, or as both a file and a folder"));
+            }
+        }
+        if self.args.iter().any(|arg| matches!(arg, Arg::File(index) if *index as usize >= self.files.len())) {
+            return Err("an argument names a file that the run doesn't have".into());
+        }
+        Ok(())
+    }
+
+    /// Whether it runs this one of the command's own programs, with the command of another release.
+    fn is_other_releases(&self, built_in: &str) -> bool {
+        let words = ["program", built_in, "--"].map(|word| Arg::Text(word.into()));
+        self.provenance.release != RELEASE && self.args.starts_with(&words)
+    }
+
+    /// Refuses a flood that was submitted before an upgrade. Its command can't talk to today's agents.
+    pub fn check_release(&self) -> Result<(), String> {
+        if !self.is_other_releases("flood") {
+            return Ok(());
+        }
+        Err(format!(
+            "this flood was submitted with release {}. The solver of {RELEASE} gives other results, so it can neither \
+             continue those saves nor recompute them. They stay untouched until `rm`: submit the scenario again",
+            self.provenance.release
+        ))
+    }
+
+    /// Mirrors the files under `root`, from a store that holds the shipped ones.
+    pub fn lay_out(&self, root: &Path, store: &Store) -> Result<(Exec, Vec<Pin>), Unready> {
+        self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
+        let mirror = |path: &Path| root.join(path.strip_prefix("/").expect("checked paths are absolute"));
+        let _ = fs::remove_dir_all(root);
+        fs::create_dir_all(mirror(&self.folder)).map_err(about(root))?;
+        let mut pins = Vec::new();
+        for (index, file) in self.files.iter().enumerate() {
+            let place = mirror(&file.path);
+            place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
+            if file.shared {
+                std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
+                pins.push(file.pin_shared().map_err(Unready::Run)?);
+            } else if index == 0 && self.is_other_releases("tasks") {
+                // A task list's result does not depend on the build, so it outlasts an upgrade in the agent's own.
+                let agent = format!("/proc/{}/exe", std::process::id());
+                std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
+            } else if index == 0 && !ledgerline_host::is_python(&file.path) {
+                // The kernel lets nobody write to a running executable, so runs can share it.
+                fs::hard_link(store.path(file.blob), &place).map_err(about(&place))?;
+            } else {
+                // A link would let a program that writes to its input spoil that of other runs.
+                fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
+                pins.push(Pin::copy(&place)?);
+            }
+        }
+        let argument = |arg: &Arg| match arg {
+            Arg::Text(text) => text.clone(),
+            Arg::File(index) => mirror(&self.files[*index as usize].path).into(),
+        };
+        let mut command = ledgerline_host::command(&mirror(&self.files[0].path));
+        command.args(self.args.iter().map(argument)).envs(self.env.iter().cloned()).current_dir(mirror(&self.folder));
+        Ok((Exec::of(&command), pins))
+    }
+}
+
+impl Input {
+    fn pin_shared(&self) -> Result<Pin, String> {
+        let unreadable = |error| format!("{error}. Every machine must be able to read a shared input at that path");
+        let pin = Pin::input(&self.path).map_err(unreadable)?;
+        let found = Blob::of_file(&self.path).map_err(unreadable)?;
+        pin.check()?;
+        if found != self.blob {
+            return Err(format!("{} has changed since the run was submitted: submit it again", self.path.display()));
+        }
+        Ok(pin)
+    }
+}
+
+fn check_path(path: &Path) -> Result<(), String> {
+    let mut steps = path.components();
+    let is_normal = steps.next() == Some(Component::RootDir) && steps.all(|step| matches!(step, Component::Normal(_)));
+    let bytes = path.as_os_str().as_encoded_bytes();
+    if !is_normal || bytes.len() > 2048 || bytes.contains(&0) {
+        return Err(format!(
+            "{path:?} can't be a run's file: give an absolute path of up to 2,048 bytes, without `..`"
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! How many nodes and workers a run gets when its user names no node count. `docs/sizing.md` has the reasons.
+
+use ledgerline_core::names::MAX_NODES;
+use serde::{Deserialize, Serialize};
+
+use crate::options::Size;
+
+/// The most workers that a node gets by default on a standing cluster. They share its lock and its sockets.
+const MOST_WORKERS: u32 = 16;
+/// On one machine, a node gets up to this many cores. A lost node's work is redone, so it should be a small part.
+const LOCAL_CORES: u32 = 8;
+/// One core in this many is left to the network and the saves.
+const SPARE_ONE_IN: u32 = 8;
+/// On unequal machines, larger nodes are preferred as long as they can use this part of the cores.
+const LEAST_FIT: f64 = 0.85;
+
+/// What a job can put to use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSize {
+    /// The most cores that it keeps usefully busy.
+    pub cores: u32,
+    /// About how many bytes its tiles take, or 0 if that is not known.
+    pub memory: u64,
+    /// Whether a node runs its kernels on one thread, however many workers it has.
+    pub single_threaded: bool,
+}
+
+/// How a run is divided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Nodes.
+    pub nodes: u16,
+    /// Workers on each.
+    pub workers: u32,
+}
+
+impl JobSize {
+    /// For a program that can't say.
+    pub const UNKNOWN: Self = Self { cores: 128, memory: 0, single_threaded: false };
+
+    /// Fits the job to `machines`, of which it may take `share` cores, and more only if its tiles need the memory.
+    /// `workers` is the user's choice. With `copies` machines or more, that many get a node.
+    pub fn fit(self, machines: &[Size], share: u32, copies: u8, workers: Option<u32>) -> Shape {
+        let usable = |size: &Size| size.cores - size.cores / SPARE_ONE_IN;
+        let slots = |workers: u32| machines.iter().map(move |size| usable(size).max(workers.min(size.cores)) / workers);
+        let for_memory = self.memory.div_ceil(memory_per_core(machines).max(1)).try_into().unwrap_or(u32::MAX);
+        let all = workers.map_or(slots(1).sum(), |workers| slots(workers).sum::<u32>() * workers);
+        let wanted = self.cores.min(share).max(for_memory).min(all).max(1);
+        let fewest = slots(1).filter(|&slots| slots > 0).count().clamp(1, copies.into()) as u32;
+        let suits = |&workers: &u32| {
+            slots(workers).filter(|&slots| slots > 0).count() as u32 >= fewest
+                && machines.iter().any(|size| usable(size) >= workers)
+                && f64::from(slots(workers).sum::<u32>() * workers) >= LEAST_FIT * f64::from(wanted)
+        };
+        let most = if self.single_threaded { 1 } else { MOST_WORKERS };
+        let largest = workers.or_else(|| (1..=most).rev().find(suits)).unwrap_or(1);
+        let nodes = wanted.div_ceil(largest).min(slots(largest).sum()).clamp(fewest, MAX_NODES as u32);
+        Shape { nodes: nodes as u16, workers: workers.unwrap_or(wanted.div_ceil(nodes).min(largest)) }
+    }
+}
+
+/// How many nodes share the `cores` of this machine. There are at least `fewest`, so that each copy of a save has one.
+pub fn local_nodes(cores: u32, single_threaded: bool, fewest: u16) -> u16 {
+    let nodes = if single_threaded { cores } else { cores.div_ceil(LOCAL_CORES) };
+    nodes.clamp(fewest.into(), MAX_NODES as u32) as u16
+}
+
+/// With this much memory for each core, memory never keeps a core idle.
+pub fn memory_per_core(machines: &[Size]) -> u64 {
+    machines.iter().filter_map(|size| size.memory.checked_div(size.cores.into())).min().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    fn fit(job: JobSize, machines: &[(usize, u32)], share: u32, workers: Option<u32>) -> (u16, u32) {
+        let each = |&(count, cores): &(usize, u32)| vec![Size { cores, memory: u64::from(cores) * GIB }; count];
+        let Shape { nodes, workers } = job.fit(&Vec::from_iter(machines.iter().flat_map(each)), share, 2, workers);
+        (nodes, workers)
+    }
+
+    fn using(cores: u32) -> JobSize {
+        JobSize { cores, ..JobSize::UNKNOWN }
+    }
+
+    #[test]
+    fn a_large_job_gets_one_node_on_each_machine_and_a_small_one_few_machines() {
+        let on_twelve = |cores| fit(using(cores), &[(12, 8)], u32::MAX, None);
+        assert_eq!([5000, 35, 5, 1].map(on_twelve), [(12, 7), (5, 7), (2, 3), (2, 1)]);
+        assert_eq!(fit(using(5000), &[(3, 2)], u32::MAX, None), (3, 2));
+        assert_eq!(fit(using(5000), &[(2, 64)], u32::MAX, None), (6, 16));
+        assert_eq!(fit(using(50_000), &[(2000, 2)], u32::MAX, None), (1000, 2));
+    }
+
+    #[test]
+    fn a_job_keeps_to_its_share_unless_its_tiles_need_more_memory() {
+        assert_eq!(fit(using(5000), &[(150, 8)], 28, None), (4, 7));
+        assert_eq!(fit(JobSize { memory: 140 * GIB, ..using(5000) }, &[(150, 8)], 28, None), (20, 7));
+    }
+
+    #[test]
+    fn nodes_are_sized_to_use_unequal_machines_and_to_fit_on_two() {
+        assert_eq!(fit(using(5000), &[(2, 16), (10, 4)], u32::MAX, None), (16, 4));
+        assert_eq!(fit(using(8), &[(1, 32), (1, 2)], u32::MAX, None), (4, 2));
+    }
+
+    #[test]
+    fn python_gets_a_node_for_each_core_and_a_users_workers_are_kept() {
+        assert_eq!(fit(JobSize { single_threaded: true, ..using(5000) }, &[(12, 8)], u32::MAX, None), (84, 1));
+        assert_eq!(fit(using(5000), &[(12, 8)], u32::MAX, Some(3)), (24, 3));
+        assert_eq!(fit(using(5000), &[(12, 8)], u32::MAX, Some(8)), (12, 8));
+    }
+
+    #[test]
+    fn one_machine_always_has_a_node_for_each_copy() {
+        assert_eq!([1, 8, 12, 32].map(|cores| local_nodes(cores, false, 2)), [2, 2, 2, 4]);
+        assert_eq!([local_nodes(1, true, 2), local_nodes(12, true, 2), local_nodes(8, false, 3)], [2, 12, 3]);
+    }
+}

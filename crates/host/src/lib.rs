@@ -1,0 +1,271 @@
+//! One machine's side of a run: starting its nodes, relaying their messages, and noticing their deaths.
+
+pub mod disk;
+pub mod drive;
+mod exec;
+pub mod log;
+mod node;
+mod pin;
+mod process;
+mod silence;
+mod supervisor;
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, Shared};
+use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Cores, Order, Report, Settings};
+use ledgerline_wire::frame;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+pub use exec::{Exec, command, is_python, settled_environment};
+pub use pin::Pin;
+pub use process::{Machine, raise_descriptor_limit};
+pub use supervisor::{SUPERVISOR, Supervised, supervise};
+
+/// What all of a run's nodes on this machine have in common.
+pub struct Setup {
+    /// The program.
+    pub exec: Exec,
+    /// The files that must not change while it runs.
+    pub pins: Vec<Pin>,
+    /// Where the nodes' logs go.
+    pub logs: PathBuf,
+    /// Where the nodes write their parts of the results, if not in their own folders.
+    pub staging: Option<PathBuf>,
+    /// Proves to a node that a peer belongs to the run.
+    pub secret: [u8; 32],
+    /// How many nodes the run has, on all machines.
+    pub nodes: NodeId,
+    /// How much room the nodes' threads have.
+    pub cores: Cores,
+    /// The same for all of the run's nodes.
+    pub settings: Settings,
+    /// How long a node may stay stopped before it is killed.
+    pub silence: Duration,
+    /// The bytes of output that have yet to be shown, if they are counted. With too many, the program waits.
+    pub unshown: Arc<AtomicUsize>,
+}
+
+/// A run's setup, once its files are here.
+pub type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, Unready>>>;
+
+/// Why a run's nodes can't start on a machine.
+#[derive(Clone, Debug)]
+pub enum Unready {
+    /// They could start on another one, or later.
+    Machine(String),
+    /// The run can't succeed.
+    Run(String),
+}
+
+impl Unready {
+    /// Names the file that it is about.
+    pub fn about(mut self, path: &Path) -> Self {
+        let (Self::Machine(why) | Self::Run(why)) = &mut self;
+        *why = format!("{}: {why}", path.display());
+        self
+    }
+}
+
+/// Whether an error comes from this machine's disk, so that another machine would do better.
+pub fn is_disk_trouble(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem)
+}
+
+impl From<std::io::Error> for Unready {
+    fn from(error: std::io::Error) -> Self {
+        Self::Machine(error.to_string())
+    }
+}
+
+/// Takes a crew's events, in the order in which they happen to each node.
+pub type Sink = Arc<dyn Fn(Event) + Send + Sync>;
+/// An encoded order, shared by all the nodes that it is for.
+type Frame = Arc<[u8]>;
+
+/// From a coordinator to one machine. See [`coordinator::Action`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Start a node, after ending any earlier instance of it here.
+    Spawn {
+        /// The node and its generation.
+        instance: Instance,
+        /// Extra workers, for a restarted node to use until the next save commits.
+        borrowed_workers: u32,
+    },
+    /// End this instance, if it still runs.
+    Kill(Instance),
+    /// Delete this node's folder.
+    Discard(NodeId),
+    /// Pass an order to one instance.
+    Order(Instance, Order),
+    /// Pass an order to every node of this epoch.
+    Broadcast(u64, Order),
+}
+
+/// From one machine to a coordinator. See [`coordinator::Event`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// A node has started.
+    Spawned(Process),
+    /// A node has said something.
+    Report(Instance, Report),
+    /// A node's process has ended.
+    Exited {
+        /// Which.
+        instance: Instance,
+        /// Whether a signal ended it.
+        signalled: bool,
+        /// How it ended, in words.
+        how: String,
+        /// The line that it left in its crash file.
+        crash: Option<String>,
+    },
+    /// A line of the program's standard output.
+    Output(Instance, Vec<u8>),
+}
+
+impl Event {
+    /// The event as the coordinator takes it, or else the line of output that it is.
+    pub fn for_coordinator(self, machine: MachineId) -> Result<coordinator::Event, (Instance, Vec<u8>)> {
+        Ok(match self {
+            Event::Spawned(process) => coordinator::Event::Spawned(machine, process),
+            Event::Report(instance, report) => coordinator::Event::Report(instance, report),
+            Event::Exited { instance, signalled, how, crash } => {
+                coordinator::Event::Exited { instance, signalled, how, crash }
+            }
+            Event::Output(instance, line) => return Err((instance, line)),
+        })
+    }
+}
+
+/// One run's nodes on one machine. Dropping it kills them.
+pub struct Crew {
+    machine: Arc<Machine>,
+    setup: Preparing,
+    /// Holds the nodes' folders.
+    disks: PathBuf,
+    sink: Sink,
+    seats: HashMap<NodeId, Seat>,
+}
+
+/// The latest use of a node's folder. Each use waits for the one before it.
+struct Seat {
+    alive: Option<Alive>,
+    done: JoinHandle<()>,
+}
+
+/// Dropping this kills the process.
+struct Alive {
+    instance: Instance,
+    orders: mpsc::UnboundedSender<Frame>,
+    _kill: oneshot::Sender<()>,
+}
+
+const NODE_PREFIX: &str = "node-";
+
+/// A node's folder among a crew's `disks`.
+pub fn node_dir(disks: &Path, node: NodeId) -> PathBuf {
+    disks.join(format!("{NODE_PREFIX}{node}"))
+}
+
+/// The nodes that have a folder in `disks`.
+pub fn folders(disks: &Path) -> Vec<NodeId> {
+    disk::numbered(disks, NODE_PREFIX)
+}
+
+impl Crew {
+    /// A crew with no nodes yet. Their folders go in `disks`.
+    pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
+        Self { machine, setup, disks, sink, seats: HashMap::new() }
+    }
+
+    /// Tries the setup again if it failed because of this machine.
+    pub fn prepare_again_if_failed(&mut self, prepare: impl FnOnce() -> Preparing) {
+        if matches!(self.setup.peek(), Some(Err(Unready::Machine(_)))) {
+            self.setup = prepare();
+        }
+    }
+
+    /// Starts to carry out a command, without waiting for it.
+    pub fn obey(&mut self, command: &Command) {
+        match *command {
+            Command::Spawn { instance, borrowed_workers } => self.spawn(instance, borrowed_workers),
+            Command::Kill(instance) => {
+                self.seats.get_mut(&instance.node).and_then(|seat| seat.alive.take_if(|it| it.instance == instance));
+            }
+            Command::Discard(node) => {
+                let dir = node_dir(&self.disks, node);
+                // What can't be removed now goes with the run's other files.
+                self.succeed(node, None, async { drop(disk::blocking(|| std::fs::remove_dir_all(dir)).await) });
+            }
+            Command::Order(instance, ref order) => {
+                let alive = self.seats.get(&instance.node).and_then(|seat| seat.alive.as_ref());
+                send(alive.filter(|alive| alive.instance == instance), order);
+            }
+            Command::Broadcast(epoch, ref order) => {
+                let alive = self.seats.values().filter_map(|seat| seat.alive.as_ref());
+                send(alive.filter(|alive| alive.instance.epoch == epoch), order);
+            }
+        }
+    }
+
+    fn spawn(&mut self, instance: Instance, borrowed_workers: u32) {
+        let (orders, queued) = mpsc::unbounded_channel();
+        let (_kill, mut killed) = oneshot::channel();
+        let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
+        let dir = node_dir(&self.disks, instance.node);
+        self.succeed(instance.node, Some(Alive { instance, orders, _kill }), async move {
+            let setup = tokio::select! {
+                biased;
+                _ = &mut killed => {
+                    let how = "was stopped before it started".into();
+                    return sink(Event::Exited { instance, signalled: true, how, crash: None });
+                }
+                setup = setup => setup,
+            };
+            match setup {
+                Ok(setup) => {
+                    node::Node { machine, setup, instance, borrowed_workers, dir, sink }.live(queued, killed).await
+                }
+                Err(Unready::Machine(why)) => sink(Event::Report(instance, Report::Broken(why))),
+                Err(Unready::Run(error)) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
+            }
+        });
+    }
+
+    /// Kills whatever uses the node's folder, waits for its death, and then does `work`.
+    fn succeed(&mut self, node: NodeId, alive: Option<Alive>, work: impl Future<Output = ()> + Send + 'static) {
+        let before = self.seats.remove(&node).map(|seat| seat.done);
+        let done = tokio::spawn(async move {
+            if let Some(before) = before {
+                let _ = before.await;
+            }
+            work.await;
+        });
+        self.seats.insert(node, Seat { alive, done });
+    }
+
+    /// Kills the nodes now. The future ends once they are all dead and their last events are out.
+    pub fn dismiss(self) -> impl Future<Output = ()> {
+        let seats: Vec<_> = self.seats.into_values().map(|seat| seat.done).collect();
+        async { drop(futures_util::future::join_all(seats).await) }
+    }
+}
+
+fn send<'a>(to: impl IntoIterator<Item = &'a Alive>, order: &Order) {
+    let frame: Frame = frame::encode(order).expect("an order fits a frame").into();
+    for alive in to {
+        // The node may have died, which its own event reports.
+        let _ = alive.orders.send(frame.clone());
+    }
+}

@@ -1,0 +1,170 @@
+//! What an agent does while its member of the registry leads: it watches the machines, starts queued runs, drives
+//! their coordinators, keeps the copies of every file, and answers clients.
+//!
+//! All that a leader knows beyond the registry, it learns again from the agents' rolls. So on any doubt it simply
+//! steps down, and the next leader, here or elsewhere, starts afresh.
+
+mod collection;
+mod files;
+mod losses;
+mod machines;
+mod names;
+mod reach;
+mod requests;
+mod resume;
+mod runner;
+mod schedule;
+mod sessions;
+mod sizes;
+mod submit;
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::options::random;
+use ledgerline_api::{Load, RunId};
+use ledgerline_coordinator::MachineId;
+use ledgerline_queue::{Queue, Room};
+use ledgerline_raft::Group;
+use ledgerline_registry::{Change, Edit, Registry};
+use ledgerline_wire::link::Dialer;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use self::files::Files;
+use self::machines::Member;
+use self::reach::Doubt;
+use self::runner::Active;
+
+/// How often the leader looks round.
+const TICK: Duration = Duration::from_millis(250);
+
+/// A leader's numbers. Give every agent the same ones.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// The most voters that the registry has.
+    pub voters: usize,
+    /// How long a machine may be silent, or a node paused, before it is replaced.
+    pub silence: Duration,
+    /// How long a voter may be lost before another machine gets its vote.
+    pub replace_voter: Duration,
+    /// How long a file that no run needs is kept, in case it is submitted again.
+    pub keep_files: Duration,
+}
+
+/// How many voters the registry has among this many machines, if it may have `most`.
+pub fn voters_among(machines: usize, most: usize) -> usize {
+    most.min(if machines <= 2 { machines } else { (machines - 1) | 1 })
+}
+
+/// Writes a line to the agent's log, which is its standard error. A full disk must not stop the agent.
+pub fn log(line: impl std::fmt::Display) {
+    let now = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{now} {line}\n").as_bytes());
+}
+
+/// A leader, from when it takes over until it steps down.
+pub struct Leader {
+    group: Group<Registry>,
+    id: MachineId,
+    fencing_token: u64,
+    policy: Policy,
+    dialer: Dialer,
+    began: Instant,
+    over: CancellationToken,
+    /// Taken before the registry is looked at, never while it is.
+    live: Mutex<Live>,
+    /// Tells the queue that a run or some room may have turned up.
+    requeue: Notify,
+    /// Changes whenever a run ends.
+    endings: watch::Sender<()>,
+}
+
+/// What the leader knows that the registry doesn't.
+#[derive(Default)]
+struct Live {
+    members: HashMap<MachineId, Member>,
+    doubts: HashMap<MachineId, Doubt>,
+    runs: HashMap<RunId, Active>,
+    /// What the runs take of each machine. Whoever changes that empties this.
+    used: OnceCell<Room>,
+    files: Files,
+    queue: Queue,
+    load: Load,
+}
+
+impl Leader {
+    /// Takes a fencing token, which shuts out the changes of all earlier leaders, and takes over the runs under way.
+    pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
+        let fencing_token = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
+        let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
+        let leader = Arc::new(Self {
+            group,
+            id,
+            fencing_token,
+            policy,
+            dialer,
+            began: Instant::now(),
+            over: CancellationToken::new(),
+            live: Mutex::new(Live { members, ..Live::default() }),
+            requeue: Notify::new(),
+            endings: watch::Sender::new(()),
+        });
+        leader.launch_started();
+        log(format_args!("leading the registry, with fencing token {fencing_token}"));
+        Some(leader)
+    }
+
+    /// Leads until this member no longer does. After an error it must make way for another.
+    pub async fn lead(self: &Arc<Self>) -> std::io::Result<()> {
+        let _ends = self.over.drop_guard_ref();
+        let mut status = self.group.status();
+        let deserted = tokio::select! {
+            () = self.over.cancelled() => false,
+            _ = status.wait_for(|status| !status.leading) => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_queue(), self.tend_files()) } => false,
+            () = self.watch_machines() => true,
+        };
+        log("no longer leading");
+        if deserted { Err(std::io::Error::other("it led, and no other agent reached it")) } else { Ok(()) }
+    }
+
+    /// Commits an edit. If that fails this leader steps down, and the caller is dropped.
+    async fn commit(&self, edit: Edit) {
+        let change = Change::In(self.fencing_token, edit);
+        let bytes = postcard::experimental::serialized_size(&change).unwrap_or(0);
+        let committed = self.group.propose(change).await;
+        self.hold_on(committed).await;
+        let load = &mut self.live.lock().load;
+        load.commits += 1;
+        load.commit_bytes += bytes as u64;
+    }
+
+    /// Returns only if a majority confirms that this is still the leader, so that the registry here is up to date.
+    async fn confirm(&self) {
+        self.hold_on(self.group.read(|registry| registry.fencing_token).await).await;
+    }
+
+    async fn hold_on(&self, fencing_token: Result<u64, ledgerline_raft::Error>) {
+        if fencing_token != Ok(self.fencing_token) {
+            let _ = fencing_token.inspect_err(|error| log(error));
+            self.over.cancel();
+            std::future::pending().await
+        }
+    }
+
+    /// Looks at what the leader knows and at the registry, both at one moment.
+    fn with<T>(&self, look: impl FnOnce(&mut Live, &Registry) -> T) -> T {
+        let mut live = self.live.lock();
+        self.group.peek(|registry| look(&mut live, registry))
+    }
+
+    /// Runs `work` in the background, for as long as this leader leads.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.over.clone().run_until_cancelled_owned(work));
+    }
+}

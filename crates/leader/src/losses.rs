@@ -1,0 +1,98 @@
+//! Saying which of a run's inputs or results no machine can give.
+
+use std::collections::BTreeSet;
+
+use ledgerline_api::RunView;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Cause, MachineId, Outcome, State};
+use ledgerline_registry::{Ending, Registry, Run};
+
+use super::Live;
+
+/// How many names a message gives.
+const NAMES_SHOWN: usize = 10;
+
+/// Some files that no machine that is up holds.
+struct Missing<T> {
+    files: Vec<T>,
+    /// The machines that are down, and held one of them or may have.
+    down: BTreeSet<MachineId>,
+}
+
+impl Live {
+    /// The machines that are down and may hold `blob`, if none that is up does. A machine that is not yet known to be
+    /// down counts as up.
+    pub fn out_of_reach(&self, blob: Blob) -> Option<Vec<MachineId>> {
+        if self.files.holders(blob).any(|id| self.session(id).is_some()) {
+            return None;
+        }
+        let possible = self.members.iter().filter(|(id, _)| self.files.may_hold(**id, blob));
+        possible.map(|(&id, member)| member.is_lost().then_some(id)).collect()
+    }
+
+    fn missing<T>(&self, files: impl Iterator<Item = (T, Blob)>) -> Option<Missing<T>> {
+        let (files, down): (Vec<_>, Vec<_>) =
+            files.filter_map(|(it, blob)| Some((it, self.out_of_reach(blob)?))).unzip();
+        (!files.is_empty()).then(|| Missing { files, down: down.into_iter().flatten().collect() })
+    }
+
+    /// Adds to a run's view what has become of its files.
+    pub fn show_losses(&self, registry: &Registry, run: &Run, shown: &mut RunView) {
+        match run.ending().filter(|ending| ending.outcome == Outcome::Complete) {
+            Some(ending) => self.show_lost_results(registry, run, ending, shown),
+            None => self.show_lost_inputs(registry, run, shown),
+        }
+    }
+
+    fn show_lost_results(&self, registry: &Registry, run: &Run, ending: &Ending, shown: &mut RunView) {
+        let wanted = self.attainable(registry, run.copies());
+        shown.view.short_of_copies =
+            ending.parts.iter().filter(|&&part| self.copies(registry, part) < wanted).count() as u32;
+        let Some(missing) = self.missing(ending.parts.iter().copied().enumerate()) else { return };
+        let contents = || missing.files.iter().filter_map(|&node| ending.contents.get(node));
+        let mut names = Vec::from_iter(contents().flat_map(|part| part.names.iter().cloned()));
+        names.sort_unstable();
+        let tiles = match contents().map(|part| part.tiles).sum() {
+            0 => String::new(),
+            count => format!(", with the tiles {}", some_of(names.iter().map(|name| format!("{name:?}")), count)),
+        };
+        let nodes = some_of(missing.files.iter().map(|node| format!("node {node}")), missing.files.len());
+        let error = format!("the results of {nodes}{tiles}, are lost: {}", missing.advice(registry));
+        (shown.view.state, shown.view.error, shown.results_lost) = (State::Failed, Some(error.clone()), true);
+        shown.view.missing_tiles.clone_from(&names);
+        shown.outcome = Some(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: names });
+    }
+
+    fn show_lost_inputs(&self, registry: &Registry, run: &Run, shown: &mut RunView) {
+        let needs = BTreeSet::from_iter(run.needs());
+        let inputs = run.spec.package.files.iter().filter(|file| !file.shared && needs.contains(&file.blob));
+        let Some(missing) = self.missing(inputs.map(|file| (&file.path, file.blob))) else { return };
+        let paths = some_of(missing.files.iter().map(|path| path.display().to_string()), missing.files.len());
+        let lost = format!("its files {paths} are lost: {}", missing.advice(registry));
+        shown.view.error = Some(shown.view.error.take().map_or(lost.clone(), |error| format!("{error}\n{lost}")));
+        shown.inputs_lost = Some(lost);
+    }
+}
+
+impl<T> Missing<T> {
+    fn advice(&self, registry: &Registry) -> String {
+        let names =
+            BTreeSet::from_iter(self.down.iter().filter_map(|id| Some(&registry.machines.get(id)?.profile.name)));
+        match names.len() {
+            0 => "no machine has a copy. Submit the run again".into(),
+            count => {
+                let names = some_of(names.into_iter().cloned(), count);
+                format!("no machine that is up has a copy. Bring back {names}, or submit the run again")
+            }
+        }
+    }
+}
+
+/// The first of `count` names.
+fn some_of(names: impl Iterator<Item = String>, count: usize) -> String {
+    let shown = Vec::from_iter(names.take(NAMES_SHOWN));
+    match count.saturating_sub(shown.len()) {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}

@@ -1,0 +1,317 @@
+//! Which machines are up, which are lost, which have a vote, and when one may leave.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::{ClusterView, Load, MachineView, Standing};
+use ledgerline_coordinator::MachineId;
+use ledgerline_raft::{Member as Voter, Status};
+use ledgerline_registry::session::Down;
+use ledgerline_registry::{Edit, Registry};
+use tokio::time::sleep;
+
+use super::runner::Input;
+use super::sessions::Session;
+use super::{Leader, Live, TICK};
+use crate::{log, voters_among};
+
+/// The time-out doubles at most this often.
+const DOUBLINGS: u32 = 3;
+/// After this long without a false alarm, one doubling is taken back.
+const FORGIVENESS: Duration = Duration::from_secs(300);
+/// The least silence of all other machines at which a leader blames itself.
+const DESERTED_AFTER: Duration = Duration::from_secs(3);
+
+/// What the leader has heard from one machine. Its times are counts of the leader's own ticks, so neither a clock
+/// that jumps nor a pause of the leader makes anyone look silent.
+#[derive(Default)]
+pub struct Member {
+    session: Option<Arc<Session>>,
+    /// The start of its agent that was last in session.
+    boot: Option<u64>,
+    quiet: Duration,
+    /// For how long it has been lost.
+    lost: Option<Duration>,
+    false_alarms: u32,
+    calm: Duration,
+}
+
+impl Member {
+    fn limit(&self, silence: Duration) -> Duration {
+        silence * (1 << self.false_alarms)
+    }
+
+    pub fn connect(&mut self, session: Arc<Session>) {
+        let same_agent = self.boot.replace(session.profile.boot) == Some(session.profile.boot);
+        if self.lost.take().is_some() && same_agent {
+            (self.false_alarms, self.calm) = ((self.false_alarms + 1).min(DOUBLINGS), Duration::ZERO);
+        }
+        log(format_args!("{} is up", session.profile.name));
+        self.quiet = Duration::ZERO;
+        self.hang_up();
+        self.session = Some(session);
+    }
+
+    pub fn hang_up(&mut self) {
+        self.session.take().inspect(|session| session.ended.cancel());
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.lost.is_some()
+    }
+
+    /// Counts one tick, and says whether the machine is lost from now on.
+    fn tick(&mut self, silence: Duration) -> bool {
+        if let Some(lost) = &mut self.lost {
+            *lost += TICK;
+            return false;
+        }
+        self.calm += TICK;
+        if self.calm >= FORGIVENESS {
+            (self.false_alarms, self.calm) = (self.false_alarms.saturating_sub(1), Duration::ZERO);
+        }
+        self.quiet += TICK;
+        if self.quiet > self.limit(silence) {
+            self.hang_up();
+            self.lost = Some(Duration::ZERO);
+        }
+        self.is_lost()
+    }
+}
+
+impl Live {
+    pub fn session(&self, machine: MachineId) -> Option<&Arc<Session>> {
+        self.members.get(&machine)?.session.as_ref()
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.members.values().filter_map(|member| member.session.as_ref())
+    }
+
+    /// The machines that are up and take work.
+    pub fn working<'a>(&'a self, registry: &'a Registry) -> impl Iterator<Item = &'a Arc<Session>> {
+        self.sessions().filter(|session| registry.is_active(session.id))
+    }
+
+    /// Whether every machine is either up or known to be lost.
+    pub fn is_settled(&self) -> bool {
+        self.members.values().all(|member| member.session.is_some() || member.is_lost())
+    }
+
+    pub fn heard_from(&mut self, machine: MachineId) {
+        if let Some(member) = self.members.get_mut(&machine) {
+            member.quiet = Duration::ZERO;
+        }
+    }
+
+    /// Whether no run, file or vote depends on this machine.
+    fn is_empty(&self, registry: &Registry, voters: &[Voter], machine: MachineId) -> bool {
+        voters.iter().all(|voter| voter.id != machine)
+            && self.runs.values().all(|run| !run.uses(machine))
+            && !self.is_needed_for_files(registry, machine)
+    }
+}
+
+impl Leader {
+    pub(super) fn voters(&self) -> Vec<Voter> {
+        self.group.status().borrow().voters.clone()
+    }
+
+    /// Takes note of a session's end. A live agent dials again at once, so it gets only a short while to do so.
+    pub(super) fn hung_up(&self, session: &Arc<Session>) {
+        let mut live = self.live.lock();
+        let Some(member) = live.members.get_mut(&session.id) else { return };
+        if member.session.take_if(|current| Arc::ptr_eq(current, session)).is_some() {
+            member.quiet = member.quiet.max(member.limit(self.policy.silence) * 2 / 3);
+        }
+    }
+
+    /// Whether all other machines have fallen quiet, and enough of them vote to elect another leader.
+    fn is_deserted(&self) -> bool {
+        // By default this comes before any is lost, so that no node is moved on a deaf leader's word.
+        let limit = (self.policy.silence * 3 / 4).max(DESERTED_AFTER);
+        let is_quiet = |member: &Member| member.quiet + member.lost.unwrap_or_default() >= limit;
+        self.voters().len() >= 3 && self.live.lock().members.iter().all(|(&id, it)| id == self.id || is_quiet(it))
+    }
+
+    /// Ends only if the voters answer this machine, but no agent reaches it.
+    pub(super) async fn watch_machines(&self) {
+        loop {
+            sleep(TICK).await;
+            if self.is_deserted() {
+                return self.confirm().await;
+            }
+            self.with(|live, registry| {
+                for (&id, member) in &mut live.members {
+                    if member.tick(self.policy.silence) {
+                        let name = registry.machines.get(&id).map_or("a machine", |machine| &machine.profile.name);
+                        log(format_args!("{name} is lost"));
+                        live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
+                        live.files.touch();
+                        self.requeue.notify_one();
+                    }
+                }
+            });
+        }
+    }
+
+    /// Keeps the votes on machines that are up, tells all agents where they are, and lets leaving machines go.
+    pub(super) async fn tend_voters(&self) {
+        let mut announced = Vec::new();
+        loop {
+            let (mut voters, mut wanted) =
+                (self.voters(), self.with(|live, registry| self.wanted_voters(live, registry)));
+            voters.sort_unstable();
+            wanted.sort_unstable();
+            if voters != announced {
+                let addresses: Vec<_> = voters.iter().map(|voter| voter.address).collect();
+                self.live.lock().sessions().for_each(|session| session.send(Down::Voters(addresses.clone())));
+                announced.clone_from(&voters);
+            }
+            if wanted != voters && !wanted.is_empty() {
+                let addresses: Vec<_> = wanted.iter().map(|voter| voter.address).collect();
+                match self.group.set_voters(wanted).await {
+                    Ok(()) => log(format_args!("the registry's voters are now {addresses:?}")),
+                    Err(error) => log(format_args!("could not make {addresses:?} the registry's voters: {error}")),
+                }
+            }
+            self.release_leavers().await;
+            sleep(TICK).await;
+        }
+    }
+
+    fn wanted_voters(&self, live: &Live, registry: &Registry) -> Vec<Voter> {
+        let voters = self.voters();
+        let candidate = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
+            let member = live.members.get(&id)?;
+            let (votes, active) = (voters.iter().any(|voter| voter.id == id), machine.standing == Standing::Active);
+            let gone = member.lost.is_some_and(|lost| lost >= self.policy.replace_voter);
+            let claim = match (votes, active) {
+                (true, true) if !gone => Claim::Sitting,
+                (true, true) => Claim::Gone,
+                (false, true) if member.session.is_some() => Claim::New,
+                _ => return None,
+            };
+            Some((claim, id != self.id, Voter { id, address: machine.profile.address }))
+        };
+        // Until this machine has enrolled, the registry doesn't know all of its voters.
+        if !registry.machines.contains_key(&self.id) {
+            return voters;
+        }
+        choose_voters(registry.members().filter_map(candidate).collect(), self.policy.voters)
+    }
+
+    async fn release_leavers(&self) {
+        let voters = self.voters();
+        let leavers: Vec<MachineId> = self.with(|live, registry| {
+            let leaving = registry.members().filter(|(_, machine)| machine.standing == Standing::Leaving);
+            let is_gone = |id| live.members.get(&id).is_none_or(Member::is_lost) && voters.iter().all(|it| it.id != id);
+            leaving
+                .map(|(id, _)| id)
+                .filter(|&id| is_gone(id) || live.is_settled() && live.is_empty(registry, &voters, id))
+                .collect()
+        });
+        for id in leavers {
+            self.commit(Edit::Stand(id, Standing::Left)).await;
+            let live = &mut *self.live.lock();
+            // The agent dials again, and is dismissed.
+            live.members.remove(&id).iter_mut().for_each(Member::hang_up);
+            live.files.listed(id, Vec::new());
+            live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
+        }
+    }
+
+    /// Drains a machine, or takes it back into use.
+    pub(super) async fn stand(&self, id: MachineId, standing: Standing) {
+        let was_active = self.group.peek(|registry| registry.is_active(id));
+        self.commit(Edit::Stand(id, standing)).await;
+        let live = &mut *self.live.lock();
+        if standing != Standing::Active {
+            live.runs.values().for_each(|run| run.tell(Input::Draining(id)));
+        } else if !was_active {
+            // Runs take a machine back when they get its roll.
+            live.members.get_mut(&id).map(Member::hang_up);
+        }
+        live.files.touch();
+    }
+
+    pub(super) fn cluster_view(&self) -> ClusterView {
+        let Status { voters, absent, .. } = self.group.status().borrow().clone();
+        self.with(|live, registry| {
+            let settled = live.is_settled();
+            let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| MachineView {
+                name: machine.profile.name.clone(),
+                address: machine.profile.address,
+                standing: machine.standing,
+                up: live.session(id).is_some(),
+                // A machine that is back on an empty or old disk has no vote until it has caught up.
+                voter: voters.iter().any(|voter| voter.id == id)
+                    && !(absent.contains(&id) && live.session(id).is_some()),
+                leader: id == self.id,
+                empty: machine.standing != Standing::Active && settled && live.is_empty(registry, &voters, id),
+                size: machine.profile.size,
+                used: live.used_of(id),
+                disk_free: live.files.disk(id).map(|disk| disk.free),
+                silence_seconds: live.members.get(&id).map_or(0.0, |it| it.limit(self.policy.silence).as_secs_f64()),
+            };
+            let mut machines: Vec<_> = registry.members().map(view).collect();
+            machines.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+            let load = Load { seconds: self.began.elapsed().as_secs_f64(), ..live.load };
+            ClusterView {
+                machines,
+                short_of_copies: live.short_of_copies(registry).len() as u64,
+                revoked: registry.revoked.0.iter().cloned().collect(),
+                leaders: self.fencing_token,
+                load,
+            }
+        })
+    }
+}
+
+/// A machine's claim to a vote, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Sitting,
+    New,
+    /// It has a vote, and has been lost for long.
+    Gone,
+}
+
+/// Chooses the largest odd number of voters that the machines which are not gone allow, up to `most`. With fewer than
+/// three such machines they all vote, so that two hold the registry, and a gone one keeps its vote in case it returns.
+fn choose_voters<T: Ord>(mut candidates: Vec<(Claim, bool, T)>, most: usize) -> Vec<T> {
+    candidates.sort_unstable();
+    let present = candidates.iter().filter(|(claim, ..)| *claim != Claim::Gone).count();
+    candidates.into_iter().take(voters_among(present.max(3), most)).map(|(.., voter)| voter).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Claim::{Gone, New, Sitting};
+    use super::*;
+
+    #[test]
+    fn votes_go_to_an_odd_number_of_machines_that_are_up() {
+        let choose = |claims: &[Claim], most| {
+            choose_voters(claims.iter().zip(0..).map(|(&it, id)| (it, true, id)).collect(), most)
+        };
+        assert_eq!(choose(&[New, Sitting], 5), [1, 0]);
+        assert_eq!(choose(&[New, New, New, Sitting], 5), [3, 0, 1]);
+        assert_eq!(choose(&[Sitting; 5], 3), [0, 1, 2]);
+        assert_eq!(choose(&[Gone, Sitting, Sitting, New], 5), [1, 2, 3]);
+        assert_eq!(choose(&[Gone, Sitting, Sitting], 5), [1, 2, 0]);
+        assert_eq!(choose(&[Gone, Sitting, Sitting, Sitting, Sitting], 5), [1, 2, 3]);
+    }
+
+    #[test]
+    fn the_time_out_doubles_with_false_alarms_and_comes_back_down() {
+        let ticks_to_loss = |false_alarms| {
+            let mut member = Member { false_alarms, ..Member::default() };
+            (1..).find(|_| member.tick(TICK * 16))
+        };
+        assert_eq!([0, 1, 2].map(ticks_to_loss), [17, 33, 65].map(Some));
+        let mut member = Member { false_alarms: 2, calm: FORGIVENESS, ..Member::default() };
+        member.tick(TICK * 16);
+        assert_eq!(member.false_alarms, 1);
+    }
+}

@@ -1,0 +1,64 @@
+//! Machines that reach the leader, but that can't be reached themselves, as behind a wrong firewall rule.
+//!
+//! Their heartbeats arrive, but nobody could get a file from them, so no run with a node there could end. The leader
+//! dials a machine whose files could not be had, and treats it as lost for as long as that fails.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_coordinator::MachineId;
+use ledgerline_registry::Profile;
+use ledgerline_wire::link::Service;
+
+use super::{Leader, Member};
+use crate::log;
+
+/// The pause before the second and last dial.
+const REDIAL: Duration = Duration::from_secs(1);
+
+/// What is known against a machine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    Checking,
+    Unreachable,
+}
+
+impl Leader {
+    /// Checks a machine in the background, unless that is being done.
+    pub(super) fn doubt(self: &Arc<Self>, id: MachineId) {
+        let live = &mut *self.live.lock();
+        let Some(session) = live.session(id).filter(|_| id != self.id && !live.doubts.contains_key(&id)) else {
+            return;
+        };
+        let (leader, profile) = (self.clone(), session.profile.clone());
+        live.doubts.insert(id, Doubt::Checking);
+        self.spawn(async move {
+            let Err(error) = leader.dial(profile.address).await else {
+                leader.live.lock().doubts.remove(&id);
+                return;
+            };
+            log(format_args!("{} is out of use until its agent can be reached: {error}", profile.name));
+            let live = &mut *leader.live.lock();
+            live.doubts.insert(id, Doubt::Unreachable);
+            live.members.get_mut(&id).map(Member::hang_up);
+        });
+    }
+
+    /// Fails if the machine has been found unreachable, and still is.
+    pub(super) async fn check_reach(&self, id: MachineId, profile: &Profile) -> std::io::Result<()> {
+        if self.live.lock().doubts.get(&id) == Some(&Doubt::Unreachable) {
+            self.dial(profile.address).await?;
+            self.live.lock().doubts.remove(&id);
+        }
+        Ok(())
+    }
+
+    async fn dial(&self, address: SocketAddr) -> std::io::Result<()> {
+        if self.dialer.dial(address, Service::Client).await.is_ok() {
+            return Ok(());
+        }
+        tokio::time::sleep(REDIAL).await;
+        self.dialer.dial(address, Service::Client).await.map(drop)
+    }
+}

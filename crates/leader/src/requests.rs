@@ -1,0 +1,280 @@
+//! Answering clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
+use ledgerline_coordinator::{Outcome, View};
+use ledgerline_core::{Incarnation, NodeId};
+use ledgerline_registry::session::{Answer, Ask, Down, Keep};
+use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
+use ledgerline_wire::credentials::Role;
+
+use super::runner::Input;
+use super::{Leader, Live};
+
+/// How long an answer to [`Request::Wait`] is held back.
+const WAIT: Duration = Duration::from_secs(1);
+
+/// A reply, or the reason for a refusal.
+type Verdict = Result<Reply, String>;
+
+impl Leader {
+    /// The reply to a client's request, or `None` if this leader steps down first.
+    pub async fn answer(self: Arc<Self>, role: &Role, request: Request) -> Option<Reply> {
+        self.live.lock().load.requests += 1;
+        let answer = async {
+            // A leader that has been cut off must not answer from a registry that has moved on.
+            self.confirm().await;
+            self.dispatch(role, request).await.unwrap_or_else(Reply::Refused)
+        };
+        self.over.run_until_cancelled(answer).await
+    }
+
+    async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
+        // They may still find the leader, or they would never hear why they are refused.
+        if !matches!(request, Request::Leader) && self.group.peek(|registry| registry.revoked.includes(role)) {
+            return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
+        }
+        match request {
+            Request::Leader => {
+                let status = self.group.status().borrow().clone();
+                let others = status.voters.iter().filter(|&&voter| Some(voter) != status.leader);
+                Ok(Reply::Leading(others.map(|voter| voter.address).collect()))
+            }
+            Request::Cluster => Ok(Reply::Cluster(self.cluster_view().into())),
+            Request::Locate(blobs) => self.locate(&blobs),
+            Request::Submit(submission) => self.submit(owner_name(role)?, *submission).await,
+            Request::Runs => Ok(Reply::Runs(self.with(|live, registry| {
+                registry.runs.iter().map(|(&id, run)| live.run_view(registry, id, run, false)).collect()
+            }))),
+            Request::Run(id) => self.run(id),
+            Request::Wait(id) => {
+                let _ = tokio::time::timeout(WAIT, self.ended(id)).await;
+                self.run(id)
+            }
+            Request::Log(id, from) => self.log(id, from),
+            Request::NodeLog(id, node) => self.node_log(id, node).await,
+            Request::Names(id, tiles) => self.tile_names(id, &tiles).await,
+            Request::Results(id) => self.results(id),
+            Request::Cancel(id) => self.cancel(role, id).await,
+            Request::Resume(id) => self.resume(role, id).await,
+            Request::Remove(id) => self.remove(role, id).await,
+            Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
+            Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
+            Request::Revoke(name, revoked) => self.revoke(role, name, revoked).await,
+        }
+    }
+
+    pub(super) fn with_run<T>(
+        &self,
+        id: RunId,
+        look: impl FnOnce(&mut Live, &Registry, &Run) -> Result<T, String>,
+    ) -> Result<T, String> {
+        self.with(|live, registry| match registry.runs.get(&id) {
+            Some(run) => look(live, registry, run),
+            None if (1..=registry.last_run).contains(&id) => Err(format!("run {id} has been removed")),
+            None => Err(format!("there is no run {id}: `ledgerline ps` lists the runs")),
+        })
+    }
+
+    fn locate(&self, blobs: &[ledgerline_blobs::Blob]) -> Verdict {
+        if blobs.len() > ledgerline_api::package::MAX_FILES {
+            return Err(format!("a run has at most {} files", ledgerline_api::package::MAX_FILES));
+        }
+        self.with(|live, registry| {
+            if live.working(registry).next().is_none() {
+                return Ok(Reply::Later("no machine is up and takes work".into()));
+            }
+            let locate = |&blob| {
+                let mut put_on = live.sources(blob);
+                let held = !put_on.is_empty();
+                let homes = live.homes(registry, blob, &[]).into_iter().map(|home| home.profile.address);
+                put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
+                Location { held, gone: live.out_of_reach(blob).is_some_and(|down| down.is_empty()), put_on }
+            };
+            Ok(Reply::Located(blobs.iter().map(locate).collect()))
+        })
+    }
+
+    pub(super) fn run(&self, id: RunId) -> Verdict {
+        self.with_run(id, |live, registry, run| Ok(Reply::Run(live.run_view(registry, id, run, true).into())))
+    }
+
+    async fn ended(&self, id: RunId) {
+        let has_ended =
+            |(): &()| self.group.peek(|registry| registry.runs.get(&id).is_none_or(|run| run.ending().is_some()));
+        let _ = self.endings.subscribe().wait_for(has_ended).await;
+    }
+
+    fn log(&self, id: RunId, from: u64) -> Verdict {
+        self.with_run(id, |_, _, run| {
+            let first = from.max(run.log.dropped);
+            let lines = run.log.lines.iter().skip((first - run.log.dropped) as usize).cloned().collect();
+            Ok(Reply::Log { first, lines, ended: run.ending().is_some() })
+        })
+    }
+
+    async fn node_log(&self, id: RunId, node: NodeId) -> Verdict {
+        let sessions: Vec<_> =
+            self.with_run(id, |live, _, run| has_node(id, run, node).map(|()| live.sessions().cloned().collect()))?;
+        let tail = async |session: &Arc<super::sessions::Session>| match session.ask(Ask::Log(id, node)).await {
+            Some(Ok(Answer::Log(text))) => Some((session.profile.name.clone(), text)),
+            _ => None,
+        };
+        let mut logs: Vec<_> = join_all(sessions.iter().map(tail)).await.into_iter().flatten().collect();
+        logs.sort();
+        Ok(Reply::NodeLog(logs))
+    }
+
+    fn results(&self, id: RunId) -> Verdict {
+        self.with_run(id, |live, registry, run| {
+            let view = live.run_view(registry, id, run, true);
+            if view.results_lost {
+                return Ok(Reply::Run(view.into()));
+            }
+            let complete = run.ending().filter(|ending| ending.outcome == Outcome::Complete);
+            let ending = complete.ok_or_else(|| format!("run {id} has no results: it is {}", view.state()))?;
+            let parts: Vec<_> = ending.parts.iter().map(|&part| (part, live.sources(part))).collect();
+            Ok(match parts.iter().position(|(_, sources)| sources.is_empty()) {
+                Some(node) => Reply::Later(format!("no machine that is up holds node {node}'s part of the results")),
+                None => Reply::Results(view.into(), parts),
+            })
+        })
+    }
+
+    async fn cancel(&self, role: &Role, id: RunId) -> Verdict {
+        let queued = self.with_run(id, |live, _, run| {
+            may_change(role, id, run)?;
+            Ok(live.runs.get(&id).map(|active| active.tell(Input::Cancel)).is_none() && run.ending().is_none())
+        })?;
+        if queued {
+            let ending = Ending::new(Outcome::Cancelled, View::default(), Vec::new());
+            self.commit(Edit::End(id, ending.into(), Log::default())).await;
+            self.retire(id);
+        }
+        self.ended(id).await;
+        self.run(id)
+    }
+
+    async fn remove(&self, role: &Role, id: RunId) -> Verdict {
+        if self.group.peek(|registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id)) {
+            return Ok(Reply::Done);
+        }
+        let blobs: Vec<_> = self.with_run(id, |_, _, run| {
+            may_change(role, id, run)?;
+            run.ending().ok_or_else(|| format!("run {id} has not ended: cancel it first, or wait for it"))?;
+            Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
+        })?;
+        self.commit(Edit::Remove(id)).await;
+        self.with(|live, registry| {
+            live.sessions().for_each(|session| session.send(Down::Close(id, Keep::Nothing)));
+            live.delete_unneeded(registry, blobs);
+        });
+        Ok(Reply::Done)
+    }
+
+    fn move_node(&self, role: &Role, id: RunId, node: NodeId, incarnation: Incarnation) -> Verdict {
+        self.with_run(id, |live, _, run| {
+            may_change(role, id, run).and_then(|()| has_node(id, run, node))?;
+            live.runs
+                .get(&id)
+                .ok_or_else(|| format!("run {id} is not under way"))?
+                .tell(Input::Move(node, incarnation));
+            Ok(Reply::Done)
+        })
+    }
+
+    async fn revoke(&self, role: &Role, name: String, revoked: bool) -> Verdict {
+        if *role != Role::Admin {
+            return Err(format!("only the admin may revoke or reinstate, and these credentials are for {role}"));
+        }
+        Role::Modeler(name.clone()).check().map_err(|error| error.to_string())?;
+        self.commit(Edit::Revoke(name, revoked)).await;
+        self.with(|live, registry| live.sessions().for_each(|it| it.send(Down::Revoked(registry.revoked.clone()))));
+        Ok(Reply::Done)
+    }
+
+    async fn set_standing(&self, role: &Role, name: &str, standing: Standing) -> Verdict {
+        if *role != Role::Admin {
+            return Err(format!("only the admin may drain or remove a machine, and these credentials are for {role}"));
+        }
+        let id = machine_id(name);
+        let (now, others) = self.with(|live, registry| {
+            (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
+        });
+        let needed_by = self.with(|live, registry| live.stopped_run_that_needs(registry, id));
+        if let (Some(run), Standing::Draining | Standing::Leaving) = (needed_by, standing) {
+            return Err(format!("{name} holds the last copy of saves of run {run}, which is stopped: resume or rm it"));
+        }
+        match (now, standing) {
+            (None, _) => Err(format!("there is no machine {name:?}: `ledgerline cluster status` lists them")),
+            (_, Standing::Left) => Err("a machine must be leaving before it has left".into()),
+            (Some(Standing::Left), Standing::Leaving) => Ok(Reply::Done),
+            (Some(Standing::Left), _) => Err(format!("{name} has left: start its agent to bring it back")),
+            (Some(Standing::Active), Standing::Draining | Standing::Leaving) if others < super::files::COPIES => {
+                Ok(Reply::Later(format!(
+                    "without {name}, fewer than two machines would hold the cluster's data: add one first"
+                )))
+            }
+            _ => {
+                self.stand(id, standing).await;
+                Ok(Reply::Done)
+            }
+        }
+    }
+}
+
+impl Live {
+    fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
+        let ending = run.ending();
+        let view = ending.map(|ending| &ending.view).or(self.runs.get(&id).map(|active| &active.view));
+        let mut view = view.cloned().unwrap_or_default();
+        if !whole {
+            (view.nodes, view.missing_tiles) = Default::default();
+        }
+        let mut shown = RunView {
+            id,
+            name: run.name.clone(),
+            owner: run.owner.clone(),
+            nodes: run.spec.plan.nodes,
+            node_size: run.spec.node_size(),
+            submitted: run.submitted,
+            started: run.started,
+            ended: ending.map(|ending| ending.at),
+            waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
+            resumable: ending.is_some_and(|ending| ending.resumable) && run.spec.package.check_release().is_ok(),
+            provenance: whole.then(|| run.spec.package.provenance.clone().into()),
+            outcome: ending.map(|ending| ending.outcome.clone()),
+            results_lost: false,
+            inputs_lost: None,
+            view,
+        };
+        self.show_losses(registry, run, &mut shown);
+        if !whole {
+            shown.view.missing_tiles.clear();
+        }
+        shown
+    }
+}
+
+fn owner_name(role: &Role) -> Result<&str, String> {
+    match role {
+        Role::Modeler(name) => Ok(name),
+        Role::Admin => Ok("admin"),
+        Role::Machine => Err("a machine's credentials can't own or change a run: use a modeler's".into()),
+    }
+}
+
+pub(super) fn may_change(role: &Role, id: RunId, run: &Run) -> Result<(), String> {
+    if *role == Role::Admin || owner_name(role)? == run.owner {
+        return Ok(());
+    }
+    Err(format!("run {id} belongs to {}, and only its owner or the admin may change it", run.owner))
+}
+
+fn has_node(id: RunId, run: &Run, node: NodeId) -> Result<(), String> {
+    let nodes = run.spec.plan.nodes;
+    if node < nodes { Ok(()) } else { Err(format!("run {id} has no node {node}: its nodes are 0 to {}", nodes - 1)) }
+}

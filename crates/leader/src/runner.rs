@@ -1,0 +1,369 @@
+//! Driving one run's coordinator. Each run has its own task, so one that is slow or broken holds up no other.
+
+use std::collections::{HashMap, HashSet};
+use std::mem::replace;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
+use ledgerline_api::{Line, RunId};
+use ledgerline_blobs::Disk;
+use ledgerline_coordinator::{
+    self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
+};
+use ledgerline_core::{Incarnation, NodeId, TileId};
+use ledgerline_host::Command;
+use ledgerline_host::drive::{self, Once, Step};
+use ledgerline_queue::{Allotment, Demand};
+use ledgerline_registry::session::{Down, Opening, Presence, hold_among};
+use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::collection::{Collected, Collection};
+use super::files::Pinned;
+use super::sessions::Session;
+use super::{Leader, TICK, schedule};
+
+/// New lines of a run's log are committed once a second.
+const TICKS_A_SECOND: u32 = 4;
+/// How many bytes of a run's output are committed at a time while the registry's disks are full.
+const OUTPUT_ON_FULL_DISKS: usize = 1 << 10;
+/// Tiles of up to one in this many parts of a node's memory fit in what an agent does not offer to runs.
+const SLIGHT_MEMORY: u64 = 16;
+
+/// The leader's handle on a run under way.
+pub struct Active {
+    pub demand: Demand,
+    /// Where its nodes are, or are going.
+    pub placed: Allotment,
+    pub view: View,
+    /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
+    pub made_way: bool,
+    inputs: mpsc::UnboundedSender<Input>,
+}
+
+pub enum Input {
+    Up(Arc<Session>, Presence),
+    Lost(MachineId),
+    Draining(MachineId),
+    Events(MachineId, Vec<ledgerline_host::Event>),
+    Move(NodeId, Incarnation),
+    Names(Vec<(NodeId, TileId)>, oneshot::Sender<Vec<(TileId, String)>>),
+    Cancel,
+}
+
+impl Active {
+    pub fn tell(&self, input: Input) {
+        let _ = self.inputs.send(input);
+    }
+
+    pub fn introduce(&self, session: &Arc<Session>, presence: Presence, registry: &Registry) {
+        self.tell(Input::Up(session.clone(), presence));
+        if !registry.is_active(session.id) {
+            self.tell(Input::Draining(session.id));
+        }
+    }
+
+    pub fn uses(&self, machine: MachineId) -> bool {
+        self.placed.contains_key(&machine) || self.view.machines.contains(&machine)
+    }
+}
+
+/// Starts to drive a run. It goes on until the run ends, the handle is dropped, or this leader steps down.
+pub fn launch(
+    leader: &Arc<Leader>,
+    registry: &Registry,
+    id: RunId,
+    allotment: &Allotment,
+    record: Option<&Record>,
+) -> Active {
+    let run = &registry.runs[&id];
+    let (inputs, queue) = mpsc::unbounded_channel();
+    let (spec, now) = (run.spec.clone(), leader.began.elapsed());
+    let mut config = spec.plan.config(&spec.settings);
+    // A new leader must not give up on a machine sooner than an old one would.
+    config.patience = config.patience.max(leader.policy.silence);
+    let mut coordinator = Coordinator::new(config, record.cloned(), now);
+    registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
+    let view = coordinator.view(now);
+    let mut once = Once::default();
+    run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
+    let mut runner = Runner {
+        leader: leader.clone(),
+        id,
+        collection: Arc::new(Collection::new(leader.clone(), id, run)),
+        spec,
+        coordinator,
+        allotment: allotment.clone(),
+        awaited: if record.is_none() { allotment.keys().copied().collect() } else { HashSet::new() },
+        sessions: HashMap::new(),
+        opened: HashSet::new(),
+        manned: HashSet::new(),
+        persisting: None,
+        collecting: None,
+        logging: None,
+        parts: Vec::new(),
+        log: Log::default(),
+        once,
+    };
+    leader.spawn(async move {
+        let outcome = AssertUnwindSafe(runner.drive(queue)).catch_unwind().await.unwrap_or_else(|_| {
+            let error = "the run's coordinator crashed, which is a bug in Ledgerline: see the leader's log".into();
+            Some(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() })
+        });
+        OptionFuture::from(outcome.map(|outcome| runner.end(outcome))).await;
+    });
+    Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, made_way: false, inputs }
+}
+
+struct Runner {
+    leader: Arc<Leader>,
+    id: RunId,
+    spec: Arc<Spec>,
+    coordinator: Coordinator,
+    allotment: Allotment,
+    /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
+    awaited: HashSet<MachineId>,
+    /// The session in which the coordinator last heard each machine's roll.
+    sessions: HashMap<MachineId, Arc<Session>>,
+    /// The machines that have been sent the run's spec in that session.
+    opened: HashSet<MachineId>,
+    /// The machines that may have one of the run's processes, to which broadcasts go.
+    manned: HashSet<MachineId>,
+    persisting: Option<BoxFuture<'static, ()>>,
+    collecting: Option<AbortOnDropHandle<Collected>>,
+    logging: Option<BoxFuture<'static, ()>>,
+    collection: Arc<Collection>,
+    parts: Vec<(Pinned, Contents)>,
+    /// The lines that have yet to be committed.
+    log: Log,
+    once: Once,
+}
+
+impl Runner {
+    /// Returns the outcome, or `None` if the run has been ended from outside.
+    async fn drive(&mut self, mut inputs: mpsc::UnboundedReceiver<Input>) -> Option<Outcome> {
+        let mut ticker = tokio::time::interval(TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut batch, mut ticks) = (Vec::new(), 0_u32);
+        loop {
+            let deadline = self.coordinator.deadline().filter(|_| self.awaited.is_empty());
+            tokio::select! {
+                count = inputs.recv_many(&mut batch, usize::MAX) => {
+                    (count > 0).then_some(())?;
+                    batch.drain(..).for_each(|input| self.take(input));
+                }
+                Some(()) = OptionFuture::from(self.persisting.as_mut()) => {
+                    self.persisting = None;
+                    self.handle(Event::Persisted);
+                }
+                Some(collected) = OptionFuture::from(self.collecting.as_mut()) => {
+                    self.collecting = None;
+                    self.collected(collected.expect("a collection neither panics nor is aborted while it is awaited"));
+                }
+                Some(()) = OptionFuture::from(self.logging.as_mut()) => self.logging = None,
+                () = drive::until(deadline.map(|deadline| self.leader.began + deadline)) => {}
+                _ = ticker.tick() => {
+                    ticks = ticks.wrapping_add(1);
+                    self.publish(ticks.is_multiple_of(TICKS_A_SECOND));
+                }
+            }
+            if let Some(outcome) = self.act() {
+                return Some(outcome);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.coordinator.handle(self.leader.began.elapsed(), event);
+    }
+
+    fn view(&self) -> View {
+        self.coordinator.view(self.leader.began.elapsed())
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Up(session, presence) => self.machine_up(session, presence),
+            Input::Lost(machine) => {
+                self.awaited.remove(&machine);
+                self.sessions.remove(&machine);
+                self.measure_room();
+                self.handle(Event::MachineLost(machine));
+            }
+            Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
+            Input::Events(machine, events) => {
+                for event in events {
+                    match event.for_coordinator(machine) {
+                        Ok(event) => self.handle(event),
+                        Err((speaker, line)) => self.printed(speaker, &line),
+                    }
+                }
+            }
+            Input::Move(node, incarnation) => {
+                if self.view().nodes.get(usize::from(node)).is_some_and(|node| node.incarnation == incarnation) {
+                    self.handle(Event::Move(node));
+                }
+            }
+            Input::Names(tiles, answer) => _ = answer.send(self.coordinator.tile_names(&tiles)),
+            Input::Cancel => {
+                self.awaited.clear();
+                self.handle(Event::Cancel);
+            }
+        }
+    }
+
+    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output }: Presence) {
+        let (id, name) = (session.id, session.profile.name.clone());
+        if !processes.is_empty() {
+            self.manned.insert(id);
+        }
+        if !output.is_empty() {
+            let missed = self.once.catch_up(output.iter().map(|(speaker, line)| (*speaker, text_of(line))));
+            missed.into_iter().for_each(|text| self.show(text));
+        }
+        // The run's other nodes here soon wait for one that replays, so it may borrow their cores.
+        let share = self.allotment.get(&id).copied().unwrap_or(0);
+        let spare_workers = share.saturating_sub(1) * self.spec.settings.workers;
+        self.awaited.remove(&id);
+        self.opened.remove(&id);
+        self.sessions.insert(id, session);
+        self.handle(Event::MachineUp(coordinator::Machine { id, name, share, spare_workers, folders, processes }));
+    }
+
+    fn measure_room(&mut self) {
+        let room = self.leader.live.lock().room_for(self.id);
+        room.into_iter().for_each(|(machine, nodes)| self.handle(Event::Room(machine, nodes)));
+    }
+
+    fn printed(&mut self, speaker: Instance, line: &[u8]) {
+        let text = text_of(line);
+        if self.once.is_new(Some(speaker), text.as_bytes()) {
+            self.show(text);
+        }
+    }
+
+    fn show(&mut self, text: String) {
+        self.log.push(Line { at: SystemTime::now(), printed: true, text });
+    }
+
+    fn act(&mut self) -> Option<Outcome> {
+        if !self.awaited.is_empty() {
+            return None;
+        }
+        for action in self.coordinator.poll(self.leader.began.elapsed()) {
+            match action.into() {
+                Step::To(machine, command) => self.command(machine, command),
+                Step::ToAll(command) => {
+                    let sessions = self.manned.iter().filter_map(|machine| self.sessions.get(machine));
+                    sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
+                }
+                Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
+                Step::Collect(parts) => {
+                    let peak = self.view().counters.peak_memory_bytes;
+                    self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
+                    let collect = self.collection.clone().collect(parts);
+                    self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
+                }
+                Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
+                Step::End(outcome) => return Some(outcome),
+            }
+        }
+        None
+    }
+
+    /// Lets the next runs start while this one's results are copied, or takes its room back for a restarted node.
+    fn make_way(&self, made_way: bool) {
+        self.leader.live.lock().update(self.id, |active| replace(&mut active.made_way, made_way) != made_way);
+        if made_way {
+            self.leader.requeue.notify_one();
+        }
+    }
+
+    fn commit(&self, edit: Edit) -> BoxFuture<'static, ()> {
+        let leader = self.leader.clone();
+        async move { leader.commit(edit).await }.boxed()
+    }
+
+    fn command(&mut self, machine: MachineId, command: Command) {
+        if matches!(command, Command::Spawn { .. }) {
+            self.make_way(false);
+        }
+        let Some(session) = self.sessions.get(&machine) else { return };
+        if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
+            self.manned.insert(machine);
+            let live = self.leader.live.lock();
+            let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
+            let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
+            session.send(Down::Open(self.id, Opening { spec: self.spec.clone(), sources, hold }));
+        }
+        session.send(Down::Command(self.id, command));
+    }
+
+    fn collected(&mut self, collected: Collected) {
+        match collected {
+            Ok(parts) => {
+                self.parts = parts;
+                self.handle(Event::Collected);
+            }
+            Err((instance, error)) => self.handle(Event::CollectFailed(instance, error)),
+        }
+    }
+
+    /// Shows clients and the queue where the run stands.
+    fn publish(&mut self, each_second: bool) {
+        let view = self.view();
+        let mut placed = Some(Allotment::new());
+        for node in &view.nodes {
+            placed = placed.zip(node.machine.as_deref()).map(|(mut placed, name)| {
+                *placed.entry(machine_id(name)).or_default() += 1;
+                placed
+            });
+        }
+        self.leader.live.lock().update(self.id, |active| {
+            active.view = view;
+            placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
+        });
+        if each_second {
+            self.measure_room();
+        }
+        if each_second && self.logging.is_none() && !self.log.lines.is_empty() {
+            let lines = self.take_log();
+            self.logging = Some(self.commit(Edit::Log(self.id, lines)));
+        }
+    }
+
+    /// The lines to commit. Output must not use up the registry's reserve, which `cancel` and `rm` depend on.
+    fn take_log(&mut self) -> Log {
+        let (log, voters) = (std::mem::take(&mut self.log), self.leader.voters());
+        let files = &self.leader.live.lock().files;
+        let with_room = voters.iter().filter(|voter| !files.disk(voter.id).is_some_and(Disk::is_full)).count();
+        if 2 * with_room > voters.len() { log } else { log.thinned(OUTPUT_ON_FULL_DISKS) }
+    }
+
+    async fn end(mut self, outcome: Outcome) {
+        OptionFuture::from(self.logging.take()).await;
+        // After a crash, the view may be what crashed.
+        let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
+        let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
+        let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };
+        let log = self.take_log();
+        self.leader.commit(Edit::End(self.id, ending.into(), log)).await;
+        drop(pinned);
+        if let Some(collecting) = self.collecting.take() {
+            collecting.abort();
+            let _ = collecting.await;
+        }
+        self.collection.delete_leftovers();
+        self.leader.live.lock().files.touch();
+        self.leader.retire(self.id);
+    }
+}
+
+fn text_of(line: &[u8]) -> String {
+    String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line)).into_owned()
+}

@@ -1,0 +1,152 @@
+//! Putting the queue's decisions into effect.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_api::RunId;
+use ledgerline_api::options::{LONGEST, Size};
+use ledgerline_coordinator::{MachineId, View};
+use ledgerline_queue::{Allotment, Demand, Pace, Room, Situation};
+use ledgerline_registry::session::{Down, Keep};
+use ledgerline_registry::{Edit, Registry, Run, Stage};
+
+use super::files::COPIES;
+use super::{Leader, Live, resume, runner};
+
+/// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
+const RECONSIDER: Duration = Duration::from_secs(1);
+
+pub fn demand(id: RunId, run: &Run) -> Demand {
+    let (plan, node_size) = (&run.spec.plan, run.spec.node_size());
+    Demand {
+        run: id,
+        owner: run.owner.clone(),
+        nodes: plan.nodes.into(),
+        node_size,
+        spread: plan.copies.into(),
+        home: Allotment::new(),
+    }
+}
+
+fn pace(view: &View) -> Option<Pace> {
+    // A run that has barely begun can look endless.
+    let span = |seconds| Duration::try_from_secs_f64(seconds).ok().filter(|&span| span <= LONGEST);
+    Some(Pace { ran: span(view.run_seconds)?, left: span(view.seconds_left()?)? })
+}
+
+impl Live {
+    pub(super) fn capacity(&self, registry: &Registry) -> Room {
+        let room: Room = self.working(registry).map(|session| (session.id, session.profile.size)).collect();
+        // A run that starts on a lone machine would be lost with it.
+        if room.len() < COPIES { Room::new() } else { room }
+    }
+
+    /// The runs that take up room.
+    fn occupants(&self) -> impl Iterator<Item = &runner::Active> {
+        self.runs.values().filter(|run| !run.made_way)
+    }
+
+    /// What the runs take of a machine. Every run asks this of every machine, so the sums are kept.
+    pub fn used_of(&self, machine: MachineId) -> Size {
+        let used = self.used.get_or_init(|| {
+            let mut used = Room::new();
+            for (run, (&id, &nodes)) in self.occupants().flat_map(|run| run.placed.iter().map(move |it| (run, it))) {
+                let size = used.entry(id).or_default();
+                *size = size.plus(run.demand.share(nodes));
+            }
+            used
+        });
+        used.get(&machine).copied().unwrap_or_default()
+    }
+
+    /// Changes a run's handle. `change` says whether the run now takes other room than before.
+    pub fn update(&mut self, run: RunId, change: impl FnOnce(&mut runner::Active) -> bool) {
+        if self.runs.get_mut(&run).is_some_and(change) {
+            self.used.take();
+        }
+    }
+
+    /// How many of a run's nodes each machine that is up could take, beside the other runs.
+    pub fn room_for(&self, run: RunId) -> Vec<(MachineId, u32)> {
+        let Some(own) = self.runs.get(&run) else { return Vec::new() };
+        let slots = |id, size: Size| {
+            let nodes = own.placed.get(&id).copied().filter(|_| !own.made_way).unwrap_or(0);
+            own.demand.slots(size.minus(self.used_of(id).minus(own.demand.share(nodes))))
+        };
+        self.sessions().map(|session| (session.id, slots(session.id, session.profile.size))).collect()
+    }
+
+    /// Why a queued run has not started.
+    pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
+        match self.queue.kept_for() {
+            _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
+            Some(head) if head == id => "cores are being kept free for it".into(),
+            Some(head) => format!("cores are being kept free for run {head}"),
+            None if run.kept.is_some() => "the machines that hold its saves are busy".into(),
+            None => "too few cores, or too little memory, are free".into(),
+        }
+    }
+}
+
+impl Leader {
+    pub(super) async fn tend_queue(self: &Arc<Self>) {
+        loop {
+            let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
+            for edit in self.with(|live, registry| live.refits(registry)) {
+                self.commit(edit).await;
+            }
+            let starts = self.with(|live, registry| {
+                // The first machines to dial a new leader would get all the runs.
+                if self.began.elapsed() < RECONSIDER && !live.is_settled() {
+                    return Vec::new();
+                }
+                let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
+                let capacity = live.capacity(registry);
+                let situation = Situation {
+                    waiting: queued.map(|(&id, run)| demand(id, run).at(resume::saved_on(run), &capacity)).collect(),
+                    capacity,
+                    running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
+                    paces: live.occupants().filter_map(|run| Some((run.demand.run, pace(&run.view)?))).collect(),
+                    last_served: registry.last_served.clone(),
+                    now: self.began.elapsed(),
+                };
+                live.queue.decide(&situation)
+            });
+            if !starts.is_empty() {
+                self.commit(Edit::Start(starts, SystemTime::now())).await;
+                self.launch_started();
+            }
+        }
+    }
+
+    /// Gives a coordinator to every run that has started and has none.
+    pub(super) fn launch_started(self: &Arc<Self>) {
+        self.with(|live, registry| {
+            for (&id, run) in &registry.runs {
+                if let (Stage::Started(allotment, record), false) = (&run.stage, live.runs.contains_key(&id)) {
+                    let active = runner::launch(self, registry, id, allotment, record.as_deref());
+                    live.sessions().for_each(|session| match record {
+                        Some(_) => session.send(Down::Recall(id)),
+                        None => active.introduce(session, Default::default(), registry),
+                    });
+                    let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
+                    allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
+                    live.runs.insert(id, active);
+                    live.used.take();
+                }
+            }
+        });
+    }
+
+    /// Frees all that a run had, once the registry says that it has ended.
+    pub(super) fn retire(&self, run: RunId) {
+        let live = &mut *self.live.lock();
+        if live.runs.remove(&run).is_some() {
+            live.used.take();
+            let keep = self.group.peek(|registry| registry.runs.get(&run).map_or(Keep::Nothing, Run::closing));
+            live.sessions().for_each(|session| session.send(Down::Close(run, keep)));
+        }
+        self.endings.send_replace(());
+        self.requeue.notify_one();
+    }
+}

@@ -1,0 +1,166 @@
+//! The leader's end of each agent's session.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::MachineId;
+use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Keep, Presence, Up, Verdict};
+use ledgerline_registry::{Edit, Profile, Registry, Run, machine_id};
+use ledgerline_wire::link::{Link, within};
+use parking_lot::Mutex;
+use tokio::io::ReadHalf;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use super::runner::Input;
+use super::{Leader, Live};
+use crate::log;
+
+const HELLO_LIMIT: Duration = Duration::from_secs(10);
+
+/// One agent's session. What is sent to it after it has ended is dropped.
+pub struct Session {
+    pub id: MachineId,
+    pub profile: Profile,
+    pub ended: CancellationToken,
+    down: mpsc::UnboundedSender<Down>,
+    sent: AtomicU64,
+    asks: AtomicU64,
+    unanswered: Mutex<HashMap<u64, oneshot::Sender<Result<Answer, String>>>>,
+}
+
+impl Session {
+    pub fn send(&self, message: Down) {
+        self.sent.fetch_add(1, Ordering::Relaxed);
+        let _ = self.down.send(message);
+    }
+
+    /// The agent's answer or error, or `None` if the session ends first.
+    pub async fn ask(&self, ask: Ask) -> Option<Result<Answer, String>> {
+        let (number, (reply, answer)) = (self.asks.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        self.unanswered.lock().insert(number, reply);
+        self.send(Down::Ask(number, ask));
+        self.ended.run_until_cancelled(answer).await?.ok()
+    }
+}
+
+impl Leader {
+    /// Serves an agent until its link breaks, it is replaced or declared lost, or this leader steps down.
+    pub async fn serve_agent(self: Arc<Self>, link: Link) -> io::Result<()> {
+        self.over.run_until_cancelled(self.converse(link)).await.unwrap_or(Ok(()))
+    }
+
+    async fn converse(&self, mut link: Link) -> io::Result<()> {
+        let hello: Hello = within(HELLO_LIMIT, link.recv(REQUEST_BYTES)).await?;
+        let verdict = self.admit(&hello).await?;
+        link.send(&verdict).await?;
+        if !matches!(verdict, Verdict::Welcome { .. }) {
+            return Ok(());
+        }
+        let (down, queue) = mpsc::unbounded_channel();
+        let (sent, asks, unanswered) = Default::default();
+        let (id, ended) = (machine_id(&hello.profile.name), self.over.child_token());
+        let session = Arc::new(Session { id, profile: hello.profile, ended, down, sent, asks, unanswered });
+        let (from, to) = tokio::io::split(link);
+        let result = tokio::select! {
+            result = session::speak(to, queue) => result,
+            result = self.listen(from, &session) => result,
+            () = session.ended.cancelled() => Ok(()),
+        };
+        session.ended.cancel();
+        self.hung_up(&session);
+        result
+    }
+
+    async fn admit(&self, hello: &Hello) -> io::Result<Verdict> {
+        self.confirm().await;
+        let (Profile { name, address, boot, .. }, id) = (&hello.profile, machine_id(&hello.profile.name));
+        let (cluster, enrolled) = self.group.peek(|registry| (registry.cluster, registry.machines.get(&id).cloned()));
+        if hello.cluster.is_some_and(|theirs| theirs != cluster) {
+            // Agents that belong elsewhere must outlast a cluster that was founded by mistake, so they are not stopped.
+            log(format_args!("{name} belongs to another cluster. To move it to this one, empty its folder"));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        if enrolled.as_ref().is_some_and(|it| it.standing == Standing::Left && it.profile.boot == *boot) {
+            return Ok(Verdict::Dismissed);
+        }
+        let twin = self.live.lock().session(id).map(|session| session.profile.address).filter(|twin| twin != address);
+        if let Some(twin) = twin {
+            return Ok(Verdict::Refused(format!("the machine at {twin} is called {name} too: choose another --name")));
+        }
+        self.check_reach(id, &hello.profile).await?;
+        if enrolled.is_none_or(|it| it.profile != hello.profile) {
+            self.commit(Edit::Enrol(hello.profile.clone())).await;
+        }
+        Ok(Verdict::Welcome { cluster })
+    }
+
+    async fn listen(&self, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {
+        loop {
+            let batch: Vec<Up> = session::hear(&mut from).await?;
+            let live = &mut *self.live.lock();
+            if session.ended.is_cancelled() {
+                return Ok(());
+            }
+            live.load.frames_in += 1;
+            let count = |message: &Up| if let Up::Events(_, events) = message { events.len() as u64 } else { 1 };
+            live.load.messages_in += batch.iter().map(count).sum::<u64>();
+            live.load.messages_out += session.sent.swap(0, Ordering::Relaxed);
+            live.heard_from(session.id);
+            for message in batch {
+                match message {
+                    Up::Roll(roll, files) => {
+                        self.group.peek(|registry| self.enter(live, registry, session, roll, files))
+                    }
+                    Up::Present(run, presence) => {
+                        if let Some(run) = live.runs.get(&run) {
+                            self.group.peek(|registry| run.introduce(session, presence, registry));
+                        }
+                    }
+                    Up::Events(run, events) => {
+                        if let Some(run) = live.runs.get(&run) {
+                            run.tell(Input::Events(session.id, events));
+                        }
+                    }
+                    Up::Room(disk) => live.files.measured(session.id, disk),
+                    Up::Fetched(blob) => live.files.set(session.id, blob, true),
+                    Up::Files(files) => live.files.listed(session.id, files),
+                    Up::Answer(number, answer) => {
+                        if let Some(asker) = session.unanswered.lock().remove(&number) {
+                            let _ = asker.send(answer);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes a machine into use, and has it drop what it keeps for runs that are over.
+    fn enter(
+        &self,
+        live: &mut Live,
+        registry: &Registry,
+        session: &Arc<Session>,
+        roll: Vec<(RunId, Presence)>,
+        files: Vec<Blob>,
+    ) {
+        live.members.entry(session.id).or_default().connect(session.clone());
+        live.files.listed(session.id, files);
+        session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
+        session.send(Down::Revoked(registry.revoked.clone()));
+        let mut roll: HashMap<RunId, Presence> = roll.into_iter().collect();
+        for (id, run) in &live.runs {
+            run.introduce(session, roll.remove(id).unwrap_or_default(), registry);
+        }
+        for run in roll.into_keys() {
+            session.send(Down::Close(run, registry.runs.get(&run).map_or(Keep::Nothing, Run::closing)));
+        }
+        self.requeue.notify_one();
+    }
+}

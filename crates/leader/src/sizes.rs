@@ -1,0 +1,57 @@
+//! Settling the nodes, workers and memory that a submission leaves open.
+
+use std::collections::HashSet;
+
+use ledgerline_api::options::{Plan, Size};
+use ledgerline_api::sizing::{Shape, memory_per_core};
+use ledgerline_core::control::Settings;
+use ledgerline_queue::Room;
+use ledgerline_registry::{Edit, Registry, Stage};
+
+use super::{Live, schedule};
+
+/// The machines that take work whenever they are up.
+pub fn enrolled(registry: &Registry) -> Room {
+    let machines = registry.members().filter(|&(id, _)| registry.is_active(id));
+    machines.map(|(id, machine)| (id, machine.profile.size)).collect()
+}
+
+impl Live {
+    /// The plan with its node count, and the nodes' settings.
+    pub(super) fn settle(&self, registry: &Registry, owner: &str, plan: Plan) -> (Plan, Settings) {
+        let enrolled = enrolled(registry);
+        let up = Some(self.capacity(registry)).filter(|up| !up.is_empty() && self.is_settled());
+        let machines = Vec::from_iter(up.as_ref().unwrap_or(&enrolled).values().copied());
+        let Shape { nodes, workers } = match plan.fit_to {
+            Some(job) => job.fit(&machines, fair_share(registry, owner, &machines), plan.copies, plan.workers),
+            None => Shape { nodes: plan.nodes, workers: plan.workers.unwrap_or(1) },
+        };
+        let memory = memory_per_core(&Vec::from_iter(enrolled.into_values())).saturating_mul(workers.into());
+        let plan = Plan { nodes, ..plan };
+        let settings = plan.settings(Size { cores: workers, memory });
+        (plan, settings)
+    }
+
+    /// Fits queued runs anew to the machines that are up, if the cluster chose their sizes and has shrunk since.
+    pub(super) fn refits(&self, registry: &Registry) -> Vec<Edit> {
+        let capacity = self.capacity(registry);
+        if capacity.is_empty() || !self.is_settled() {
+            return Vec::new();
+        }
+        let open = registry.runs.iter().filter(|(_, run)| run.spec.plan.fit_to.is_some() && run.has_never_started());
+        let too_large = open.filter(|&(&id, run)| schedule::demand(id, run).place(&capacity).is_none());
+        let refit = too_large.filter_map(|(&id, run)| {
+            let (plan, settings) = self.settle(registry, &run.owner, run.spec.plan.clone());
+            let differs = (&plan, &settings) != (&run.spec.plan, &run.spec.settings);
+            differs.then(|| Edit::Refit(id, Box::new((plan, settings))))
+        });
+        refit.collect()
+    }
+}
+
+/// The cores of one modeler, if all who have a run queued or under way get the same.
+fn fair_share(registry: &Registry, owner: &str, machines: &[Size]) -> u32 {
+    let unfinished = registry.runs.values().filter(|run| !matches!(run.stage, Stage::Ended(_)));
+    let owners: HashSet<&str> = unfinished.map(|run| run.owner.as_str()).chain([owner]).collect();
+    machines.iter().map(|size| size.cores).fold(0, u32::saturating_add) / owners.len() as u32
+}

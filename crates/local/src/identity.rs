@@ -1,0 +1,66 @@
+//! What makes two commands the same run, so that one may go on from the other's saves.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use ledgerline_core::NodeId;
+use ledgerline_host::Exec;
+use serde::{Deserialize, Serialize};
+
+type Hash = [u8; 32];
+
+/// All that decides a run's result, and the node count that its saves are laid out for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub(super) nodes: NodeId,
+    program: Hash,
+    args: Vec<Vec<u8>>,
+    inputs: Vec<Hash>,
+}
+
+impl Identity {
+    /// An argument that names an input counts by the input's place, so a file may be renamed but not changed.
+    pub fn of(nodes: NodeId, exec: &Exec, program: Hash, inputs: &[(PathBuf, Hash)]) -> Self {
+        let argument = |arg: &OsStr| match inputs.iter().position(|(path, _)| path == arg) {
+            Some(index) => format!("\0{index}").into_bytes(),
+            None => arg.as_bytes().to_vec(),
+        };
+        let args = exec.args.iter().map(|arg| argument(arg)).collect();
+        Self { nodes, program, args, inputs: inputs.iter().map(|(_, hash)| *hash).collect() }
+    }
+
+    /// Whether it is a run of the command's own program of this name.
+    pub(super) fn is_built_in(&self, name: &str) -> bool {
+        self.args == ["program", name, "--", "\u{0}0"].map(str::as_bytes)
+    }
+
+    /// A task list's result is fixed by the list, whichever build runs it.
+    fn build(&self) -> Option<Hash> {
+        (!self.is_built_in("tasks")).then_some(self.program)
+    }
+
+    /// What `earlier` is, if it has another result.
+    pub(super) fn difference(&self, earlier: &Self) -> Option<&'static str> {
+        let differences = [
+            (self.build() != earlier.build(), "a run of another program, or another build of it"),
+            (self.args != earlier.args, "a run with other arguments"),
+            (self.inputs != earlier.inputs, "a run with another input"),
+        ];
+        differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
+    }
+
+    /// A name that all commands with this result share.
+    pub(super) fn run_name(&self) -> String {
+        name(&(self.build(), &self.args, &self.inputs))
+    }
+
+    /// A name for the disks that this very command began.
+    pub(super) fn disks_name(&self) -> String {
+        name(&Some(self))
+    }
+}
+
+fn name(value: &impl Serialize) -> String {
+    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).to_hex()[..16].into()
+}

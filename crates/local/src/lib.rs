@@ -1,0 +1,318 @@
+//! One run on this machine: its coordinator and the hosts of its stand-in machines, all in this process.
+
+mod identity;
+mod printed;
+mod saves;
+mod state;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use ledgerline_coordinator::{
+    self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
+};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Cores, PART_FILE};
+use ledgerline_files::{about, create_durably};
+use ledgerline_results::{self as results, Folder, Report};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior};
+
+pub use self::identity::Identity;
+pub use self::printed::Printed;
+pub use self::saves::Saves;
+pub use self::state::{State, status};
+use ledgerline_api::options::{Plan, Size, random};
+use ledgerline_host::disk::{self, blocking};
+use ledgerline_host::drive::{self, Once, Step};
+use ledgerline_host::{Crew, Exec, Machine, Pin, Setup};
+
+/// How often the caller is shown the run's state.
+const GLIMPSE: Duration = Duration::from_millis(200);
+/// The launcher holds a socket, a pipe and a process handle for each node, and more for those that it is starting.
+const DESCRIPTORS_PER_NODE: u64 = 3;
+
+/// What to run.
+pub struct Request {
+    /// The program.
+    pub exec: Exec,
+    /// The program's file, and those that it reads.
+    pub pins: Vec<Pin>,
+    /// How to run it.
+    pub plan: Plan,
+    /// How many stand-in machines to spread the nodes over.
+    pub machines: u16,
+    /// How long a node may stay stopped before it is replaced.
+    pub silence: Duration,
+    /// When the command began.
+    pub began: std::time::Instant,
+}
+
+/// Something for the user to see.
+pub enum Notice {
+    /// Where the run stands.
+    View(Box<View>),
+    /// Something that happened to it.
+    Log(String),
+    /// A line of the program's own output.
+    Output(Printed),
+}
+
+/// Takes notices. It must not block.
+pub type Notify = Box<dyn Fn(Notice) + Send + Sync>;
+
+/// Runs `request` until it ends or `stop` does. The results of a complete run are in `out` on return, and no node
+/// is alive. Writing the report of a failed run is left to the caller.
+pub async fn run(
+    request: Request,
+    state: &State,
+    out: Arc<Folder>,
+    notify: Notify,
+    stop: impl Future,
+) -> (Outcome, Report) {
+    let nodes = request.plan.nodes.into();
+    match Launcher::new(request, state, out, notify) {
+        Ok(launcher) => launcher.run(state, std::pin::pin!(stop)).await,
+        Err(Ended(outcome)) => (outcome.clone(), drive::report(&View::default(), nodes, &outcome)),
+    }
+}
+
+/// Carries an outcome out through `?`.
+struct Ended(Outcome);
+
+impl Ended {
+    fn failed(error: impl ToString) -> Self {
+        Self(Outcome::Failed { error: error.to_string(), cause: Cause::Other, missing_tiles: Vec::new() })
+    }
+}
+
+impl From<std::io::Error> for Ended {
+    fn from(error: std::io::Error) -> Self {
+        Self::failed(error)
+    }
+}
+
+struct Launcher {
+    coordinator: Coordinator,
+    /// By machine.
+    crews: Vec<Crew>,
+    events: mpsc::UnboundedReceiver<(MachineId, ledgerline_host::Event)>,
+    persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
+    record: PathBuf,
+    disks: PathBuf,
+    out: Arc<Folder>,
+    /// The report as published, once the results are.
+    published: Option<Report>,
+    nodes: u32,
+    once: Once,
+    unshown: Arc<AtomicUsize>,
+    notify: Notify,
+    began: Instant,
+}
+
+impl Launcher {
+    fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
+        let (plan, size) = (&request.plan, Size::of_this_machine());
+        let nodes = u32::from(plan.nodes);
+        let (record, disks) = state.record_and_disks();
+        let settings = plan.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
+        let resumed = load_record(&record, &notify).map(Record::resumed);
+        let began = Instant::from_std(request.began);
+        let mut coordinator = Coordinator::new(plan.config(&settings), resumed, began.elapsed());
+        let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
+        let unshown = Arc::<AtomicUsize>::default();
+        let setup = Setup {
+            exec: request.exec,
+            pins: request.pins,
+            logs: state.logs(),
+            staging: Some(out.staging().into()),
+            secret: random(),
+            nodes: plan.nodes,
+            cores: Cores::of(size.cores, nodes, settings.workers),
+            settings,
+            silence: request.silence,
+            unshown: unshown.clone(),
+        };
+        let setup = std::future::ready(Ok(Arc::new(setup))).boxed().shared();
+        let (sender, events) = mpsc::unbounded_channel();
+        // An earlier launcher may have had more machines, whose disks are still needed.
+        let machines = saves::machines(&disks).last().map_or(0, |last| last + 1).max(request.machines);
+        let mut crews = Vec::new();
+        for index in 0..machines {
+            let (id, dir, sender) = (index.into(), saves::machine_dir(&disks, index), sender.clone());
+            create_durably(&dir).map_err(about(&dir))?;
+            let (name, share) = (saves::machine_name(index), u32::from(index < request.machines));
+            let folders = ledgerline_host::folders(&dir);
+            let machine = coordinator::Machine { id, name, share, spare_workers, folders, processes: Vec::new() };
+            coordinator.handle(began.elapsed(), Event::MachineUp(machine));
+            let machine = Machine::on_loopback()?;
+            let sink = Arc::new(move |event| drop(sender.send((id, event))));
+            crews.push(Crew::new(Arc::new(machine), setup.clone(), dir, sink));
+        }
+        Ok(Self {
+            coordinator,
+            crews,
+            events,
+            persisting: None,
+            record,
+            disks,
+            out,
+            published: None,
+            nodes,
+            once: Once::default(),
+            unshown,
+            notify,
+            began,
+        })
+    }
+
+    async fn run(mut self, state: &State, stop: impl Future + Unpin) -> (Outcome, Report) {
+        let listener = state.listen().inspect_err(|error| self.log(format!("`status` won't work: {error}"))).ok();
+        let Err(Ended(outcome)) = self.drive(listener.as_ref(), stop).await;
+        let view = drive::last_view(self.coordinator.view(self.began.elapsed()), &outcome);
+        let report = self.published.take().unwrap_or_else(|| drive::report(&view, self.nodes, &outcome));
+        // The status is a convenience, and a full disk must not hide the outcome.
+        let _ = state.leave_status(&view);
+        drop(listener);
+        join_all(std::mem::take(&mut self.crews).into_iter().map(Crew::dismiss)).await;
+        if let Some(persisting) = self.persisting.take() {
+            let _ = persisting.await;
+        }
+        while let Ok((_, event)) = self.events.try_recv() {
+            if let ledgerline_host::Event::Output(speaker, line) = event {
+                self.show(speaker, line);
+            }
+        }
+        (outcome, report)
+    }
+
+    async fn drive(
+        &mut self,
+        listener: Option<&UnixListener>,
+        stop: impl Future + Unpin,
+    ) -> Result<std::convert::Infallible, Ended> {
+        let mut stop = stop.fuse();
+        let mut glimpses = tokio::time::interval_at(Instant::now() + GLIMPSE, GLIMPSE);
+        glimpses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut batch = Vec::new();
+        loop {
+            self.act().await?;
+            let deadline = self.coordinator.deadline().map(|deadline| self.began + deadline);
+            tokio::select! {
+                _ = self.events.recv_many(&mut batch, usize::MAX) => {
+                    for (machine, event) in batch.drain(..) {
+                        match event.for_coordinator(machine) {
+                            Ok(event) => self.handle(event),
+                            Err((speaker, line)) => self.show(speaker, line),
+                        }
+                    }
+                }
+                Some(stored) = async { Some(self.persisting.as_mut()?.await) } => {
+                    self.persisting = None;
+                    stored.map_err(std::io::Error::other)??;
+                    self.handle(Event::Persisted);
+                }
+                () = drive::until(deadline) => {}
+                Some((asker, _)) = async { listener?.accept().await.ok() } => self.answer(asker),
+                _ = glimpses.tick() => (self.notify)(Notice::View(self.coordinator.view(self.began.elapsed()).into())),
+                _ = &mut stop => self.handle(Event::Cancel),
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.coordinator.handle(self.began.elapsed(), event);
+    }
+
+    /// Carries out the coordinator's actions until it has no more.
+    async fn act(&mut self) -> Result<(), Ended> {
+        loop {
+            let actions = self.coordinator.poll(self.began.elapsed());
+            if actions.is_empty() {
+                return Ok(());
+            }
+            for action in actions {
+                match action.into() {
+                    Step::To(machine, command) => self.crews[machine as usize].obey(&command),
+                    Step::ToAll(command) => self.crews.iter_mut().for_each(|crew| crew.obey(&command)),
+                    Step::Persist(record) => {
+                        let path = self.record.clone();
+                        self.persisting =
+                            Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));
+                    }
+                    Step::Collect(parts) => self.collect(&parts).await?,
+                    Step::Log(line) => self.log(line),
+                    Step::End(outcome) => return Err(Ended(outcome)),
+                }
+            }
+        }
+    }
+
+    /// Publishes the results, or has a lost part made again. Nothing else is done meanwhile, so that no restarted
+    /// node writes into a file that is being published.
+    async fn collect(&mut self, parts: &[(MachineId, Instance)]) -> Result<(), Ended> {
+        let path = |&(machine, instance): &(MachineId, Instance)| {
+            ledgerline_host::node_dir(&saves::machine_dir(&self.disks, machine as u16), instance.node).join(PART_FILE)
+        };
+        let paths: Arc<[PathBuf]> = parts.iter().map(path).collect();
+        let mut report = drive::report(&self.coordinator.view(self.began.elapsed()), self.nodes, &Outcome::Complete);
+        report.total_seconds = self.began.elapsed().as_secs_f64();
+        let (out, shared) = (self.out.clone(), paths.clone());
+        let error = match blocking(move || out.assemble(&shared, &report)).await {
+            Ok(report) => {
+                self.published = Some(report);
+                return Err(Ended(Outcome::Complete));
+            }
+            Err(error) => error,
+        };
+        let culprit = match &error {
+            results::Error::Io { path, .. } | results::Error::Damaged { path, .. } => {
+                paths.iter().position(|part| part == path)
+            }
+            _ => None,
+        };
+        let culprit = culprit.ok_or_else(|| Ended::failed(&error))?;
+        self.handle(Event::CollectFailed(parts[culprit].1, error.to_string()));
+        Ok(())
+    }
+
+    fn answer(&self, mut asker: UnixStream) {
+        let view = self.coordinator.view(self.began.elapsed());
+        tokio::spawn(async move { asker.write_all(&serde_json::to_vec(&view)?).await });
+    }
+
+    fn show(&mut self, speaker: Instance, line: Vec<u8>) {
+        if self.once.is_new(Some(speaker), &line) {
+            (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
+        }
+    }
+
+    fn log(&self, line: String) {
+        (self.notify)(Notice::Log(line));
+    }
+}
+
+/// Raises the limit on open files for a run of this many nodes, or says that it is too low.
+pub fn reserve_descriptors(nodes: NodeId) -> std::io::Result<()> {
+    let (limit, needed) = (ledgerline_host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 320);
+    if limit < needed {
+        let error = format!(
+            "{nodes} nodes need {needed} open files, and the hard limit is {limit}: raise it (ulimit -Hn), or use fewer nodes"
+        );
+        return Err(std::io::Error::other(error));
+    }
+    Ok(())
+}
+
+/// The disks are the truth about what is saved, so a damaged record costs nothing but a search.
+fn load_record(path: &Path, notify: &Notify) -> Option<Record> {
+    saves::load_record(path)
+        .inspect_err(|error| notify(Notice::Log(format!("{error}. The nodes' disks will decide"))))
+        .ok()?
+}

@@ -1,0 +1,134 @@
+//! One run's saves on this machine: its identity, its coordinator's record, and its stand-in machines' disks.
+
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use ledgerline_coordinator::Record;
+use ledgerline_files::{about, create_durably, sync};
+use ledgerline_host::disk;
+use ledgerline_registry::format_2;
+use ledgerline_results::{FIRST_RELEASE, RELEASE};
+
+use super::Identity;
+
+const IDENTITY: &str = "identity";
+const RECORD: &str = "record";
+/// Names the release that began the run. The first release left none.
+const BEGUN_BY: &str = "release";
+/// For the launcher's notes on what else the program has read.
+const READS: &str = "reads";
+/// Followed by a hash of the run's identity, so that disks are never mistaken for another run's, even if every
+/// other file is lost.
+const DISKS_PREFIX: &str = "disks-";
+const MACHINE_PREFIX: &str = "machine-";
+
+/// The saves in one folder, which may hold other things too.
+#[derive(Clone, Debug)]
+pub struct Saves(pub(super) PathBuf);
+
+impl Saves {
+    /// Whether there may be a save to go on from. Without a record, only a search of the disks could tell.
+    pub fn exist(&self) -> bool {
+        let record = load_record(&self.record()).unwrap_or_default();
+        self.has_disks() && record.is_none_or(|record| record.save().is_some())
+    }
+
+    /// Whether a run has begun here, and is not complete.
+    pub fn has_disks(&self) -> bool {
+        self.all_disks().next().is_some()
+    }
+
+    /// A file in which the launcher may note what else the saves depend on. It is deleted with them.
+    pub fn reads(&self) -> PathBuf {
+        self.0.join(READS)
+    }
+
+    pub(super) fn record(&self) -> PathBuf {
+        self.0.join(RECORD)
+    }
+
+    fn identity(&self) -> Option<Identity> {
+        disk::load(&self.0.join(IDENTITY)).unwrap_or_default()
+    }
+
+    /// Says what the folder holds, if that is something that this run can't go on from.
+    pub fn conflict(&self, identity: &Identity) -> Option<String> {
+        let earlier = self.identity();
+        let disks = self.disks_of(earlier.as_ref().unwrap_or(identity));
+        let Some(earlier) = earlier.filter(|_| self.all_disks().all(|found| found == disks)) else {
+            let other = "the state of a run of another program, input or node count. Repeat that command to resume it";
+            return self.all_disks().any(|found| found != disks).then(|| other.into());
+        };
+        Some(match identity.difference(&earlier) {
+            Some(_) if earlier.is_built_in("flood") && !self.0.join(BEGUN_BY).exists() => format!(
+                "a flood that release {FIRST_RELEASE} saved. Release {RELEASE} solves other equations, the full \
+                 shallow-water ones, so it can neither continue those saves nor recompute their result. The files \
+                 are untouched: finish that run with {FIRST_RELEASE}"
+            ),
+            Some(other) => format!("the state of {other}. Repeat that command to resume it"),
+            None => return None,
+        })
+    }
+
+    /// Binds the folder to a run that has no [conflict](Self::conflict) with it. Returns the folder of its disks.
+    pub(super) fn bind(&self, identity: &Identity) -> io::Result<PathBuf> {
+        if let Some(earlier) = self.identity() {
+            return Ok(self.disks_of(&earlier));
+        }
+        create_durably(&self.0).and_then(|()| fs::write(self.0.join(BEGUN_BY), RELEASE)).map_err(about(&self.0))?;
+        disk::store(&self.0.join(IDENTITY), identity).map(|()| self.disks_of(identity))
+    }
+
+    fn disks_of(&self, identity: &Identity) -> PathBuf {
+        self.0.join(format!("{DISKS_PREFIX}{}", identity.disks_name()))
+    }
+
+    fn all_disks(&self) -> impl Iterator<Item = PathBuf> {
+        entries(&self.0, DISKS_PREFIX)
+    }
+
+    /// Deletes the saves. The record goes first: one that names a save that is gone would stall the next run.
+    pub(super) fn delete(&self) {
+        if fs::remove_file(self.record()).is_ok() {
+            let _ = sync(&self.0);
+        }
+        for disks in self.all_disks() {
+            let machines = machines(&disks).into_iter().map(|machine| machine_dir(&disks, machine));
+            let nodes: Vec<_> = machines.flat_map(|machine| entries(&machine, "")).collect();
+            let _ = ledgerline_files::in_parallel(&nodes, |node| fs::remove_dir_all(node));
+            let _ = fs::remove_dir_all(disks);
+        }
+        let _ = fs::remove_file(self.reads());
+    }
+
+    /// Deletes the saves, and frees the folder for any run.
+    pub fn forget(&self) {
+        self.delete();
+        let _ = [IDENTITY, BEGUN_BY].map(|name| fs::remove_file(self.0.join(name)));
+    }
+}
+
+pub(super) fn load_record(path: &Path) -> io::Result<Option<Record>> {
+    disk::load_by_name::<_, format_2::Record>(path)
+}
+
+/// The entries of `dir` whose names begin with `prefix`.
+pub(super) fn entries(dir: &Path, prefix: &'static str) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes())).map(|entry| entry.path())
+}
+
+/// The stand-in machines that have a folder in `disks`.
+pub(super) fn machines(disks: &Path) -> Vec<u16> {
+    disk::numbered(disks, MACHINE_PREFIX)
+}
+
+pub(super) fn machine_name(machine: u16) -> String {
+    format!("{MACHINE_PREFIX}{machine}")
+}
+
+pub(super) fn machine_dir(disks: &Path, machine: u16) -> PathBuf {
+    disks.join(machine_name(machine))
+}

@@ -1,0 +1,162 @@
+//! The folder in which a run on one machine keeps its saves and its logs, and answers `status`.
+//!
+//! A folder that the user names holds one run. The default one is inside the output folder, whose lock keeps two
+//! commands apart. There each run has a folder of its own, so that a mistaken command doesn't cost another's saves.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use ledgerline_coordinator::View;
+use ledgerline_files::{Made, about};
+use ledgerline_host::disk;
+use tokio::net::UnixListener;
+
+use super::Identity;
+use super::saves::{Saves, entries};
+
+/// All of the state is in a folder of its own, so that the user may name one that holds other things.
+const NAMED: &str = "ledgerline-state";
+const DEFAULT: &str = ".ledgerline-state";
+const RUN_PREFIX: &str = "run-";
+const LOGS: &str = "logs";
+const SCRATCH: &str = "scratch";
+const SOCKET: &str = "status.sock";
+const LAST_STATUS: &str = "status.json";
+/// A launcher that was just killed may have a child, not yet dead, that shares its lock.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// A state folder that this process holds. Dropped before [`State::begin`], it leaves the folder as it was.
+pub struct State {
+    dir: PathBuf,
+    lock: File,
+    named: bool,
+    /// The run's saves, and the folder of its disks.
+    run: Option<(Saves, PathBuf)>,
+    _made: Made,
+}
+
+impl State {
+    /// Takes the state inside `parent`: a folder that the user has `named` for it, or else the output folder.
+    pub async fn open(parent: &Path, named: bool) -> anyhow::Result<Self> {
+        let dir = &parent.join(if named { NAMED } else { DEFAULT });
+        let made = Made::durably(dir).map_err(about(dir))?;
+        let Some(lock) = disk::lock(dir, PATIENCE).await? else {
+            made.keep();
+            bail!("another run is using {}: wait for it, or choose another --state", parent.display());
+        };
+        let state = Self { dir: dir.canonicalize().map_err(about(dir))?, lock, named, run: None, _made: made };
+        fs::create_dir_all(state.scratch()).map_err(about(dir))?;
+        Ok(state)
+    }
+
+    /// Where this run's saves are, or would be.
+    pub fn saves(&self, identity: &Identity) -> Saves {
+        Saves(if self.named { self.dir.clone() } else { self.dir.join(RUN_PREFIX.to_owned() + &identity.run_name()) })
+    }
+
+    /// Starts the run, which has no conflict with its [saves](Self::saves). Of other runs' saves in the default
+    /// folder only the newest stay, and it says whether there are any.
+    pub fn begin(&mut self, identity: &Identity) -> io::Result<bool> {
+        let _ = fs::remove_file(self.dir.join(LAST_STATUS));
+        let saves = self.saves(identity);
+        let mut others = Vec::from_iter(entries(&self.dir, RUN_PREFIX).filter(|run| *run != saves.0).map(Saves));
+        others.sort_by_cached_key(|other| (other.exist(), other.record().metadata().and_then(|it| it.modified()).ok()));
+        let kept = others.pop_if(|newest| newest.exist());
+        others.iter().for_each(remove);
+        if !self.named {
+            // The first release kept disks here that nothing could resume from.
+            Saves(self.dir.clone()).delete();
+            let _ = fs::remove_dir_all(self.logs());
+        }
+        self.run = Some(saves.bind(identity).map(|disks| (saves, disks))?);
+        Ok(kept.is_some())
+    }
+
+    /// A folder for what the launcher derives from the input, such as a compiled task list.
+    pub fn scratch(&self) -> PathBuf {
+        self.dir.join(SCRATCH)
+    }
+
+    /// The folder of the nodes' logs.
+    pub fn logs(&self) -> PathBuf {
+        self.dir.join(LOGS)
+    }
+
+    /// The file of the coordinator's record, and the folder of the disks.
+    pub(super) fn record_and_disks(&self) -> (PathBuf, PathBuf) {
+        let (saves, disks) = self.run.as_ref().expect("the run has begun");
+        (saves.record(), disks.clone())
+    }
+
+    pub(super) fn listen(&self) -> io::Result<UnixListener> {
+        let _ = fs::remove_file(self.dir.join(SOCKET));
+        UnixListener::bind(socket_path(&self.lock)).map_err(about(&self.dir.join(SOCKET)))
+    }
+
+    /// Leaves the run's last status for [`status`].
+    pub(super) fn leave_status(&self, view: &View) -> io::Result<()> {
+        let draft = self.scratch().join(LAST_STATUS);
+        fs::write(&draft, serde_json::to_vec(view)?)?;
+        fs::rename(draft, self.dir.join(LAST_STATUS))
+    }
+
+    /// Removes what nobody can use again. Returns the folder of logs, if a node has printed anything worth keeping.
+    pub fn close(self, complete: bool) -> Option<PathBuf> {
+        let _ = fs::remove_file(self.dir.join(SOCKET));
+        if self.named && complete {
+            Saves(self.dir.clone()).delete();
+        }
+        entries(&self.dir, RUN_PREFIX).map(Saves).filter(|saves| complete || !saves.exist()).for_each(|it| remove(&it));
+        let has_printed = entries(&self.logs(), "").any(|log| log.metadata().is_ok_and(|log| log.len() > 0));
+        let keep = (self.named || !complete) && has_printed;
+        if !keep {
+            let is_wanted = self.named || entries(&self.dir, RUN_PREFIX).next().is_some();
+            let _ = fs::remove_dir_all(if is_wanted { self.logs() } else { self.dir.clone() });
+        }
+        keep.then(|| self.logs())
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(self.scratch());
+    }
+}
+
+fn remove(saves: &Saves) {
+    saves.delete();
+    let _ = fs::remove_dir_all(&saves.0);
+}
+
+/// A socket's path may have only 107 bytes, so it is reached through the open folder.
+fn socket_path(dir: &File) -> String {
+    format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd())
+}
+
+/// The status of the run whose state is inside `parent`, or the last one if it has ended.
+pub fn status(parent: &Path) -> anyhow::Result<View> {
+    let dir = &parent.join(if parent.join(NAMED).exists() { NAMED } else { DEFAULT });
+    let ask = || -> io::Result<View> {
+        let mut socket = UnixStream::connect(socket_path(&File::open(dir)?))?;
+        socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+        let mut json = Vec::new();
+        socket.read_to_end(&mut json)?;
+        Ok(serde_json::from_slice(&json)?)
+    };
+    let error = match ask() {
+        Ok(view) => return Ok(view),
+        Err(error) => error,
+    };
+    let name = parent.display();
+    match (fs::read(dir.join(LAST_STATUS)), error.kind()) {
+        (Ok(json), _) => serde_json::from_slice(&json).with_context(|| format!("the last status in {name} is damaged")),
+        (_, ErrorKind::NotFound) => bail!("no run is under way in {name}: give the --state of a `ledgerline run`"),
+        (_, ErrorKind::ConnectionRefused) => bail!("the run in {name} was killed: repeat its command to resume it"),
+        _ => Err(error).with_context(|| format!("the run in {name} does not answer")),
+    }
+}

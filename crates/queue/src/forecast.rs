@@ -1,0 +1,74 @@
+//! Keeping cores free for a moment, when the runs that are about to end would make room for a wider one.
+//!
+//! Otherwise each hole is filled as soon as it opens, holes never merge, and the wide runs are left to the last, with
+//! nothing to put beside them. Nobody declares a run's length, but one that is under way shows its pace.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use ledgerline_api::RunId;
+
+use super::{Demand, Round, Situation, cores};
+
+/// The queue looks ahead by one of this many parts of the median length of the runs under way.
+const HORIZON_PARTS: u32 = 8;
+/// A run that was about to end is no longer waited for after this many horizons, since its pace has misled.
+const TRUSTED_HORIZONS: u32 = 2;
+
+/// What a run's progress says of its length.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// How long it has run.
+    pub ran: Duration,
+    /// How much longer it should take.
+    pub left: Duration,
+}
+
+/// The runs that are about to end.
+#[derive(Default)]
+pub(super) struct Forecast {
+    horizon: Duration,
+    /// With the time that each has left, and its place in [`Situation::running`]. The soonest is first.
+    ending: Vec<(Duration, usize)>,
+    trusted_until: HashMap<RunId, Duration>,
+}
+
+/// A wider run that is worth waiting for.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect {
+    pub run: RunId,
+    /// It is worth more than starting a run of fewer cores than this now.
+    pub beats_cores: f64,
+}
+
+impl Forecast {
+    pub fn update(&mut self, Situation { running, paces, now, .. }: &Situation) {
+        let mut lengths: Vec<_> = paces.values().map(|pace| pace.ran + pace.left).collect();
+        lengths.sort_unstable();
+        self.horizon = lengths.get(lengths.len() / 2).copied().unwrap_or_default() / HORIZON_PARTS;
+        let before = std::mem::take(&mut self.trusted_until);
+        self.ending.clear();
+        for (index, (Demand { run, .. }, _)) in running.iter().enumerate() {
+            let left = paces.get(run).map(|pace| pace.left).filter(|&left| left < self.horizon);
+            let until = before.get(run).copied().or(left.map(|_| *now + self.horizon * TRUSTED_HORIZONS));
+            self.trusted_until.extend(until.map(|until| (*run, until)));
+            self.ending.extend(left.filter(|_| until > Some(*now)).map(|left| (left, index)));
+        }
+        self.ending.sort_unstable();
+    }
+
+    /// The best run to wait for. Each core by which it is wider is worth one core's idleness for a horizon.
+    pub fn prospect(&self, round: &Round) -> Option<Prospect> {
+        let (mut free, mut time, mut idle) = (round.free.clone(), Duration::ZERO, 0.0);
+        let prospects = self.ending.iter().filter_map(|&(left, index)| {
+            idle += cores(&free) as f64 * (left - time).div_duration_f64(self.horizon);
+            time = left;
+            let (demand, allotment) = &round.situation.running[index];
+            demand.vacate(allotment, &mut free);
+            let wider = round.widest_within(cores(&free))?;
+            let gains = wider.place(&free).is_some() && wider.place(&round.free).is_none();
+            gains.then(|| Prospect { run: wider.run, beats_cores: wider.cores() as f64 - idle })
+        });
+        prospects.max_by(|a, b| a.beats_cores.total_cmp(&b.beats_cores))
+    }
+}

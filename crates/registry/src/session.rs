@@ -1,0 +1,172 @@
+//! What an agent and the registry's leader say to each other.
+//!
+//! The agent dials, and sends a [`Hello`]. After a welcome, both send batches of messages, the agent's first being
+//! its [`Up::Roll`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new roll.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::RunId;
+use ledgerline_blobs::{Blob, Disk};
+use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_core::NodeId;
+use ledgerline_wire::frame;
+use ledgerline_wire::link::Link;
+use serde::{Deserialize, Serialize};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::mpsc;
+
+use crate::{Contents, Profile, Revoked, Spec};
+
+/// The longest that either end says nothing.
+pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// A report can name every tile of a node.
+pub const FRAME_BYTES: usize = 1 << 30;
+/// Bounds the time that one frame takes to arrive, during which its sender looks silent.
+const BATCH: usize = 256;
+/// A cluster of up to this many cores costs the leader little, and nothing is held back in it.
+pub const FEW_CORES: u32 = 50;
+/// How long a report may be held back, for each of the cluster's cores.
+const HOLD_A_CORE: Duration = Duration::from_millis(2);
+/// Just under two heartbeats, so that the second is saved.
+const LONGEST_HOLD: Duration = Duration::from_millis(850);
+
+/// An agent's first message.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    /// Its machine.
+    pub profile: Profile,
+    /// The cluster that this machine's disk belongs to, if any.
+    pub cluster: Option<u64>,
+}
+
+/// The leader's answer to a [`Hello`].
+#[derive(Serialize, Deserialize)]
+pub enum Verdict {
+    /// From a leader that a majority has confirmed since the hello, so an agent never goes back to an older one.
+    Welcome {
+        /// The cluster's identity.
+        cluster: u64,
+    },
+    /// The agent should stop with this error.
+    Refused(String),
+    /// The machine has left, and its agent should stop.
+    Dismissed,
+}
+
+/// What a machine has of one run.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Presence {
+    /// The nodes that have a folder here.
+    pub folders: Vec<NodeId>,
+    /// The nodes that run here, each with the reports that a new coordinator must hear again.
+    pub processes: Vec<(Process, Sticky)>,
+    /// The latest lines of the program's output, if it speaks here.
+    pub output: Vec<(Instance, Vec<u8>)>,
+}
+
+/// From an agent.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Every run of which the machine has anything, and all of its files.
+    Roll(Vec<(RunId, Presence)>, Vec<Blob>),
+    /// The answer to [`Down::Recall`].
+    Present(RunId, Presence),
+    /// What has happened to a run's nodes.
+    Events(RunId, Vec<ledgerline_host::Event>),
+    /// All of its files, now and then.
+    Files(Vec<Blob>),
+    /// Its disk, whenever the free room has changed much.
+    Room(Disk),
+    /// It has fetched this file for a run.
+    Fetched(Blob),
+    /// The answer to the [`Down::Ask`] with this number.
+    Answer(u64, Result<Answer, String>),
+}
+
+/// From the leader.
+#[derive(Serialize, Deserialize)]
+pub enum Down {
+    /// Where to look for the next leader.
+    Voters(Vec<SocketAddr>),
+    /// Comes before a run's first spawn.
+    Open(RunId, Opening),
+    /// From a run's coordinator.
+    Command(RunId, ledgerline_host::Command),
+    /// Kill the run's nodes, and delete all else of it but this.
+    Close(RunId, Keep),
+    /// The run is resumed: say what the machine has of it, with [`Up::Present`].
+    Recall(RunId),
+    /// No run needs these files.
+    Delete(Vec<Blob>),
+    /// A request, with a number for its [`Up::Answer`].
+    Ask(u64, Ask),
+    /// Comes after the roll, and after each change.
+    Revoked(Revoked),
+}
+
+/// What stays of a run that is not under way.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Its saves and its logs, as it may be resumed.
+    Saves,
+    /// Its logs, as it is complete.
+    Logs,
+    /// It has been removed.
+    Nothing,
+}
+
+/// What a machine needs to host a run.
+#[derive(Serialize, Deserialize)]
+pub struct Opening {
+    /// What to run.
+    pub spec: Arc<Spec>,
+    /// Some machines that hold each of its shipped files.
+    pub sources: Vec<Vec<SocketAddr>>,
+    /// How long the agent may hold back the reports that can wait.
+    pub hold: Option<Duration>,
+}
+
+/// A request from the leader that the agent answers.
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    /// Have this file whole and synced, fetching it from these machines if need be.
+    Hold(Blob, Vec<SocketAddr>),
+    /// Check this node's part of the results, and hold it. The last is how many bytes of names to answer with.
+    Adopt(RunId, NodeId, usize),
+    /// The end of this node's log.
+    Log(RunId, NodeId),
+}
+
+/// The answer to an [`Ask`].
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// The file is whole and synced.
+    Held,
+    /// The part is now this file, and has these tiles.
+    Adopted(Blob, Contents),
+    /// The end of the log.
+    Log(String),
+}
+
+/// How long agents may hold reports back in a cluster of this many cores, if at all.
+pub fn hold_among(cores: u32) -> Option<Duration> {
+    (cores > FEW_CORES).then(|| (HOLD_A_CORE * cores).min(LONGEST_HOLD))
+}
+
+/// Sends what arrives in `queue`, in batches, until it closes or the link breaks.
+pub async fn speak<T: Serialize>(mut to: WriteHalf<Link>, mut queue: mpsc::UnboundedReceiver<T>) -> io::Result<()> {
+    let mut batch = Vec::new();
+    while tokio::time::timeout(HEARTBEAT, queue.recv_many(&mut batch, BATCH)).await != Ok(0) {
+        frame::write_async(&mut to, &batch).await?;
+        batch.clear();
+    }
+    Ok(())
+}
+
+/// The next batch from the other end.
+pub async fn hear<T: serde::de::DeserializeOwned>(from: &mut ReadHalf<Link>) -> io::Result<Vec<T>> {
+    frame::read_async(from, FRAME_BYTES).await
+}

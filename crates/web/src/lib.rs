@@ -1,0 +1,147 @@
+//! The read-only page and the Prometheus metrics. Both are made from what a [`Client`] may ask the leader.
+//!
+//! Nothing here checks who is asking. An agent serves it only on links whose peer has shown credentials, and
+//! `ledgerline web` only under a secret path, which is why the page's addresses are all relative.
+
+mod metrics;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{Path, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use ledgerline_api::client::{self, Client};
+use ledgerline_api::{ClusterView, Reply, Request, RunId, RunView, unix_seconds};
+use serde_json::{Value, json};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Mutex;
+
+/// The patience for a site's client: longer than a change of leader, and shorter than Prometheus's time-out.
+pub const PATIENCE: Duration = Duration::from_secs(6);
+/// How many of the runs that have ended are listed.
+const ENDED_SHOWN: usize = 10;
+
+const FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
+    ("/page.js", JAVASCRIPT, include_str!("page.js")),
+    ("/nodes.js", JAVASCRIPT, include_str!("nodes.js")),
+    ("/show.js", JAVASCRIPT, include_str!("show.js")),
+];
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// The page runs no inline script and loads nothing from elsewhere, and its address may be a secret.
+const HEADERS: [(header::HeaderName, &str); 4] = [
+    (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::CACHE_CONTROL, "no-store"),
+];
+
+/// The page and the metrics of one cluster.
+#[derive(Clone)]
+pub struct Site(Router);
+
+impl Site {
+    /// The site that shows what `client` sees.
+    pub fn new(client: Client) -> Self {
+        let mut router = Router::new()
+            .route("/metrics", get(scrape))
+            .route("/api/cluster", get(overview))
+            .route("/api/runs/{run}", get(run))
+            .route("/api/runs/{run}/events/{from}", get(events))
+            .route("/api/runs/{run}/names/{tiles}", get(names));
+        for (path, kind, text) in FILES {
+            router = router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)));
+        }
+        let add_headers = async |mut response: Response| {
+            response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+            response
+        };
+        Self(router.layer(axum::middleware::map_response(add_headers)).with_state(Source(Arc::new(client.into()))))
+    }
+
+    /// Moves the site under a path that can't be guessed, such as `/1f…9c/`, and gives that path.
+    pub fn hidden(self) -> (Self, String) {
+        let path = format!("/{:032x}/", u128::from_le_bytes(ledgerline_api::options::random()));
+        let refuse = async || (StatusCode::FORBIDDEN, "Open the whole address that `ledgerline web` printed.\n");
+        (Self(Router::new().nest(&path, self.0).fallback(refuse)), path)
+    }
+
+    /// Answers one connection's requests, until it closes or has been idle for 30 s.
+    pub async fn serve(self, connection: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let mut http = hyper::server::conn::http1::Builder::new();
+        let (connection, service) = (TokioIo::new(connection), TowerToHyperService::new(self.0));
+        http.timer(TokioTimer::new()).serve_connection(connection, service).await.map_err(io::Error::other)
+    }
+}
+
+/// An answer, or a status with a message for people.
+type Answer<T> = Result<T, (StatusCode, String)>;
+
+#[derive(Clone)]
+struct Source(Arc<Mutex<Client>>);
+
+impl Source {
+    async fn ask(&self, request: Request) -> Answer<Reply> {
+        self.0.lock().await.call(&request).await.map_err(|error| match error {
+            client::Error::Refused(why) => (StatusCode::NOT_FOUND, why),
+            client::Error::Unanswered { .. } => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        })
+    }
+
+    async fn everything(&self) -> Answer<(ClusterView, Vec<RunView>)> {
+        match (self.ask(Request::Cluster).await?, self.ask(Request::Runs).await?) {
+            (Reply::Cluster(cluster), Reply::Runs(runs)) => Ok((*cluster, runs)),
+            _ => unexpected(),
+        }
+    }
+}
+
+fn unexpected<T>() -> Answer<T> {
+    Err((StatusCode::BAD_GATEWAY, "the leader's reply makes no sense here, so it may run another release".into()))
+}
+
+async fn scrape(State(source): State<Source>) -> Answer<impl IntoResponse> {
+    let (cluster, runs) = source.everything().await?;
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(&cluster, &runs)))
+}
+
+/// The machines, the runs under way, the queue, and the runs that ended last.
+async fn overview(State(source): State<Source>) -> Answer<Json<Value>> {
+    let (cluster, mut runs) = source.everything().await?;
+    runs.sort_by_key(|run| (run.ended.map(std::cmp::Reverse), run.started.is_none(), run.id));
+    let shown = runs.partition_point(|run| run.ended.is_none()) + ENDED_SHOWN;
+    Ok(Json(json!({
+        "now": unix_seconds(SystemTime::now()),
+        "cluster": cluster,
+        "runs": Value::from_iter(runs.iter().take(shown).map(RunView::to_json)),
+        "older_runs": runs.len().saturating_sub(shown),
+    })))
+}
+
+async fn run(State(source): State<Source>, Path(id): Path<RunId>) -> Answer<Json<Value>> {
+    let Reply::Run(run) = source.ask(Request::Run(id)).await? else { return unexpected() };
+    Ok(Json(run.to_json()))
+}
+
+/// What has happened to a run from this line of its log on, and the line to ask for next.
+async fn events(State(source): State<Source>, Path((id, from)): Path<(RunId, u64)>) -> Answer<Json<Value>> {
+    let Reply::Log { first, lines, .. } = source.ask(Request::Log(id, from)).await? else { return unexpected() };
+    let events = lines.iter().filter(|line| !line.printed);
+    let events = Value::from_iter(events.map(|line| json!({"at": unix_seconds(line.at), "text": line.text})));
+    Ok(Json(json!({"next": first + lines.len() as u64, "events": events})))
+}
+
+/// `tiles` is a JSON array of `[owner, tile]`, and the answer is one of `[tile, name]`.
+async fn names(State(source): State<Source>, Path((id, tiles)): Path<(RunId, String)>) -> Answer<Json<Value>> {
+    let tiles = serde_json::from_str(&tiles).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+    let Reply::Names(names) = source.ask(Request::Names(id, tiles)).await? else { return unexpected() };
+    Ok(Json(json!(names)))
+}
