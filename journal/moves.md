@@ -78,6 +78,10 @@ they are turned. The 5% threshold does nothing here, where the load never rests.
 a little noise moves nothing. At every step the busiest node was within 15% of its share, and the cut edges within 25% of
 a fresh cut's. Diffusion between neighbouring patches was not tried.
 
+End to end, a Python grid of 16 by 16 blocks ran 40 sweeps on 8 nodes, with a moving disc whose blocks sleep 10 ms and the
+others 0.5 ms. Three alternating runs took 9.30 to 9.39 s as placed, and 3.15 to 3.36 s with `balance` before each sweep.
+Transfers rose from 13,884 to 18,636, and the result had the same bytes.
+
 ## What it costs other programs
 
 Skipping a million tasks, as the last of 600 nodes, took 524 million instructions in `skip_cost` against 542 million

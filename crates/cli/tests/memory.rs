@@ -43,8 +43,10 @@ fn each_value_read_goes_to_a_backup_once_however_many_saves_there_are() {
     run.until_saved(saved + 1);
     scene.release();
     let ended = run.wait().complete();
-    // Two nodes log a little over 100 MiB each, and each save has at most two versions of the tile.
-    assert!(ended.count("backup_bytes") <= (2 * 101 + 2 * (ended.count("saves") + 1)) * MIB, "{}", ended.report);
+    // Two nodes log a little over 100 MiB each, and each save has at most two versions of the tile. A log inside the
+    // manifests would not be counted at all.
+    let once = 2 * 100 * MIB..=(2 * 101 + 2 * (ended.count("saves") + 1)) * MIB;
+    assert!(once.contains(&ended.count("backup_bytes")), "{}", ended.report);
 }
 
 #[test]
