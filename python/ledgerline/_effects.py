@@ -1,5 +1,6 @@
 """Refuses a kernel that hands something to the script through a variable. On nodes, each would have only its share."""
 
+import collections
 import contextlib
 import pickle
 import time
@@ -12,18 +13,22 @@ import numpy as np
 
 from ._source import inner, name_of, nested, variables_of
 
-# For each open flow, the variables and attributes that its `with` block reads.
-_READ: list[frozenset[str]] = []
-
 # A function's runs are checked until the checks have taken this long.
 _SECONDS = 0.0005
+_LARGEST_ARRAY = 16 << 20
 _PLAIN = (int, float, complex, str, list, dict, set, bytearray, np.generic, np.ndarray)
+
+# For each open flow, the variables and attributes that its `with` block reads.
+_READ: list[frozenset[str]] = []
+# By the line where a function begins, since one may be defined anew for each call.
+_SPENT: collections.defaultdict[tuple[str, int], float] = collections.defaultdict(float)
 
 
 @contextlib.contextmanager
 def script_reading(names: frozenset[str]) -> Iterator[None]:
     """Has kernels refused that change one of these."""
     _READ.append(names)
+    _SPENT.clear()
     try:
         yield
     finally:
@@ -35,15 +40,14 @@ def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..
     found = inner(function).function
     if not isinstance(found, types.FunctionType):
         return body
-    seconds = _SECONDS
+    place = found.__code__.co_filename, found.__code__.co_firstlineno
 
     def checked(*args: Any) -> Any:
-        nonlocal seconds
-        if seconds < 0:
+        if _SPENT[place] > _SECONDS:
             return body(*args)
         began = time.perf_counter()
         before = _checksums(found)
-        seconds -= 2 * (time.perf_counter() - began)
+        _SPENT[place] += 2 * (time.perf_counter() - began)
         returned = body(*args)
         if changed := sorted(_checksums(found).items() - before.items()):
             raise RuntimeError(
@@ -67,7 +71,7 @@ def _checksums(function: types.FunctionType) -> dict[str, int]:
 
 
 def _checksum(value: object) -> int:
-    if isinstance(value, np.ndarray) and not value.flags.writeable:
+    if isinstance(value, np.ndarray) and value.nbytes > _LARGEST_ARRAY:
         return 0
     # Any exception can come out of pickling, and all mean that this value has no checksum.
     with contextlib.suppress(Exception):

@@ -18,7 +18,7 @@ from ._source import inner, name_of, nodes_around
 def guard(function: Callable[..., Any], outputs: dict[str, int]) -> Callable[..., Any]:
     """The function, with a check after each run if it needs one. `outputs` has each one's place among the arguments."""
     code = getattr(inner(function).function, "__code__", None)
-    if not isinstance(code, types.CodeType):
+    if not isinstance(code, types.CodeType) or not _assigned(code):
         return function
     if lost := _plainly_lost(code, frozenset(outputs)):
         raise _refusal(function, lost)
