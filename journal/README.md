@@ -15,7 +15,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [task-list-format](task-list-format.md) | parsing a list once, its compiled form, and the `mix` kernel |
 | [arrays-and-reductions](arrays-and-reductions.md) | groups, patches and sums that don't depend on the node count |
 | [python-and-the-gil](python-and-the-gil.md) | when the script lets go of the GIL, and what bulk calls gain |
-| [python-safety](python-safety.md) | how a Python kernel could be silently wrong, and the guards against it |
+| [python-safety](python-safety.md) | how a Python kernel could be silently wrong, and the first guards against it |
+| [kernels-at-the-call](kernels-at-the-call.md) | why Python, C and Fortran kernels run when they are called, and what that costs |
 
 ## Saves and recovery
 
