@@ -29,6 +29,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [resuming](resuming.md) | where saves are kept by default, inputs that nobody declared, and `resume` |
 | [earlier-results](earlier-results.md) | replacing a folder's results without losing any, and a checksum for files with many writers |
 | [old-records](old-records.md) | finding the newest save when a run's record is lost or old |
+| [resharding](resharding.md) | going on with another node count from any save, without aligning one |
+| [balancing](balancing.md) | telling a slow machine from a busy one, and when new shares pay |
 
 ## The standing cluster
 

@@ -40,6 +40,7 @@ Its first 3,000 seeds with other counts and shares had 86 failures, the first 30
 | 4 of 60,000 | A version of which only the stamp is saved got an overwriter on another node. It was dropped at the hand-over, and a loss then forced a roll-back | Bare stamps are kept for replay too |
 | 1 of 60,000 | An old part rotted after its restore, and the reshard failed until the time-out | Its node is restarted, which repairs it |
 | 1 of 20,000 | A node with no saved task lost its part, started afresh, and saved before it had read again what that part had logged. In an ordinary save the owners' `heard` forbids that, but a resharded one has none | Such a cut fails the commit test |
+| 1 of 340,000, later | With the record lost, the old save and its resharded copy tie. One passing failure sent the run to the old one, whose part was destroyed, and it never went back | A save that was given up gets one more try. The first fix allowed any number, and the two then held off the time-out for ever (1 of 15,000) |
 
 A wrong guess: that a part without tasks is worthless. Its log of reads is what lets owners drop versions.
 

@@ -37,6 +37,8 @@ pub(crate) struct DiskSearch {
     had_folder: BTreeSet<NodeId>,
     /// The saves that a node could not restore.
     unusable: Vec<SaveId>,
+    /// Those that have been given a second try.
+    retried: Vec<SaveId>,
     /// Since when it has waited for machines that may hold the rest of a save.
     waiting_since: Option<Time>,
 }
@@ -192,6 +194,23 @@ impl DiskSearch {
         self.unusable.push(save);
         self.renew_epoch(run);
         true
+    }
+
+    /// Looks at the disks again if a save other than the record's was given up. A resharded save has as many tasks as
+    /// the one before it, so the run may have fallen back to the one that is lost for good. Says whether it does.
+    pub fn retry_other_saves(&mut self, run: &mut Run) -> bool {
+        let is_other =
+            |acks: &Vec<Ack>| Some(acks[0].save) != run.record.save && tasks(acks) >= run.record.tasks_in_save();
+        let others: Vec<SaveId> = self.whole_saves().into_iter().filter(is_other).map(|acks| acks[0].save).collect();
+        // Each gets one more try, since going back and forth between two would hold off the stall's time-out.
+        let again = self.unusable.extract_if(.., |save| others.contains(save) && !self.retried.contains(save));
+        let again: Vec<SaveId> = again.collect();
+        let retries = !again.is_empty();
+        self.retried.extend(again);
+        if retries {
+            self.renew_epoch(run);
+        }
+        retries
     }
 
     /// Settles which save to start from, while all nodes are up and none is started. Says whether they may start.

@@ -100,11 +100,11 @@ impl Stall {
             // Tries are far apart by now, and a folder may have been put back since the last.
             run.log("searching all folders once more before giving up".into());
             self.searched_last = true;
-            self.retry_in_place(run);
+            self.retry_in_place(run, search);
         } else if timed_out {
             self.give_up(run, search, partition);
         } else if retry {
-            self.retry_in_place(run);
+            self.retry_in_place(run, search);
         }
     }
 
@@ -137,9 +137,12 @@ impl Stall {
     }
 
     /// Restarts the nodes that lack their saves: a folder may have been put back, or another machine may reach a holder.
-    fn retry_in_place(&mut self, run: &mut Run) {
+    fn retry_in_place(&mut self, run: &mut Run, search: &mut DiskSearch) {
         (self.retry_at, self.retries) = (None, self.retries + 1);
         self.forget_tries();
+        if search.retry_other_saves(run) {
+            return;
+        }
         let is_cut_off = |lack: &Lack| !lack.all_answered && self.retries > 1;
         let lacking: Vec<_> = self.lacks.iter().map(|(&node, lack)| (node, is_cut_off(lack))).collect();
         for (node, cut_off) in lacking {
