@@ -139,6 +139,12 @@ impl Window {
         Window { row: self.row - by, col: self.col - by, rows: self.rows + 2 * rim, cols: self.cols + 2 * rim }
     }
 
+    /// Its cells on a grid whose cells are `factor` times as wide. Its first row and column are multiples of that.
+    pub(crate) fn shrunk(&self, factor: usize) -> Window {
+        let shrunk = |cells: usize| cells.div_ceil(factor);
+        Window::new(shrunk(self.row as usize), shrunk(self.col as usize), shrunk(self.rows), shrunk(self.cols))
+    }
+
     /// Its rows.
     pub fn row_range(&self) -> Range<isize> {
         self.row..self.row + self.rows as isize

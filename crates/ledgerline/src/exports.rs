@@ -33,7 +33,8 @@ pub struct Rows {
 }
 
 impl Rows {
-    fn whole(start: usize, bytes: usize) -> Self {
+    /// One run of `bytes`.
+    pub fn whole(start: usize, bytes: usize) -> Self {
         Self { start, count: 1, bytes, stride: 0, file_stride: 0 }
     }
 

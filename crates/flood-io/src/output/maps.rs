@@ -1,10 +1,17 @@
-//! Result maps, made in parallel: one task for each chunk of the file, on the owner of most of its cells.
+//! Result maps, made in parallel: each chunk of the files is compressed on the owner of most of its cells.
 
+use std::sync::Arc;
+
+use ledgerline::raw::Rows;
 use ledgerline::{Flow, Group, Result, Tile};
 
-use super::layout::{Layout, NODATA};
-use super::picture::{Picture, Thumbnail};
+use super::chunk::{Chunk, Measures, Rule};
+use super::layout::{Layout, NODATA, OVERVIEW_FACTOR};
+use super::picture::Picture;
 use crate::{Raster, Window};
+
+/// As many as fit in the 1 MiB that a program may read at once.
+const LENGTHS_A_READ: usize = 1 << 18;
 
 /// One block's values of one quantity. The block's cell (r, c) is at `start + r * stride + c` of the tile.
 #[derive(Debug, Clone, Copy)]
@@ -43,79 +50,109 @@ pub fn snapshot_file(time_s: f64) -> String {
 }
 
 /// Adds the tasks and exports that write maps of the planes' current values, with the terrain's grid, coordinate
-/// system and nodata cells. If a map has a picture, this waits until it is drawn.
+/// system and nodata cells. It waits until they are compressed, as every node needs the lengths of the chunks.
 pub fn write_maps(flow: &mut Flow, terrain: &Raster, maps: &[Map]) -> Result<()> {
-    let layout = Layout::new(terrain.grid(), terrain.crs())?;
+    if maps.is_empty() {
+        return Ok(());
+    }
+    let layout = Layout::new(terrain.grid(), terrain.crs());
     let mut pictures: Vec<_> =
         maps.iter().map(|map| map.picture.as_ref().map(|file| Picture::new(file, terrain))).collect();
-    let mut planes_by_chunk = vec![Vec::new(); layout.count()];
+    let chunks = measure(flow, terrain, &layout, maps, &mut pictures);
+    let gathered = gather_lengths(flow, &chunks, maps);
+    let drawings: Vec<_> = pictures.into_iter().flatten().map(|picture| picture.draw(flow)).collect();
+    let lengths = gathered.into_iter().map(|tile| flow.read(tile)).collect::<Result<Vec<_>>>()?.concat();
+
+    let mut offsets = Vec::new();
     for (index, map) in maps.iter().enumerate() {
-        flow.write_file(&map.file, layout.header.clone());
-        for plane in &map.planes {
-            layout.chunks_of(plane.cells).for_each(|chunk| planes_by_chunk[chunk].push((index, *plane)));
+        let placed = layout.place(&Vec::from_iter(lengths.iter().copied().skip(index).step_by(maps.len())))?;
+        flow.write_file(&map.file, placed.header);
+        offsets.push(placed.offsets);
+    }
+    for (Measured { chunk, group, .. }, lengths) in chunks.into_iter().zip(lengths.chunks(maps.len())) {
+        let (number, inputs, mut start) = (chunk.number, inputs(&chunk), 0);
+        let bytes = lengths.iter().map(|&length| length as usize).sum();
+        let packed = flow.tile::<u8>(&format!("{}[{number}]", maps[0].file), bytes, group);
+        flow.task_with("pack map", number, (inputs, packed.fill()), move |_, (inputs, to)| chunk.pack(&inputs, to));
+        for ((map, offsets), &length) in maps.iter().zip(&offsets).zip(lengths) {
+            flow.check()?;
+            flow.export_rows_raw(packed.id(), Rows::whole(start, length as usize), &map.file, offsets[number])?;
+            start += length as usize;
         }
     }
-    for (number, planes) in planes_by_chunk.into_iter().enumerate() {
-        let cells = layout.cells(number);
-        let shared = |plane: &Plane| plane.cells.overlap(cells).map_or(0, |part| part.cells());
-        // A chunk that no block touches has a group of its own, from the end that programs don't number from.
-        let group = planes.iter().map(|(_, plane)| plane).max_by_key(|plane| shared(plane)).map(|plane| plane.group);
-        let group = group.unwrap_or(Group::from(u64::MAX - number as u64));
-        let mut outputs = Vec::new();
-        for (map, picture) in maps.iter().zip(&mut pictures) {
-            let tile = flow.tile::<f32>(&format!("{}[{number}]", map.file), layout.chunk.0 * layout.chunk.1, group);
-            flow.export(tile, &map.file, layout.offset(number));
-            outputs.push((tile.fill(), picture.as_mut().map(|picture| picture.part(flow, cells, group).fill())));
-        }
-        let inputs: Vec<_> = planes.iter().map(|(_, plane)| plane.tile.read()).collect();
-        let rules = maps.iter().map(|map| (map.absent, map.convert)).collect();
-        let chunk = Chunk { terrain: terrain.clone(), cells, stride: layout.chunk.1, planes, rules };
-        flow.task_with("map", number, (inputs, outputs), move |_, (inputs, outputs)| chunk.make(&inputs, outputs));
-    }
-    pictures.into_iter().flatten().try_for_each(|picture| picture.write(flow))
+    drawings.into_iter().try_for_each(|drawing| drawing.export(flow))
 }
 
-/// What one task needs to make one chunk of every map. It reads the terrain once for them all.
-struct Chunk {
-    terrain: Raster,
-    cells: Window,
-    stride: usize,
-    /// For each of the task's inputs, the map that it belongs to and its place.
-    planes: Vec<(usize, Plane)>,
-    rules: Vec<Rule>,
+/// A chunk, and the tile that gets its compressed length in each map.
+struct Measured {
+    chunk: Arc<Chunk>,
+    group: Group,
+    lengths: Tile<u32>,
 }
 
-/// A map's `absent` and `convert`.
-type Rule = (f32, fn(f32) -> f32);
+fn inputs(chunk: &Chunk) -> Vec<ledgerline::Read<f32>> {
+    chunk.planes.iter().map(|(_, plane)| plane.tile.read()).collect()
+}
 
-impl Chunk {
-    fn make(&self, inputs: &[&[f32]], outputs: Vec<(&mut [f32], Option<&mut [f32]>)>) -> Result<()> {
-        let heights = self.terrain.read(self.cells)?;
-        for (map, (values, thumbnail)) in outputs.into_iter().enumerate() {
-            self.gather(map, inputs, values);
-            for (row, heights) in values.chunks_mut(self.stride).zip(heights.chunks(self.cells.cols)) {
-                for (value, height) in row.iter_mut().zip(heights) {
-                    // Adding zero turns -0 into 0, which a dry block that was skipped would have.
-                    *value = if height.is_nan() || value.is_nan() { NODATA } else { *value + 0.0 };
-                }
-            }
-            if let Some(thumbnail) = thumbnail {
-                let depths = values.chunks(self.stride);
-                Thumbnail::of(self.terrain.grid()).shrink(self.cells, &heights, depths, thumbnail);
-            }
+/// Adds a task for each chunk, in the order of their numbers. What one level's tasks leave are the next one's planes.
+fn measure(
+    flow: &mut Flow,
+    terrain: &Raster,
+    layout: &Layout,
+    maps: &[Map],
+    pictures: &mut [Option<Picture>],
+) -> Vec<Measured> {
+    let (mut measured, cache, name) = (Vec::new(), Arc::default(), &maps[0].file);
+    let (mut terrain, mut rules) = (Some(terrain), Arc::from_iter(maps.iter().map(|map| (map.absent, map.convert))));
+    let planes = maps.iter().enumerate().flat_map(|(index, map)| map.planes.iter().map(move |plane| (index, *plane)));
+    let mut planes = Vec::from_iter(planes);
+    for &level in &layout.levels {
+        let mut by_chunk = vec![Vec::new(); level.chunks().len()];
+        for (map, plane) in planes.drain(..) {
+            level.chunks_of(plane.cells).for_each(|chunk| by_chunk[chunk - level.chunks().start].push((map, plane)));
         }
-        Ok(())
+        for (number, own) in level.chunks().zip(by_chunk) {
+            let (rules, terrain, cache) = (rules.clone(), terrain.cloned(), Arc::clone(&cache));
+            let chunk = Arc::new(Chunk { level, number, planes: own, rules, terrain, cache });
+            let (group, cells) = (group_of(&chunk), chunk.cells().shrunk(OVERVIEW_FACTOR));
+            let lengths = flow.tile::<u32>(&format!("{name}[{number}] lengths"), maps.len(), group);
+            let overview = level.next().map(|_| {
+                let tile = flow.tile::<f32>(&format!("{name}[{number}] overview"), maps.len() * cells.cells(), group);
+                let plane = |map| Plane { tile, group, cells, start: map * cells.cells(), stride: cells.cols };
+                planes.extend((0..maps.len()).map(|map| (map, plane(map))));
+                tile.fill()
+            });
+            let mut part = |picture: &mut Picture| picture.part(flow, chunk.cells(), group).fill();
+            let parts = pictures.iter_mut().map(|it| it.as_mut().filter(|_| chunk.terrain.is_some()).map(&mut part));
+            let accesses = (inputs(&chunk), lengths.fill(), overview, Vec::from_iter(parts));
+            measured.push(Measured { chunk: chunk.clone(), group, lengths });
+            flow.task_with("map", number, accesses, move |_, (inputs, lengths, overview, thumbnails)| {
+                let mut overviews = overview.into_iter().flat_map(|all| all.chunks_mut(cells.cells()));
+                let measures = |(length, thumbnail)| Measures { length, overview: overviews.next(), thumbnail };
+                chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).map(measures))
+            });
+        }
+        let unchanged: Rule = (NODATA, |mean| mean);
+        (terrain, rules) = (None, vec![unchanged; maps.len()].into());
     }
+    measured
+}
 
-    fn gather(&self, map: usize, inputs: &[&[f32]], values: &mut [f32]) {
-        let (absent, convert) = self.rules[map];
-        values.fill(NODATA);
-        self.cells.spans(self.cells, self.stride).for_each(|span| values[span].fill(convert(absent)));
-        for ((_, plane), input) in self.planes.iter().zip(inputs).filter(|((of, _), _)| *of == map) {
-            let part = plane.cells.overlap(self.cells).expect("a chunk's planes touch it");
-            for (to, from) in self.cells.spans(part, self.stride).zip(plane.cells.spans(part, plane.stride)) {
-                values[to].iter_mut().zip(&input[plane.start..][from]).for_each(|(to, from)| *to = convert(*from));
-            }
-        }
-    }
+fn group_of(chunk: &Chunk) -> Group {
+    let shared = |plane: &&Plane| plane.cells.overlap(chunk.cells()).map_or(0, |part| part.cells());
+    let largest = chunk.planes.iter().map(|(_, plane)| plane).max_by_key(shared);
+    // A chunk that no block touches has a group of its own, from the end that programs don't number from.
+    largest.map_or(Group::from(u64::MAX - chunk.number as u64), |plane| plane.group)
+}
+
+/// Copies the chunks' lengths into as few tiles as can be read, since every read stops every node.
+fn gather_lengths(flow: &mut Flow, chunks: &[Measured], maps: &[Map]) -> Vec<Tile<u32>> {
+    let gather = |(index, chunks): (usize, &[Measured])| {
+        let name = format!("{} lengths {index}", maps[0].file);
+        let all = flow.tile::<u32>(&name, chunks.len() * maps.len(), chunks[chunks.len() - 1].group);
+        let each = Vec::from_iter(chunks.iter().map(|chunk| chunk.lengths.read()));
+        flow.task("gather lengths", (each, all.fill()), |(each, all)| all.copy_from_slice(&each.concat()));
+        all
+    };
+    chunks.chunks((LENGTHS_A_READ / maps.len()).max(1)).enumerate().map(gather).collect()
 }

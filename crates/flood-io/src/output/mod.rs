@@ -1,6 +1,8 @@
 //! The files that a solve leaves.
 
 mod canvas;
+mod chunk;
+mod codec;
 mod layout;
 mod maps;
 mod picture;

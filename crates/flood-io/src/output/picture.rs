@@ -1,5 +1,6 @@
 //! The tasks behind a picture: owners shrink their chunks, and one task draws the pieces.
 
+use ledgerline::raw::Rows;
 use ledgerline::{Flow, Group, Result, Tile};
 
 use super::layout::CHUNK_SIDE;
@@ -21,8 +22,7 @@ impl Thumbnail {
     }
 
     fn pixels(self, cells: Window) -> Window {
-        let shrunk = |cells: usize| cells.div_ceil(self.factor);
-        Window::new(shrunk(cells.row as usize), shrunk(cells.col as usize), shrunk(cells.rows), shrunk(cells.cols))
+        cells.shrunk(self.factor)
     }
 
     /// Writes each pixel's mean height, NaN without terrain, and then each pixel's greatest depth. A mean depth would
@@ -68,9 +68,8 @@ impl Picture {
         tile
     }
 
-    /// A tile's size is fixed before its task runs, and a PNG's is not. So the PNG is drawn into a roomy tile, and
-    /// only its length goes to all nodes, which then declare the tile to export.
-    pub fn write(self, flow: &mut Flow) -> Result<()> {
+    /// A tile's size is fixed before its task runs, and a PNG's is not. So the PNG is drawn into a roomy tile.
+    pub fn draw(self, flow: &mut Flow) -> Drawing {
         let Picture { file, grid, parts, group } = self;
         let (group, thumbnail) = (group.expect("a grid has a chunk"), Thumbnail::of(&grid));
         let all = thumbnail.pixels(grid.window());
@@ -97,10 +96,21 @@ impl Picture {
             length[0] = png.len() as u64;
             Ok(())
         });
-        let length = flow.read(length)?[0] as usize;
-        let png = flow.tile::<u8>(&file, length, group);
-        flow.task("trim", (draft.read(), png.fill()), |(draft, png)| png.copy_from_slice(&draft[..png.len()]));
-        flow.export(png, &file, 0);
-        Ok(())
+        Drawing { file, draft, length }
+    }
+}
+
+/// A picture whose task is in the list.
+pub(super) struct Drawing {
+    file: String,
+    draft: Tile<u8>,
+    length: Tile<u64>,
+}
+
+impl Drawing {
+    /// Waits until it is drawn. Only its length goes to all nodes.
+    pub fn export(self, flow: &mut Flow) -> Result<()> {
+        let length = flow.read(self.length)?[0] as usize;
+        flow.export_rows_raw(self.draft.id(), Rows::whole(0, length), &self.file, 0)
     }
 }
