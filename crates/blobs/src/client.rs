@@ -1,18 +1,17 @@
 //! Sending a blob to an agent, and getting one from whichever agent can give it.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use ledgerline_files::about;
 use ledgerline_wire::link::{Dialer, Link, Service, within};
-use tokio::sync::watch;
 
+use crate::Blob;
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request, disk_timeout};
 use crate::stream::{self, Fault};
-use crate::{Blob, blocking};
 
 /// The pause before asking again when every way to a blob was busy.
 const RETRY: Duration = Duration::from_millis(30);
@@ -40,31 +39,27 @@ pub async fn put(dialer: &Dialer, address: SocketAddr, path: &Path, blob: Blob) 
     }
 }
 
-/// Copies `blob` to `path` from the first of `sources` that has a good copy. The file appears whole or not at all.
+/// Hands `blob` to `consume` as it arrives, from the first of `sources` that has a good copy. Returns what `consume`
+/// made of that copy. It runs on a thread where it may block, and it may first be given part of a bad copy.
 ///
 /// [`ErrorKind::NotFound`] means that every source answered that it has none.
-pub async fn get(dialer: &Dialer, sources: &[SocketAddr], blob: Blob, path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let dir = path.parent().ok_or(ErrorKind::IsADirectory)?;
-    download(dialer, sources, blob, None, |mut link| {
-        let path = path.clone();
-        async move {
-            let draft = stream::draft(dir, blob).map_err(Fault::Disk)?;
-            let whole = stream::receive(&mut link, draft, blob, &watch::Sender::new(0)).await?;
-            blocking(move || stream::publish(whole, &path)).await.map_err(Fault::Disk)
-        }
-    })
-    .await
+pub async fn read<T: Send + 'static>(
+    dialer: &Dialer,
+    sources: &[SocketAddr],
+    blob: Blob,
+    consume: impl FnOnce(&mut dyn Read) -> T + Clone + Send + 'static,
+) -> io::Result<T> {
+    download(dialer, sources, blob, None, |link| stream::consume(link, blob, consume.clone())).await
 }
 
 /// Calls `receive` with links on which `blob` is arriving, until a call succeeds or every source has failed.
-pub(crate) async fn download<F: Future<Output = Result<(), Fault>>>(
+pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
     dialer: &Dialer,
     sources: &[SocketAddr],
     blob: Blob,
     relay: Option<SocketAddr>,
     receive: impl Fn(Link) -> F,
-) -> io::Result<()> {
+) -> io::Result<T> {
     loop {
         let (mut failures, mut busy) = (Vec::new(), false);
         for &source in sources {
@@ -72,7 +67,7 @@ pub(crate) async fn download<F: Future<Output = Result<(), Fault>>>(
             for _ in 0..REFERRALS_MAX {
                 let error = match ask(dialer, address, Request::Get { blob, relay }).await {
                     Ok((Reply::Go, link)) => match receive(link).await {
-                        Ok(()) => return Ok(()),
+                        Ok(received) => return Ok(received),
                         Err(Fault::Disk(error)) => return Err(error),
                         Err(Fault::Peer(error)) => from(address, error),
                     },

@@ -17,7 +17,7 @@ use std::path::Path;
 use ledgerline_files::about;
 use serde::{Deserialize, Serialize};
 
-pub use client::{get, put};
+pub use client::{put, read};
 pub use store::Store;
 pub use stream::Disk;
 

@@ -1,21 +1,24 @@
 //! Moves a blob's bytes between a file and a link, a chunk at a time, hashing them on the way.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
-use ledgerline_files::{about, sync, sync_parent};
+use ledgerline_files::{about, begin_sync, sync, sync_parent};
 use ledgerline_wire::link::{Link, within};
 use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::watch;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
 
 use crate::protocol::IDLE_TIMEOUT;
 use crate::{Blob, blocking};
 
 const CHUNK_BYTES: u64 = 512 << 10;
+/// How often the disk is told to begin on a file that is arriving, so that it works while the link does.
+const WRITE_BEHIND_BYTES: u64 = 16 * CHUNK_BYTES;
 
 /// The bytes of a file system. One that tells no size has the most of both.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -112,14 +115,15 @@ pub(crate) async fn receive(
     let mut state = (draft, blake3::Hasher::new(), Vec::new());
     while state.1.count() < blob.bytes {
         state.2.resize(CHUNK_BYTES.min(blob.bytes - state.1.count()) as usize, 0);
-        within(IDLE_TIMEOUT, link.read_exact(&mut state.2)).await.map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => Fault::Peer(io::Error::other("it stopped sending: its copy may be damaged")),
-            _ => Fault::Peer(error),
-        })?;
+        read_chunk(link, &mut state.2).await.map_err(Fault::Peer)?;
         state = blocking(move || {
             let (draft, hasher, chunk) = &mut state;
             hasher.update(chunk);
-            draft.write_all(chunk).map(|()| state)
+            draft.write_all(chunk)?;
+            if hasher.count().is_multiple_of(WRITE_BEHIND_BYTES) {
+                begin_sync(draft.as_file());
+            }
+            Ok(state)
         })
         .await
         .map_err(Fault::Disk)?;
@@ -130,6 +134,65 @@ pub(crate) async fn receive(
     }
     // This closes the file, which the kernel won't run while it is open for writing.
     Ok(state.0.into_temp_path())
+}
+
+async fn read_chunk(link: &mut Link, chunk: &mut [u8]) -> io::Result<usize> {
+    within(IDLE_TIMEOUT, link.read_exact(chunk)).await.map_err(|error| match error.kind() {
+        ErrorKind::UnexpectedEof => io::Error::other("it stopped sending: its copy may be damaged"),
+        _ => error,
+    })
+}
+
+/// Runs `work` on the bytes that arrive on `link`. Its outcome counts only if they all turn out to be `blob`'s.
+pub(crate) async fn consume<T: Send + 'static>(
+    link: Link,
+    blob: Blob,
+    work: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+) -> Result<T, Fault> {
+    let (caller, _waiting) = oneshot::channel();
+    let mut arriving = Arriving { link, blob, hasher: blake3::Hasher::new(), failure: None, caller };
+    let consume = move || {
+        let outcome = work(&mut arriving);
+        // A failure is kept in `arriving`.
+        let _ = io::copy(&mut arriving, &mut io::sink());
+        match arriving.failure {
+            None if Blob::hashed(&arriving.hasher) == blob => Ok(outcome),
+            failure => Err(failure.unwrap_or_else(mismatch)),
+        }
+    };
+    blocking(consume).await.map_err(Fault::Peer)
+}
+
+/// A link as a blocking reader, so that each stream is decrypted, hashed and used on a thread of its own.
+struct Arriving {
+    link: Link,
+    blob: Blob,
+    hasher: blake3::Hasher,
+    failure: Option<io::Error>,
+    /// Closed once nobody waits for the outcome.
+    caller: oneshot::Sender<()>,
+}
+
+impl Read for Arriving {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = (self.blob.bytes - self.hasher.count()).min(CHUNK_BYTES).min(buffer.len() as u64);
+        let chunk = &mut buffer[..bytes as usize];
+        if self.failure.is_none() {
+            let read = async {
+                tokio::select! {
+                    biased;
+                    () = self.caller.closed() => Err(ErrorKind::ConnectionAborted.into()),
+                    read = read_chunk(&mut self.link, chunk) => read,
+                }
+            };
+            self.failure = Handle::current().block_on(read).err();
+        }
+        if self.failure.is_some() {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        self.hasher.update(chunk);
+        Ok(chunk.len())
+    }
 }
 
 /// Syncs a finished file and gives it its name. It is read-only and executable, so a hard link to it can be run.

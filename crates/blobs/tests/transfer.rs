@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use ledgerline_blobs::{Blob, Store, get, put};
+use ledgerline_blobs::{Blob, Store, put, read};
 use ledgerline_wire::credentials::{Credentials, Role};
 use ledgerline_wire::link::{self, Dialer};
 use tokio::net::TcpListener;
@@ -79,6 +79,14 @@ impl Agent {
     }
 }
 
+async fn get(world: &World, sources: &[SocketAddr], blob: Blob) -> std::io::Result<Vec<u8>> {
+    let all = |arriving: &mut dyn std::io::Read| {
+        let mut bytes = Vec::new();
+        arriving.read_to_end(&mut bytes).map(|_| bytes)
+    };
+    read(&world.modeler, sources, blob, all).await?
+}
+
 #[tokio::test]
 async fn files_of_any_size_come_back_the_same() {
     let world = World::new();
@@ -89,8 +97,7 @@ async fn files_of_any_size_come_back_the_same() {
         for _ in 0..2 {
             put(&world.modeler, agent.address, &path, blob).await.unwrap();
         }
-        get(&world.modeler, &[agent.address], blob, &world.path("back")).await.unwrap();
-        assert!(fs::read(world.path("back")).unwrap() == fs::read(path).unwrap());
+        assert!(get(&world, &[agent.address], blob).await.unwrap() == fs::read(path).unwrap());
     }
 }
 
@@ -118,8 +125,7 @@ async fn a_damaged_copy_is_passed_over_and_made_again() {
     for change in [(|bytes| bytes[5] ^= 1) as fn(&mut Vec<u8>), |bytes| bytes.truncate(700_000)] {
         bad.store.import(&path).await.unwrap();
         bad.damage(blob, change);
-        get(&world.modeler, &[bad.address, good.address], blob, &world.path("back")).await.unwrap();
-        assert_eq!(Blob::of_file(&world.path("back")).unwrap(), blob);
+        assert!(get(&world, &[bad.address, good.address], blob).await.unwrap() == fs::read(&path).unwrap());
         while bad.store.path(blob).exists() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
@@ -131,16 +137,15 @@ async fn a_damaged_copy_is_passed_over_and_made_again() {
 }
 
 #[tokio::test]
-async fn with_no_good_copy_nothing_is_written() {
+async fn with_no_good_copy_nothing_counts_as_read() {
     let world = World::new();
     let agent = world.agent().await;
     let (path, blob) = world.file(1000);
-    let back = world.path("back");
-    assert_eq!(get(&world.modeler, &[agent.address], blob, &back).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(get(&world, &[agent.address], blob).await.unwrap_err().kind(), ErrorKind::NotFound);
     agent.store.import(&path).await.unwrap();
     agent.damage(blob, |bytes| bytes[0] ^= 1);
-    assert!(get(&world.modeler, &[agent.address], blob, &back).await.is_err());
-    assert!(!back.exists());
+    assert!(get(&world, &[agent.address], blob).await.is_err());
+    assert!(read(&world.modeler, &[agent.address], blob, |_| "reads nothing").await.is_err());
 }
 
 #[tokio::test]
@@ -151,7 +156,7 @@ async fn a_request_with_the_wrong_size_harms_no_copy() {
     agent.store.import(&path).await.unwrap();
     for bytes in [10, 2000] {
         let wrong = Blob { bytes, ..blob };
-        assert!(get(&world.modeler, &[agent.address], wrong, &world.path("back")).await.is_err());
+        assert!(get(&world, &[agent.address], wrong).await.is_err());
         assert!(put(&world.modeler, agent.address, &world.file(bytes as usize).0, wrong).await.is_err());
         assert!(agent.store.verify(blob).await.unwrap());
     }

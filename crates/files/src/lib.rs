@@ -7,6 +7,7 @@ mod parallel;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
@@ -28,6 +29,12 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 /// Makes a file's bytes, or the names in a folder, durable.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Has the disk begin to write what a later [`sync`] would wait for. It promises nothing, and that sync reports any failure.
+pub fn begin_sync(file: &File) {
+    // SAFETY: the call takes no pointer, and the descriptor is open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Makes the name of `path` durable, after it was made, changed or removed.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::checksum::Summed;
 use crate::earlier::{Earlier, file_list};
 use crate::error::At;
-use crate::gather::{Gathered, Piece, checksum, gather};
+use crate::gather::{Gathered, Intake, Part, Piece, checksum};
 use crate::names::{FILE_LIST, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
 use crate::{Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, Start, Status, TILES_FILE, sync};
 
@@ -96,13 +96,28 @@ impl Folder {
         &self.staging
     }
 
-    /// Checks the parts, one for each of the report's nodes, and publishes the program's files, the report and,
-    /// last, the tiles. Returns the report as written: complete, with the program's fields, and with the time that
-    /// this call took added to `total_seconds`. After an error it may be called again, or [`Folder::fail`].
+    /// What takes the run's parts in, for [`Folder::complete`].
+    pub fn intake(&self) -> Intake {
+        Intake::new(&self.staging)
+    }
+
+    /// Reads the part files, and [completes](Folder::complete) the run with them. After an error it may be called
+    /// again, or [`Folder::fail`].
     pub fn assemble(&self, parts: &[impl AsRef<Path> + Sync], report: &Report) -> Result<Report> {
+        let (began, intake) = (Instant::now(), self.intake());
+        let read = |path: &Path| intake.read(path, File::open(path).at(path)?);
+        let parts = in_parallel(parts, |part| read(part.as_ref()))?;
+        let total_seconds = report.total_seconds + began.elapsed().as_secs_f64();
+        self.complete(&intake, parts, &Report { total_seconds, ..report.clone() })
+    }
+
+    /// Checks that the parts are one for each of the report's nodes, and publishes the program's files, the report
+    /// and, last, the tiles. Returns the report as written: complete, with the program's fields, and with the time
+    /// that this call took added to `total_seconds`.
+    pub fn complete(&self, intake: &Intake, parts: Vec<Part>, report: &Report) -> Result<Report> {
         let began = Instant::now();
         self.begun().start.check_pins()?;
-        let Gathered { tiles, fields, files, release } = gather(parts, &self.staging, report)?;
+        let Gathered { tiles, fields, files, release } = intake.gather(parts, report)?;
         let (shares, files): (Vec<_>, Vec<_>) =
             files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
         let mut checksums: BTreeMap<_, _> =

@@ -1,13 +1,16 @@
-//! Reads all the parts, and checks that they make one whole result.
+//! Puts the parts' pieces in their places as they are read, and checks that they make one whole result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
 use std::path::Path;
 
 use ledgerline_core::{NodeId, TileId};
-use ledgerline_files::in_parallel;
+use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
 use crate::part::{PartEntry, PartReader, Span};
+use crate::staged::StagedFiles;
 use crate::{Checksum, Error, Report, Result, TileLine, check_field_name};
 
 /// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
@@ -27,53 +30,83 @@ pub(crate) fn checksum(pieces: &[Piece]) -> Checksum {
     Checksum::of_pieces(pieces.iter().map(|&(span, crc32)| (span.offset, Checksum { bytes: span.bytes.into(), crc32 })))
 }
 
-/// Reads one part for each of the report's nodes. The tiles and each file's spans come back in order.
-pub(crate) fn gather(parts: &[impl AsRef<Path> + Sync], staging: &Path, report: &Report) -> Result<Gathered> {
-    let mut parts = in_parallel(parts, |part| read_part(part.as_ref(), staging))?;
-    parts.sort_by_key(|(node, _)| *node);
-    check_each_once("the part of node", parts.iter().map(|(node, _)| u32::from(*node)), report.nodes)?;
-
-    let mut all = Gathered::default();
-    // Backwards, so that the lowest node's value of a field holds, whatever order the parts came in.
-    for (_, part) in parts.into_iter().rev() {
-        all.tiles.extend(part.tiles);
-        all.fields.extend(part.fields);
-        all.release = part.release;
-        for (file, spans) in part.files {
-            all.files.entry(file).or_default().extend(spans);
-        }
-    }
-    all.tiles.sort_unstable_by_key(|(tile, _)| *tile);
-    check_each_once("tile", all.tiles.iter().map(|(tile, _)| *tile), report.tiles)?;
-    all.files.iter_mut().try_for_each(|(file, spans)| check_disjoint(file, spans))?;
-    Ok(all)
+/// Takes a run's parts into its staging folder, from many threads at once. [`Folder::intake`](crate::Folder::intake) makes one.
+#[derive(Debug)]
+pub struct Intake {
+    files: StagedFiles,
+    /// A hash of each piece that is in the folder, also from parts that were then given up.
+    settled: Mutex<HashSet<u64>>,
+    hasher: RandomState,
 }
 
-fn read_part(path: &Path, staging: &Path) -> Result<(NodeId, Gathered)> {
-    let mut reader = PartReader::open(path)?;
-    let PartEntry::Begin { node } = reader.next()? else { return Err(Error::damaged(path, "it names no node")) };
-    let (mut part, mut owners) = (Gathered::default(), BTreeMap::new());
-    loop {
-        match reader.next()? {
-            PartEntry::Tile { tile, name, version, stamp, digest } => {
-                part.tiles.push((tile, TileLine { tile: name, version, stamp, xxh3: digest.to_string(), node }));
-            }
-            PartEntry::Field { key, json } => {
-                check_field_name(&key)?;
-                part.fields.insert(key, serde_json::from_str(&json).map_err(|why| Error::damaged(path, why))?);
-            }
-            PartEntry::Piece { file, span, staged } => {
-                let checksum = reader.settle(staging, &file, span, staged)?;
-                part.files.entry(file).or_default().push((span, checksum.crc32));
-            }
-            PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
-            PartEntry::Release(release) => part.release = Some(release),
-            PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
-            PartEntry::End => break,
-        }
+/// One node's part, once its pieces are in their files.
+pub struct Part {
+    node: NodeId,
+    contents: Gathered,
+}
+
+impl Intake {
+    pub(crate) fn new(staging: &Path) -> Self {
+        Self { files: StagedFiles::new(staging), settled: Mutex::default(), hasher: RandomState::new() }
     }
-    part.tiles.iter_mut().for_each(|(tile, line)| line.node = owners.get(tile).copied().unwrap_or(node));
-    Ok((node, part))
+
+    /// Reads a part, which errors call `path`. Each piece is checked and then written, once, to its place in its
+    /// file. After an error, another copy of the same part may be read.
+    pub fn read(&self, path: &Path, bytes: impl Read) -> Result<Part> {
+        let mut reader = PartReader::new(path, bytes)?;
+        let PartEntry::Begin { node } = reader.next()? else { return Err(Error::damaged(path, "it names no node")) };
+        let (mut part, mut owners) = (Gathered::default(), BTreeMap::new());
+        loop {
+            match reader.next()? {
+                PartEntry::Tile { tile, name, version, stamp, digest } => {
+                    part.tiles.push((tile, TileLine { tile: name, version, stamp, xxh3: digest.to_string(), node }));
+                }
+                PartEntry::Field { key, json } => {
+                    check_field_name(&key)?;
+                    part.fields.insert(key, serde_json::from_str(&json).map_err(|why| Error::damaged(path, why))?);
+                }
+                PartEntry::Piece { file, span, staged } => {
+                    let checksum = reader.settle(&self.files, &file, span, staged)?;
+                    if span.bytes > 0 {
+                        self.settled.lock().insert(self.hasher.hash_one((&file, span)));
+                    }
+                    part.files.entry(file).or_default().push((span, checksum.crc32));
+                }
+                PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
+                PartEntry::Release(release) => part.release = Some(release),
+                PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
+                PartEntry::End => break,
+            }
+        }
+        part.tiles.iter_mut().for_each(|(tile, line)| line.node = owners.get(tile).copied().unwrap_or(node));
+        Ok(Part { node, contents: part })
+    }
+
+    /// Joins one part for each of the report's nodes. The tiles and each file's spans come back in order.
+    pub(crate) fn gather(&self, mut parts: Vec<Part>, report: &Report) -> Result<Gathered> {
+        parts.sort_by_key(|part| part.node);
+        check_each_once("the part of node", parts.iter().map(|part| u32::from(part.node)), report.nodes)?;
+
+        let mut all = Gathered::default();
+        // Backwards, so that the lowest node's value of a field holds, whatever order the parts came in.
+        for Part { contents: part, .. } in parts.into_iter().rev() {
+            all.tiles.extend(part.tiles);
+            all.fields.extend(part.fields);
+            all.release = part.release;
+            for (file, spans) in part.files {
+                all.files.entry(file).or_default().extend(spans);
+            }
+        }
+        all.tiles.sort_unstable_by_key(|(tile, _)| *tile);
+        check_each_once("tile", all.tiles.iter().map(|(tile, _)| *tile), report.tiles)?;
+        all.files.iter_mut().try_for_each(|(file, spans)| check_disjoint(file, spans))?;
+        if self.settled.lock().len() > all.files.values().map(Vec::len).sum() {
+            return Err(Error::Misfit(
+                "a part that was given up left bytes that are not the run's. Fetch it again".into(),
+            ));
+        }
+        Ok(all)
+    }
 }
 
 /// Checks that the sorted `numbers` are exactly `0..count`.

@@ -26,11 +26,13 @@ mod names;
 mod part;
 mod provenance;
 mod report;
+mod staged;
 
 pub use checksum::Checksum;
 pub use earlier::published_files;
 pub use error::{Error, Result};
 pub use folder::{Folder, prepare};
+pub use gather::{Intake, Part};
 pub use names::{
     EARLIER_FOLDER, READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file, trace_share,
 };

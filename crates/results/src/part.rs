@@ -4,9 +4,8 @@
 //! whose checksum is seeded with its index.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ledgerline_core::{Digest, NodeId, TileId};
@@ -17,6 +16,7 @@ use twox_hash::XxHash3_64;
 
 use crate::error::At;
 use crate::names::check_piece_name;
+use crate::staged::{StagedFiles, WRITE_BEHIND_BYTES};
 use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
 /// Its last byte is the format's version.
@@ -61,7 +61,7 @@ pub(crate) enum PartEntry {
 }
 
 /// Where a piece lies in its file, and what it holds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub offset: u64,
     pub bytes: u32,
@@ -83,13 +83,15 @@ impl fmt::Display for Span {
 /// Writes one node's part. Many threads may use it at once.
 pub struct PartWriter {
     path: PathBuf,
-    staging: Option<PathBuf>,
+    staging: Option<StagedFiles>,
     output: Mutex<Output>,
 }
 
 struct Output {
     file: BufWriter<File>,
     entries: u64,
+    /// Since the disk was last told to begin on the file.
+    unsynced_bytes: usize,
 }
 
 impl PartWriter {
@@ -98,8 +100,8 @@ impl PartWriter {
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
         let mut file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
         file.write_all(MAGIC).at(path)?;
-        let output = Mutex::new(Output { file, entries: 0 });
-        let writer = Self { path: path.into(), staging: staging.map(Into::into), output };
+        let output = Mutex::new(Output { file, entries: 0, unsynced_bytes: 0 });
+        let writer = Self { path: path.into(), staging: staging.map(StagedFiles::new), output };
         writer.append(&PartEntry::Begin { node }, &[])?;
         writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
         Ok(writer)
@@ -120,7 +122,7 @@ impl PartWriter {
     pub fn piece(&self, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
         check_piece_name(file)?;
         if let Some(staging) = &self.staging {
-            place(staging, file, offset, bytes)?;
+            staging.write(file, offset, bytes)?;
         }
         let staged = self.staging.is_some();
         // An empty piece still makes its file.
@@ -160,28 +162,19 @@ impl PartWriter {
         let header = FRAMING.header(output.entries, &[&body]);
         output.entries += 1;
         let slices = [&header[..], &body, payload];
-        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)
-    }
-}
-
-/// Writes a piece into its file in the staging folder. Other processes may be writing other pieces of that file.
-fn place(staging: &Path, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-    // The staging folder itself is never made here, so a node that outlives its run leaves nothing behind.
-    for (slash, _) in file.match_indices('/') {
-        let folder = staging.join(&file[..slash]);
-        match fs::create_dir(&folder) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            result => result.at(&folder)?,
+        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)?;
+        output.unsynced_bytes += payload.len();
+        if output.unsynced_bytes >= WRITE_BEHIND_BYTES {
+            output.unsynced_bytes = 0;
+            ledgerline_files::begin_sync(output.file.get_ref());
         }
+        Ok(())
     }
-    let path = staging.join(file);
-    let opened = File::options().write(true).create(true).truncate(false).open(&path);
-    opened.and_then(|file| file.write_all_at(bytes, offset)).at(&path)
 }
 
 /// Reads the part at `path` to its end, checks all its checksums, and gives each tile's name to `each_tile`.
 pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<()> {
-    let mut reader = PartReader::open(path)?;
+    let mut reader = PartReader::new(path, File::open(path).at(path)?)?;
     loop {
         match reader.next()? {
             PartEntry::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
@@ -193,17 +186,17 @@ pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<()> 
 }
 
 /// Reads a part's entries in order, checking each.
-pub(crate) struct PartReader<'a> {
+pub(crate) struct PartReader<'a, R> {
     path: &'a Path,
-    file: BufReader<File>,
+    file: BufReader<R>,
     entries: u64,
     buffer: Vec<u8>,
 }
 
-impl<'a> PartReader<'a> {
-    pub fn open(path: &'a Path) -> Result<Self> {
-        let mut reader =
-            Self { path, file: BufReader::new(File::open(path).at(path)?), entries: 0, buffer: Vec::new() };
+impl<'a, R: Read> PartReader<'a, R> {
+    /// Errors call the part `path`.
+    pub fn new(path: &'a Path, bytes: R) -> Result<Self> {
+        let mut reader = Self { path, file: BufReader::with_capacity(32 << 10, bytes), entries: 0, buffer: Vec::new() };
         if ![MAGIC, MAGIC_1].contains(&&reader.array()?) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
@@ -223,14 +216,14 @@ impl<'a> PartReader<'a> {
 
     /// Sees to it that the piece just read is in its file in `staging`, with the bytes that its node hashed.
     /// Returns the checksum of those bytes.
-    pub fn settle(&mut self, staging: &Path, file: &str, span: Span, staged: bool) -> Result<Checksum> {
+    pub fn settle(&mut self, staging: &StagedFiles, file: &str, span: Span, staged: bool) -> Result<Checksum> {
         check_piece_name(file)?;
         if !staged {
             let bytes = self.payload(file, span)?;
-            return place(staging, file, span.offset, bytes).map(|()| Checksum::of(bytes));
+            return staging.write(file, span.offset, bytes).map(|()| Checksum::of(bytes));
         }
-        let (path, bytes) = (staging.join(file), self.room(span.bytes as usize)?);
-        File::open(&path).and_then(|file| file.read_exact_at(bytes, span.offset)).at(&path)?;
+        let bytes = self.room(span.bytes as usize)?;
+        staging.read(file, span.offset, bytes)?;
         if XxHash3_64::oneshot(bytes) != span.checksum {
             return Err(Error::Misfit(format!("{span} of {file} changed once written. Do two exports overlap?")));
         }
@@ -254,17 +247,17 @@ impl<'a> PartReader<'a> {
         if bytes > ENTRY_BYTES_MAX {
             return Err(Error::damaged(self.path, format!("an entry claims {bytes} bytes")));
         }
-        self.buffer.resize(bytes, 0);
-        Ok(&mut self.buffer)
+        self.buffer.resize(bytes.max(self.buffer.len()), 0);
+        Ok(&mut self.buffer[..bytes])
     }
 
     fn take(&mut self, bytes: usize) -> Result<&[u8]> {
         self.room(bytes)?;
-        match self.file.read_exact(&mut self.buffer) {
+        match self.file.read_exact(&mut self.buffer[..bytes]) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(Error::damaged(self.path, "it is cut short"))
             }
-            result => result.map(|()| &self.buffer[..]).at(self.path),
+            result => result.map(|()| &self.buffer[..bytes]).at(self.path),
         }
     }
 }

@@ -112,6 +112,23 @@ fn every_flipped_bit_and_every_truncation_is_caught() {
 }
 
 #[test]
+fn a_part_that_breaks_off_is_read_again_and_another_runs_bytes_are_never_published() {
+    let run = Run::new();
+    let part = |pieces| fs::read(run.part(0, None, &[0], pieces)).unwrap();
+    let (right, other) = (part(&[("a", 0, b"first"), ("a", 9, b"last")]), part(&[("a", 5, b"gap")]));
+    let mut flipped = right.clone();
+    flipped[right.windows(4).position(|bytes| bytes == b"last").unwrap()] ^= 1;
+    for (given_up, publishes) in [(&other[..], false), (&right[..right.len() - 1], true), (&flipped, true)] {
+        let folder = prepare(&run.out).unwrap();
+        let (intake, name) = (folder.intake(), Path::new("part"));
+        assert_eq!(intake.read(name, given_up).is_err(), publishes);
+        let completed = folder.complete(&intake, vec![intake.read(name, &right[..]).unwrap()], &report(1, 1));
+        assert_eq!(completed.is_ok(), publishes);
+        assert_eq!(fs::read(run.out.join("a")).ok(), publishes.then(|| b"first\0\0\0\0last".to_vec()));
+    }
+}
+
+#[test]
 fn a_staged_file_that_changed_is_caught() {
     let run = Run::new();
     let folder = prepare(&run.out).unwrap();

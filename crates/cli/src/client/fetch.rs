@@ -1,15 +1,17 @@
-//! `ledgerline fetch`: copies a run's parts from the machines that hold them, and assembles the output folder.
+//! `ledgerline fetch`: streams a run's parts from the machines that hold them into the output folder's files.
 
-use std::io::ErrorKind;
+use std::io::Read;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunId, RunView};
+use ledgerline_blobs::Disk;
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::{Folder, Report, Start};
+use ledgerline_results::{Folder, Intake, Part, Report, Start};
 
 use super::run_view;
 use crate::connect::{Connect, call, unexpected};
@@ -65,13 +67,11 @@ pub(super) async fn conclude(
     let (outcome, report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
     match (folder, outcome) {
         (Some(folder), Outcome::Complete) => {
-            // No program's file may have such a name, and the staging folder is removed however this ends.
-            let parts =
-                Vec::from_iter((0..run.nodes).map(|node| folder.staging().join(format!(".ledgerline-part-{node}"))));
-            if let Some(lost) = download(client, run.id, &parts, patience).await? {
-                return Box::pin(conclude(client, &lost, Some(folder), patience, json)).await;
+            let intake = Arc::new(folder.intake());
+            match download(client, run, &folder, &intake, patience).await? {
+                Ok(parts) => drop(tokio::task::block_in_place(|| folder.complete(&intake, parts, &report))?),
+                Err(lost) => return Box::pin(conclude(client, &lost, Some(folder), patience, json)).await,
             }
-            tokio::task::block_in_place(|| folder.assemble(&parts, &report))?;
         }
         (Some(folder), Outcome::Cancelled) => {
             folder.fail(&Report { error: Some("the run was cancelled".into()), ..report.clone() })?;
@@ -100,30 +100,44 @@ pub(super) async fn conclude(
 
 /// Gets each node's part, asking afresh who holds it after a failure, until no part has arrived for `patience`.
 /// If a part turns out to be lost, it returns the run as it then is.
-async fn download(client: &mut Client, id: RunId, paths: &[PathBuf], patience: Duration) -> Result<Option<RunView>> {
-    let (mut missing, mut last_success) = (Vec::from_iter(0..paths.len()), Instant::now());
+async fn download(
+    client: &mut Client,
+    run: &RunView,
+    folder: &Folder,
+    intake: &Arc<Intake>,
+    patience: Duration,
+) -> Result<Result<Vec<Part>, Box<RunView>>> {
+    let (id, nodes) = (run.id, usize::from(run.nodes));
+    let (mut missing, mut parts, mut last_success) = (Vec::from_iter(0..nodes), Vec::new(), Instant::now());
+    let free = Disk::of(folder.staging())?.free;
     loop {
-        let parts = match call(client, &Request::Results(id)).await? {
-            Reply::Results(_, parts) if parts.len() == paths.len() => parts,
-            Reply::Run(run) if run.results_lost => return Ok(Some(*run)),
+        let held = match call(client, &Request::Results(id)).await? {
+            Reply::Results(_, held) if held.len() == nodes => held,
+            Reply::Run(run) if run.results_lost => return Ok(Err(run)),
             other => return Err(unexpected(&other)),
         };
-        let (dialer, parts) = (client.dialer(), &parts);
+        let bytes: u64 = held.iter().map(|(blob, _)| blob.bytes).sum();
+        ensure!(bytes <= free, "can't write the results: no room for {bytes} bytes: {free} are free");
+        let (dialer, held) = (client.dialer(), &held);
         let gets = std::mem::take(&mut missing).into_iter().map(|node| async move {
-            (node, ledgerline_blobs::get(dialer, &parts[node].1, parts[node].0, &paths[node]).await)
+            let (intake, name) = (intake.clone(), PathBuf::from(format!("node {node}'s part of the results")));
+            let take_in = move |bytes: &mut dyn Read| intake.read(&name, bytes);
+            (node, ledgerline_blobs::read(dialer, &held[node].1, held[node].0, take_in).await)
         });
         let (mut gets, mut trouble) = (stream::iter(gets).buffer_unordered(DOWNLOADS_AT_ONCE), None);
         while let Some((node, result)) = gets.next().await {
             match result {
-                Ok(()) => last_success = Instant::now(),
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Other) => {
+                Ok(part) => {
+                    parts.push(part.context("can't write the results")?);
+                    last_success = Instant::now();
+                }
+                Err(error) => {
                     missing.push(node);
                     trouble = Some(error);
                 }
-                Err(local) => return Err(local).context("can't write the results"),
             }
         }
-        let Some(trouble) = trouble else { return Ok(None) };
+        let Some(trouble) = trouble else { return Ok(Ok(parts)) };
         if last_success.elapsed() > patience {
             missing.sort_unstable();
             bail!(

@@ -154,3 +154,31 @@ impl Chunk {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Grid;
+    use crate::output::layout::Layout;
+    use crate::raster::Crs;
+
+    #[test]
+    fn a_chunk_is_the_same_in_a_process_that_did_not_measure_it() {
+        let terrain = Raster::from_fn(Grid::new(40, 50, 1.0), |cell| if cell.row == cell.col { f64::NAN } else { 0.0 });
+        let level = Layout::new(terrain.grid(), &Crs::default()).levels[0];
+        let rules: [Rule; 2] = [(4.0, f32::sqrt), (f32::NAN, f32::sqrt)];
+        let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
+        let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::default() };
+        let mut lengths = [0; 2];
+        chunk
+            .measure(&[], lengths.iter_mut().map(|length| Measures { length, overview: None, thumbnail: None }))
+            .unwrap();
+
+        let mut packed = [0, 1].map(|_| vec![0; lengths.iter().sum::<u32>() as usize]);
+        chunk.pack(&[], &mut packed[0]).unwrap();
+        *chunk.cache.lock() = Cache::default();
+        chunk.pack(&[], &mut packed[1]).unwrap();
+        assert_eq!(packed[0], packed[1]);
+        assert!(chunk.pack(&[], &mut packed[1][1..]).is_err());
+    }
+}

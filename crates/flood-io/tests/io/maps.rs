@@ -56,6 +56,52 @@ fn maps_hold_every_cell_and_are_the_same_bytes_for_any_blocks() {
 }
 
 #[test]
+fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
+    // With no overview, with one that is narrower than a chunk, and with two.
+    for (rows, cols, overviews) in [(9, 210, 0), (20, 777, 1), (1030, 301, 2)] {
+        let hole = |cell: Cell| cell.row < 6 && cell.col < 207;
+        let run = write(
+            &Raster::from_fn(Grid::new(rows, cols, 5.0), move |at| if hole(at) { f64::NAN } else { 1.0 }),
+            (99, 70),
+        );
+        // GDAL's scripts name the Python that has its modules.
+        let python = r#"$(sed -n '1s/^#! *//p' "$(command -v gdal_edit.py)")"#;
+        let verdict = run.run(&format!(
+            "{python} -m osgeo_utils.samples.validate_cloud_optimized_geotiff --full-check=yes out/d.tif"
+        ));
+        assert!(verdict.contains("is a valid cloud optimized GeoTIFF") && !verdict.contains("warning"), "{verdict}");
+        assert!(run.run("gdalinfo out/d.tif").contains("LAYOUT=COG"));
+
+        let depth = |row, col| {
+            Some(stored(row as isize, col as isize).sqrt()).filter(|it| !it.is_nan() && !hole(Cell { row, col }))
+        };
+        let mut level = Vec::from_iter((0..rows).map(|row| Vec::from_iter((0..cols).map(|col| depth(row, col)))));
+        for overview in 0..=overviews {
+            let choice = if overview == 0 { String::new() } else { format!("-oo OVERVIEW_LEVEL={}", overview - 1) };
+            run.run(&format!("gdal_translate -q -of ENVI {choice} out/d.tif raw"));
+            let expected = level.concat().into_iter().flat_map(|value| value.unwrap_or(-9999.0).to_ne_bytes());
+            assert!(std::fs::read(run.path("raw")).unwrap().into_iter().eq(expected), "{rows} rows, level {overview}");
+            let mean = |rows: &[Vec<Option<f32>>], col| {
+                let valid = Vec::from_iter(rows.iter().flat_map(|row| row.iter().skip(col).take(4).flatten()));
+                let sum: f64 = valid.iter().map(|&&value| f64::from(value)).sum();
+                (!valid.is_empty()).then(|| (sum / valid.len() as f64) as f32)
+            };
+            level = level
+                .chunks(4)
+                .map(|rows| (0..rows[0].len()).step_by(4).map(|col| mean(rows, col)).collect())
+                .collect();
+        }
+    }
+}
+
+/// A build of the compressor that chose other bytes on some CPU would break runs on unlike machines.
+#[test]
+fn a_maps_bytes_are_the_same_on_every_cpu() {
+    let bytes = std::fs::read(write(&slope_with_a_hole(300, 530), (256, 256)).path("out/d.tif")).unwrap();
+    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (0, 0));
+}
+
+#[test]
 fn maps_keep_the_grid_and_the_coordinate_system() {
     for form in ["strips.tif", "pixel_is_point.tif", "own_projection.tif", "feet.tif", "ascii.asc"] {
         let terrain = Raster::open(&fixture(form)).unwrap();
