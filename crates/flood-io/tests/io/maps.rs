@@ -98,7 +98,7 @@ fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
 #[test]
 fn a_maps_bytes_are_the_same_on_every_cpu() {
     let bytes = std::fs::read(write(&slope_with_a_hole(300, 530), (256, 256)).path("out/d.tif")).unwrap();
-    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (0, 0));
+    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (20_995, 4_123_693_712));
 }
 
 #[test]
