@@ -111,6 +111,10 @@ impl Runs {
     }
 
     pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, sources, hold }: Opening) {
+        // This machine was cut off while the run was stopped, and resumed with another node count.
+        if self.state.lock().hosted.get(&run).is_some_and(|hosted| hosted.spec.plan != spec.plan) {
+            self.close(run, Keep::Saves);
+        }
         let state = &mut *self.state.lock();
         if state.closed.contains(&run) || state.hosted.contains_key(&run) {
             return;

@@ -53,9 +53,9 @@ pub enum Request {
     Results(RunId),
     /// Stops a run. For its owner or an admin. Answered by [`Reply::Run`], as the run may have ended otherwise.
     Cancel(RunId),
-    /// Puts a failed or cancelled run back in the queue, to go on from its last save. For its owner or an admin.
-    /// Answered by [`Reply::Run`], also if it is queued or under way already.
-    Resume(RunId),
+    /// Puts a failed or cancelled run back in the queue, to go on from its last save, perhaps with another number of
+    /// nodes. For its owner or an admin. Answered by [`Reply::Run`], also if it is queued or under way already.
+    Resume(RunId, Option<NodeId>),
     /// Removes a run that has ended, with its results, saves and logs. For its owner or an admin. Answered by
     /// [`Reply::Done`], also if it is removed already.
     Remove(RunId),

@@ -39,6 +39,10 @@ fn main() -> ExitCode {
             ["braked-flood", scenario] => braked_flood(flow, scenario.as_ref())?,
             ["random" | "late", seed] => random(flow, seed.parse()?, None)?,
             ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
+            ["by-node-count", seed] => {
+                flow.tile::<u8>(&format!("one of {}", flow.nodes()), 1, 0);
+                random(flow, seed.parse()?, Some(Duration::from_millis(8)))?
+            }
             ["bad-task", how] => bad_task(flow, how.into()),
             ["declared-late"] => declared_late(flow)?,
             ["moved"] => moved(flow),

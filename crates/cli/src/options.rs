@@ -13,7 +13,7 @@ use ledgerline_core::names::MAX_NODES;
 #[derive(clap::Args, Clone, Debug)]
 pub struct Options {
     /// Node processes, 1 to 1000 [default: to suit the job and the machines]
-    #[arg(long, value_name = "N", value_parser = value_parser!(NodeId).range(1..=MAX_NODES as i64))]
+    #[arg(long, value_name = "N", value_parser = node_count())]
     pub nodes: Option<NodeId>,
     /// Kernel threads on each node [default: with `run`, the cores divided by the nodes; with `submit`, to suit the machines,
     /// or 1 if --nodes is given]
@@ -53,6 +53,11 @@ pub struct Options {
     /// Also write a timeline of tasks and transfers that opens in Perfetto
     #[arg(long)]
     pub trace: bool,
+}
+
+/// Parses `--nodes`.
+pub fn node_count() -> clap::builder::RangedI64ValueParser<NodeId> {
+    value_parser!(NodeId).range(1..=MAX_NODES as i64)
 }
 
 /// How a run gets over a lost node.

@@ -53,6 +53,32 @@ fn a_program_that_reads_and_moves_tiles_goes_on_with_any_node_count() {
 }
 
 #[test]
+fn a_program_whose_list_depends_on_the_node_count_is_stopped_and_goes_on_with_its_old_count() {
+    let (scene, what) = (Scene::new(), "./program by-node-count 2");
+    let saved = stop_after(scene.start(&format!("--nodes 4 {SAVING}"), what), 4, 20).tasks_saved;
+    for nodes in [2, 7] {
+        scene
+            .start(&format!("--nodes {nodes} {SAVING}"), what)
+            .wait()
+            .failed(2, &["--nodes 4", "must not depend on the number of nodes"]);
+    }
+    let resumed = scene.start(&format!("--nodes 4 {SAVING}"), what).wait().complete();
+    assert!(resumed.count("tasks_executed") <= resumed.count("tasks") - saved);
+    assert_eq!(resumed.values(), Scene::new().run("--nodes 4", what).complete().values());
+}
+
+#[test]
+fn a_save_of_the_first_release_is_not_resharded_and_goes_on_with_its_old_count() {
+    let scene = Scene::with_old_files();
+    for nodes in [2, 5] {
+        scene.run(&format!("--nodes {nodes} --state tasks-state"), "tasks list.jsonl").failed(2, &["release 0.1"]);
+    }
+    let resumed = scene.run("--nodes 3 --state tasks-state", "tasks list.jsonl").complete();
+    assert!(resumed.count("tasks_executed") <= resumed.count("tasks") - 20, "{}", resumed.report);
+    assert_eq!(scene.files("out")["tiles.jsonl"], scene.files("tasks-results")["tiles.jsonl"]);
+}
+
+#[test]
 fn a_node_lost_with_its_disk_before_the_resume_is_taken_from_its_backup() {
     let (scene, list) = (Scene::new(), List::ring(20, 4096, 200));
     let what = scene.braked(&list, 2000);

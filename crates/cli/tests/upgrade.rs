@@ -2,21 +2,12 @@
 
 mod support;
 
-use std::process::Command;
-
 use support::Scene;
-
-fn scene_with_old_files() -> Scene {
-    let scene = Scene::new();
-    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/.");
-    assert!(Command::new("cp").args(["-r", fixtures]).arg(scene.path("")).status().unwrap().success());
-    scene
-}
 
 #[test]
 fn a_task_list_goes_on_from_its_old_saves() {
     for has_record in [true, false] {
-        let scene = scene_with_old_files();
+        let scene = Scene::with_old_files();
         if !has_record {
             std::fs::remove_file(scene.path("tasks-state/ledgerline-state/record")).unwrap();
         }
@@ -29,7 +20,7 @@ fn a_task_list_goes_on_from_its_old_saves() {
 
 #[test]
 fn a_floods_old_saves_are_refused_for_what_they_are_and_left_whole() {
-    let scene = scene_with_old_files();
+    let scene = Scene::with_old_files();
     let before = scene.files("flood-state");
     let why = ["release 0.1.0 saved", "neither continue those saves nor recompute"];
     scene.run("--nodes 1 --state flood-state", "flood long.toml").says(2, &why);
@@ -38,7 +29,7 @@ fn a_floods_old_saves_are_refused_for_what_they_are_and_left_whole() {
 
 #[test]
 fn old_results_are_verified_as_far_as_they_can_be() {
-    let scene = scene_with_old_files();
+    let scene = Scene::with_old_files();
     let [tasks, flood] = ["tasks-results tasks list.jsonl", "flood-results flood short.toml"];
     let verify = |what: &str| scene.ledgerline(&format!("verify {what}"));
     verify(tasks).says(0, &["verified 3 tiles", "not checked: the bytes of its files"]);
@@ -54,7 +45,7 @@ fn old_results_are_verified_as_far_as_they_can_be() {
 
 #[test]
 fn old_results_are_kept_by_a_failed_run_and_replaced_by_a_complete_one() {
-    let scene = scene_with_old_files();
+    let scene = Scene::with_old_files();
     std::fs::rename(scene.path("flood-results"), scene.path("out")).unwrap();
     let before = scene.files("out");
     scene.run("--nodes 2", "./program bad-input").failed(2, &[]);
@@ -66,7 +57,7 @@ fn old_results_are_kept_by_a_failed_run_and_replaced_by_a_complete_one() {
 /// A queued run's files include its compiled list.
 #[test]
 fn a_list_compiles_to_the_same_bytes_as_it_did() {
-    let scene = scene_with_old_files();
+    let scene = Scene::with_old_files();
     ledgerline_tasks::compile(&scene.path("list.jsonl"), &scene.path("new.compiled")).unwrap();
     let [old, new] = ["list.compiled", "new.compiled"].map(|name| std::fs::read(scene.path(name)).unwrap());
     assert_eq!(old, new);

@@ -87,7 +87,7 @@ impl Record {
             ran_for,
             retired: Counters::default(),
             suspect_tasks: Vec::new(),
-            ..self
+            ..self.with_layouts()
         }
     }
 

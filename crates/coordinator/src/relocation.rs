@@ -23,10 +23,10 @@ impl Relocation {
         self.changed = true;
     }
 
-    /// Before a reshard to another node count, spreads the new layout's nodes over the machines as a new run's would
-    /// be, so that its save has its copies on different machines. Says whether the reshard may go ahead.
+    /// Before the first save with another node count, spreads the new layout's nodes over the machines as a new run's
+    /// would be, so that its copies are on different machines. Says whether the save may go ahead.
     pub fn prepare_reshard(&mut self, run: &mut Run) -> bool {
-        if !run.is_resharding() || run.record.saved_layout.nodes() == run.layout().nodes() {
+        if run.record.saved_layout.nodes() == run.layout().nodes() {
             (self.sent, self.sent_at) = (BTreeSet::new(), None);
             return true;
         }

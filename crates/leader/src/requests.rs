@@ -59,7 +59,7 @@ impl Leader {
             Request::Names(id, tiles) => self.tile_names(id, &tiles).await,
             Request::Results(id) => self.results(id),
             Request::Cancel(id) => self.cancel(role, id).await,
-            Request::Resume(id) => self.resume(role, id).await,
+            Request::Resume(id, nodes) => self.resume(role, id, nodes).await,
             Request::Remove(id) => self.remove(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
@@ -275,6 +275,6 @@ pub(super) fn may_change(role: &Role, id: RunId, run: &Run) -> Result<(), String
 }
 
 fn has_node(id: RunId, run: &Run, node: NodeId) -> Result<(), String> {
-    let nodes = run.spec.plan.nodes;
+    let nodes = run.spec.plan.nodes.max(run.record().map_or(0, |record| record.processes()));
     if node < nodes { Ok(()) } else { Err(format!("run {id} has no node {node}: its nodes are 0 to {}", nodes - 1)) }
 }

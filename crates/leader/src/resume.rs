@@ -3,36 +3,50 @@
 
 use std::time::SystemTime;
 
+use ledgerline_api::options::Plan;
 use ledgerline_api::{Line, Reply, RunId};
 use ledgerline_coordinator::{MachineId, Outcome, Record};
 use ledgerline_core::NodeId;
-use ledgerline_queue::Allotment;
+use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::{Edit, Registry, Run};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
 use super::requests::may_change;
-use super::{Leader, Live};
+use super::{Leader, Live, schedule, sizes};
 
 impl Leader {
     /// A run that has not ended is left as it is, which makes the request safe to repeat.
-    pub(super) async fn resume(&self, role: &Role, id: RunId) -> Result<Reply, String> {
-        let (has_ended, is_driven) = self.with_run(id, |live, _, run| {
+    pub(super) async fn resume(&self, role: &Role, id: RunId, nodes: Option<NodeId>) -> Result<Reply, String> {
+        let (has_ended, is_driven, nodes) = self.with_run(id, |live, registry, run| {
             may_change(role, id, run)?;
+            let before = run.spec.plan.nodes;
+            let nodes = nodes.unwrap_or(before);
             match run.ending() {
                 Some(ending) if ending.outcome == Outcome::Complete => Err(format!("run {id} is complete")),
                 Some(ending) if !ending.resumable => Err(format!(
                     "run {id} ended under release {FIRST_RELEASE}, which deleted its saves: submit it again"
                 )),
-                Some(_) => run.spec.package.check_release().map(|()| (true, live.runs.contains_key(&id))),
-                None => Ok((false, true)),
+                Some(_) => {
+                    run.spec.package.check_release()?;
+                    if nodes != before {
+                        Plan { nodes, ..run.spec.plan.clone() }.check()?;
+                        let demand = Demand { nodes: nodes.into(), ..schedule::demand(id, run) };
+                        sizes::check_fits(registry, &demand, "--nodes")?;
+                    }
+                    Ok((true, live.runs.contains_key(&id), nodes))
+                }
+                None if nodes != before => Err(format!(
+                    "run {id} has not ended, so its node count stays {before}: `ledgerline cancel {id}` first"
+                )),
+                None => Ok((false, true, nodes)),
             }
         })?;
         if has_ended && is_driven {
             return Ok(Reply::Later("the run's nodes are still being stopped".into()));
         } else if has_ended {
             let line = Line { at: SystemTime::now(), printed: false, text: format!("resumed by {role}") };
-            self.commit(Edit::Resume(id, line)).await;
+            self.commit(Edit::Resume(id, nodes, line)).await;
             self.requeue.notify_one();
         }
         self.run(id)
@@ -43,13 +57,19 @@ fn kept_save(run: &Run) -> Option<&Record> {
     run.kept.as_deref().filter(|record| record.save().is_some())
 }
 
-/// Where a stopped run's nodes have their saves, and so will restart.
+/// Whether the run has yet to commit a save with the node count that it has been given.
+pub(super) fn changes_count(record: &Record, plan: &Plan) -> bool {
+    record.saved_layout().nodes() != plan.nodes
+}
+
+/// Where a stopped run's nodes have their folders, and so will restart. Under another node count they go anywhere.
 pub(super) fn saved_on(run: &Run) -> Allotment {
-    let mut machines = Allotment::new();
-    let seats =
-        kept_save(run).into_iter().flat_map(|record| (0..run.spec.plan.nodes).flat_map(|it| record.machine(it)));
-    seats.for_each(|machine| *machines.entry(machine).or_default() += 1);
-    machines
+    let (plan, mut machines) = (&run.spec.plan, Allotment::new());
+    if let Some(record) = run.kept.as_deref().filter(|record| !changes_count(record, plan)) {
+        (0..plan.nodes).flat_map(|node| record.machine(node)).for_each(|id| *machines.entry(id).or_default() += 1);
+    }
+    // A run that was stopped before all of its nodes had a machine is placed anew.
+    if machines.values().sum::<u32>() == u32::from(plan.nodes) { machines } else { Allotment::new() }
 }
 
 impl Live {
@@ -57,13 +77,13 @@ impl Live {
     /// could copy it elsewhere.
     pub(super) fn stopped_run_that_needs(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
         let works = |id| id != machine && registry.is_active(id) && self.session(id).is_some();
-        let needs = |run: &Run, record: &Record| {
-            (0..run.spec.plan.nodes).any(|node: NodeId| {
+        let needs = |record: &Record| {
+            (0..record.processes()).any(|node| {
                 let disks = || [&node].into_iter().chain(record.holders(node)).flat_map(|&disk| record.machine(disk));
                 disks().any(|id| id == machine) && !disks().any(works)
             })
         };
         self.session(machine)?;
-        registry.runs.iter().find(|(_, run)| kept_save(run).is_some_and(|it| needs(run, it))).map(|(&id, _)| id)
+        registry.runs.iter().find(|(_, run)| kept_save(run).is_some_and(needs)).map(|(&id, _)| id)
     }
 }

@@ -26,7 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::collection::{Collected, Collection};
 use super::files::Pinned;
 use super::sessions::Session;
-use super::{Leader, TICK, schedule};
+use super::{Leader, TICK, resume, schedule};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
@@ -92,6 +92,7 @@ pub fn launch(
     let view = coordinator.view(now);
     let mut once = Once::default();
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
+    let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.plan));
     let mut runner = Runner {
         leader: leader.clone(),
         id,
@@ -99,7 +100,8 @@ pub fn launch(
         spec,
         coordinator,
         allotment: allotment.clone(),
-        awaited: if record.is_none() { allotment.keys().copied().collect() } else { HashSet::new() },
+        changes_count,
+        awaited: if record.is_none() || changes_count { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
         manned: HashSet::new(),
@@ -126,6 +128,8 @@ struct Runner {
     spec: Arc<Spec>,
     coordinator: Coordinator,
     allotment: Allotment,
+    /// Whether its nodes may still be on their way to the machines that were allotted for another node count.
+    changes_count: bool,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
     awaited: HashSet<MachineId>,
     /// The session in which the coordinator last heard each machine's roll.
@@ -262,7 +266,10 @@ impl Runner {
                     let sessions = self.manned.iter().filter_map(|machine| self.sessions.get(machine));
                     sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
                 }
-                Step::Persist(record) => self.persisting = Some(self.commit(Edit::Record(self.id, record.into()))),
+                Step::Persist(record) => {
+                    self.changes_count = resume::changes_count(&record, &self.spec.plan);
+                    self.persisting = Some(self.commit(Edit::Record(self.id, record.into())));
+                }
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
@@ -318,11 +325,16 @@ impl Runner {
     fn publish(&mut self, each_second: bool) {
         let view = self.view();
         let mut placed = Some(Allotment::new());
-        for node in &view.nodes {
+        for node in view.nodes.iter().take(self.spec.plan.nodes.into()) {
             placed = placed.zip(node.machine.as_deref()).map(|(mut placed, name)| {
                 *placed.entry(machine_id(name)).or_default() += 1;
                 placed
             });
+        }
+        if let Some(placed) = placed.as_mut().filter(|_| self.changes_count) {
+            for (&machine, &nodes) in &self.allotment {
+                placed.entry(machine).and_modify(|here| *here = nodes.max(*here)).or_insert(nodes);
+            }
         }
         self.leader.live.lock().update(self.id, |active| {
             active.view = view;

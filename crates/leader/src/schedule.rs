@@ -1,5 +1,6 @@
 //! Putting the queue's decisions into effect.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -82,7 +83,7 @@ impl Live {
             _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
             Some(head) if head == id => "cores are being kept free for it".into(),
             Some(head) => format!("cores are being kept free for run {head}"),
-            None if run.kept.is_some() => "the machines that hold its saves are busy".into(),
+            None if !resume::saved_on(run).is_empty() => "the machines that hold its saves are busy".into(),
             None => "too few cores, or too little memory, are free".into(),
         }
     }
@@ -130,7 +131,9 @@ impl Leader {
                         None => active.introduce(session, Default::default(), registry),
                     });
                     let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
-                    allotment.keys().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
+                    let folders = record.iter().flat_map(|it| (0..it.processes()).flat_map(|node| it.machine(node)));
+                    let machines = BTreeSet::from_iter(allotment.keys().copied().chain(folders));
+                    machines.iter().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
                     live.runs.insert(id, active);
                     live.used.take();
                 }

@@ -2,18 +2,38 @@
 
 use std::collections::HashSet;
 
+use bytesize::ByteSize;
 use ledgerline_api::options::{Plan, Size};
 use ledgerline_api::sizing::{Shape, memory_per_core};
 use ledgerline_core::control::Settings;
-use ledgerline_queue::Room;
+use ledgerline_queue::{Demand, Room};
 use ledgerline_registry::{Edit, Registry, Stage};
 
 use super::{Live, schedule};
 
 /// The machines that take work whenever they are up.
-pub fn enrolled(registry: &Registry) -> Room {
+fn enrolled(registry: &Registry) -> Room {
     let machines = registry.members().filter(|&(id, _)| registry.is_active(id));
     machines.map(|(id, machine)| (id, machine.profile.size)).collect()
+}
+
+/// Refuses a run that could not start even on an empty cluster, and names the `options` that could make it fit.
+pub fn check_fits(registry: &Registry, demand: &Demand, options: &str) -> Result<(), String> {
+    let room = enrolled(registry);
+    if demand.place(&room).is_none() {
+        let Size { cores, memory } = demand.node_size;
+        let total = |part: fn(&Size) -> u64| room.values().map(part).fold(0, u64::saturating_add);
+        return Err(format!(
+            "the run could never start. It has {} nodes, each with --workers {cores} and {}, and the cluster has {} \
+             machines, with {} cores and {} in all: lower {options}",
+            demand.nodes,
+            ByteSize(memory),
+            room.len(),
+            total(|size| size.cores.into()),
+            ByteSize(total(|size| size.memory)),
+        ));
+    }
+    Ok(())
 }
 
 impl Live {

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytesize::ByteSize;
 use futures_util::StreamExt;
-use ledgerline_api::options::{Size, random};
+use ledgerline_api::options::random;
 use ledgerline_api::package::Arg;
 use ledgerline_api::{Reply, Submission};
 use ledgerline_blobs::Blob;
@@ -101,23 +101,10 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     if queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
     }
-    let (room, (plan, settings)) = (sizes::enrolled(registry), live.settle(registry, owner, plan));
+    let (plan, settings) = live.settle(registry, owner, plan);
     let spec = Arc::new(Spec { plan, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
     let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log, kept: None };
-    let demand = schedule::demand(0, &run);
-    if demand.place(&room).is_none() {
-        let Size { cores, memory } = demand.node_size;
-        let total = |part: fn(&Size) -> u64| room.values().map(part).fold(0, u64::saturating_add);
-        return Err(format!(
-            "the run could never start. It has {} nodes, each with --workers {cores} and {}, and the cluster has {} \
-             machines, with {} cores and {} in all: lower --nodes, --workers or --memory",
-            demand.nodes,
-            ByteSize(memory),
-            room.len(),
-            total(|size| size.cores.into()),
-            ByteSize(total(|size| size.memory)),
-        ));
-    }
+    sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)
 }

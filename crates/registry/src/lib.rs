@@ -15,6 +15,7 @@ use ledgerline_api::package::Package;
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{MachineId, Outcome, Record, View};
+use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
 use ledgerline_wire::credentials::Role;
@@ -102,6 +103,12 @@ impl Spec {
     /// What each node takes of a machine.
     pub fn node_size(&self) -> Size {
         Size { cores: self.settings.workers, memory: self.settings.memory }
+    }
+
+    /// The same run with another number of nodes, each as large as before.
+    pub fn with_nodes(&self, nodes: NodeId) -> Self {
+        let plan = Plan { nodes, fit_to: None, ..self.plan.clone() };
+        Self { settings: plan.settings(self.node_size()), plan, package: self.package.clone(), secret: self.secret }
     }
 }
 
@@ -201,6 +208,14 @@ impl Run {
         }
     }
 
+    /// Its coordinator's latest record, if it has one.
+    pub fn record(&self) -> Option<&Record> {
+        match &self.stage {
+            Stage::Started(_, record) => record.as_deref(),
+            _ => self.kept.as_deref(),
+        }
+    }
+
     /// How many machines are to hold each of its files.
     pub fn copies(&self) -> usize {
         self.spec.plan.copies.into()
@@ -291,8 +306,8 @@ pub enum Edit {
     Log(RunId, Log),
     /// Ends a run with the last lines of its log, unless it has ended already.
     End(RunId, Box<Ending>, Log),
-    /// Puts a failed or cancelled run back in the queue, with a line for its log.
-    Resume(RunId, Line),
+    /// Puts a failed or cancelled run back in the queue, with this many nodes and a line for its log.
+    Resume(RunId, NodeId, Line),
     /// Forgets a run that has ended.
     Remove(RunId),
     /// Whether this modeler is shut out.
@@ -359,10 +374,13 @@ impl Registry {
                     run.kept = record.filter(|_| resumable);
                 }
             }
-            Edit::Resume(id, line) => {
+            Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
                 (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
                 run.kept = run.kept.take().map(|record| record.resumed().into());
+                if nodes != run.spec.plan.nodes {
+                    run.spec = run.spec.with_nodes(nodes).into();
+                }
                 run.log.push(line);
             }
             Edit::Remove(id) => {

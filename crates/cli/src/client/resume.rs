@@ -4,17 +4,23 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ledgerline_api::{Request, RunId};
+use ledgerline_core::NodeId;
 use ledgerline_results::Folder;
 use serde_json::json;
 
+use super::submit::warn_of_one_node;
 use super::{fetch, run_view, wait};
 use crate::connect::Connect;
+use crate::options::node_count;
 use crate::text::say;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The run's number, which it keeps
     run: RunId,
+    /// Go on with this many nodes, 1 to 1000, each as large as before [default: as many as it had]
+    #[arg(long, value_name = "N", value_parser = node_count())]
+    nodes: Option<NodeId>,
     /// Wait until the run ends, and exit with its exit code
     #[arg(long)]
     wait: bool,
@@ -31,7 +37,8 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let folder = args.out.as_deref().map(Folder::hold).transpose()?;
-    let run = run_view(&mut client, Request::Resume(args.run)).await?;
+    let run = run_view(&mut client, Request::Resume(args.run, args.nodes)).await?;
+    warn_of_one_node(args.nodes);
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     if !args.wait && folder.is_none() {

@@ -17,7 +17,10 @@ const FREE: u64 = 200;
 fn start(scene: &Scene, cluster: &StandIn, options: &str) -> (List, Status) {
     let list = List::ring(8, 16384, 1000);
     let body = format!("test -s list.jsonl\ncd '{}'\ntest ! -e broken", scene.path("").display());
-    scene.script("model", &format!("{body}\nexec {}", scene.braked(&list, FREE)));
+    scene.script(
+        "model",
+        &format!("{body}\nwhile test -e gate; do sleep 0.02; done\nexec {}", scene.braked(&list, FREE)),
+    );
     assert_eq!(cluster.json("ana", &format!("submit --save-every 0.2 --input list.jsonl {options} ./model")), 1);
     (list, until(cluster, 1, |now| now.tasks_saved >= FREE && now.short_of_copies == 0))
 }
@@ -54,6 +57,95 @@ fn a_cancelled_run_goes_on_after_every_agent_has_restarted_and_one_has_lost_its_
     (0..3).for_each(|machine| cluster.restart(machine));
     finish(&scene, &cluster, &list);
     cluster.ask("ana", "resume 1").says(2, &["is complete"]);
+}
+
+/// Waits until run 1 computes on `nodes` nodes, and has saved more than `saved` tasks.
+fn until_resharded(cluster: &StandIn, nodes: usize, saved: u64) -> Status {
+    until(cluster, 1, |now| now.state == "running" && now.nodes.len() == nodes && now.tasks_saved > saved)
+}
+
+/// How many nodes each machine has, fewest first.
+fn spread(status: &Status) -> Vec<usize> {
+    let mut machines = Vec::from_iter(status.nodes.iter().map(|node| &node.machine));
+    machines.sort();
+    let mut counts = Vec::from_iter(machines.chunk_by(|a, b| a == b).map(<[_]>::len));
+    counts.sort();
+    counts
+}
+
+#[test]
+fn a_run_cancelled_on_6_nodes_goes_on_with_3_and_then_11_and_redoes_nothing_saved() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 3");
+    let (list, on_6) = start(&scene, &cluster, "--nodes 6");
+    cluster.ask("ana", "resume 1 --nodes 3").says(2, &["has not ended", "ledgerline cancel 1"]);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "resume 1 --nodes 13").says(2, &["could never start", "lower --nodes"]);
+    let refused = cluster.json("ana", "ps 1 --json");
+    assert_eq!((&refused["state"], &refused["node_count"]), (&"cancelled".into(), &6.into()));
+
+    (0..2).for_each(|_| drop(cluster.ask("ana", "resume 1 --nodes 3").says(0, &[])));
+    assert_eq!(cluster.json("ana", "ps 1 --json")["node_count"], 3);
+    let on_3 = until_resharded(&cluster, 3, on_6.tasks_saved);
+    assert_eq!(spread(&on_3), [1, 1, 1]);
+    wait_for("a record without the old nodes", || {
+        cluster.ask("ana", "logs 1 --node 3").code.eq(&Some(2)).then_some(())
+    });
+    // The queue has the room of the other three back.
+    assert_eq!(cluster.json("ana", "submit --nodes 9 --input list.jsonl ./model"), 2);
+    until(&cluster, 2, |now| now.state == "running");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "resume 1 --nodes 11").says(0, &["queued"]);
+    cluster.ask("ana", "cancel 2").says(0, &[]);
+
+    let on_11 = until_resharded(&cluster, 11, on_3.tasks_saved);
+    assert_eq!(spread(&on_11), [2, 3, 3, 3]);
+    cluster.ask("ana", "logs 1 --node 10").says(0, &[]);
+    cluster.ask("ana", "logs 1").says(0, &["3 nodes in place of 6", "11 nodes in place of 3"]);
+    scene.release();
+    let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
+    assert_eq!((ended.count("nodes"), ended.count("recoveries")), (11, 0));
+    assert!(ended.count("tasks_executed") <= list.tasks() - on_3.tasks_saved, "{}", ended.report);
+}
+
+#[test]
+fn a_reshard_outlasts_the_loss_of_the_leaders_machine_with_its_disk() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 4");
+    let (list, before) = start(&scene, &cluster, "--nodes 6");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    // Node processes wait at their start while this folder exists, so the reshard can't commit before the loss.
+    fs::create_dir(scene.path("gate")).unwrap();
+    cluster.ask("ana", "resume 1 --nodes 9").says(0, &[]);
+    until(&cluster, 1, |now| now.nodes.len() == 9 && now.nodes.iter().all(|node| node.pid.is_some()));
+    let lost = cluster.leader();
+    cluster.kill(&[lost]);
+    fs::remove_dir_all(cluster.machines[lost].dir.join("runs")).unwrap();
+    fs::remove_dir(scene.path("gate")).unwrap();
+    until_resharded(&cluster, 9, before.tasks_saved);
+    scene.release();
+    let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
+    assert_eq!(ended.count("nodes"), 9);
+    assert!(ended.count("tasks_executed") <= list.tasks() - before.tasks_saved, "{}", ended.report);
+}
+
+#[test]
+fn a_run_cancelled_before_its_first_save_gets_the_machines_of_a_new_run() {
+    let (scene, list) = (Scene::new(), List::ring(8, 64, 100));
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 3");
+    scene.model("model", &list, 0, "");
+    assert_eq!(cluster.json("ana", "submit --nodes 3 --save-every 3600 ./model"), 1);
+    until(&cluster, 1, |now| now.state == "running");
+    for (nodes, even) in [(9, [3, 3, 3]), (3, [1, 1, 1])] {
+        cluster.ask("ana", "cancel 1").says(0, &[]);
+        cluster.ask("ana", &format!("resume 1 --nodes {nodes}")).says(0, &[]);
+        until(&cluster, 1, |now| {
+            let computing = Status { nodes: now.nodes.iter().take(nodes).cloned().collect(), ..now.clone() };
+            now.state == "running" && spread(&computing) == even
+        });
+    }
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    assert_eq!(cluster.ask("ana", "wait 1 --out out").right(&list).count("nodes"), 3);
 }
 
 #[test]

@@ -29,6 +29,14 @@ impl Scene {
         scene
     }
 
+    /// With the files that release 0.1.0 left, from `fixtures/0.1.0`.
+    pub fn with_old_files() -> Self {
+        let scene = Self::new();
+        let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/.");
+        assert!(Command::new("cp").args(["-r", fixtures]).arg(scene.path("")).status().unwrap().success());
+        scene
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
