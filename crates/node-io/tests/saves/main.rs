@@ -3,7 +3,7 @@
 mod agent;
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,6 +62,8 @@ fn a_replacement_restores_from_the_backup_and_makes_a_new_copy() {
     heir.restore(&ack);
     let reports = [heir.report(), heir.report()];
     assert!(reports.contains(&Report::Restored) && reports.contains(&Report::Copied { save: id(1), ticket: 2 }));
+    // The tile has not been loaded yet, so it must come from the backup again.
+    fs::File::options().write(true).open(tiles_file(&heir)).unwrap().write_all_at(b"rot", 100).unwrap();
     // These tasks are in the save, so they don't run again.
     heir.write(&tiles.iter().map(|bytes| vec![0; bytes.len()]).collect::<Vec<_>>());
     assert!(heir.tiles() == tiles);
