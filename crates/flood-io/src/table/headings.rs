@@ -34,7 +34,8 @@ pub(crate) const LEVEL: Quantity = Quantity {
     names: "level waterlevel wl wse wsel ws stage tide elevation elev wasserstand",
     // Heights over a gauge's own zero or a chart's datum are not heights on the terrain's datum.
     lookalikes: "surge residual res skew setup anomaly error change difference range amplitude depth wave waves hs \
-                 swell wvht bed invert ground crest freeboard rain rainfall precipitation gage asd ald bdat cd acd chart \
+                 swell wvht hm0 hmax swh ntr runup \
+                 bed invert ground crest freeboard rain rainfall precipitation gage asd ald bdat cd acd chart \
                  lat mllw mlw mhw mhhw 00065",
 };
 pub(crate) const RAIN: Quantity = Quantity {
@@ -49,6 +50,9 @@ pub(crate) const RAIN: Quantity = Quantity {
 /// Words that may stand beside a quantity's name without changing what it is.
 const NEUTRAL: &str =
     "value values in of water river sea total surface rate mean instantaneous aod od odn asl amsl ahd";
+/// Datums of charts and gauges, as a title or a comment names them.
+const LOCAL_DATUMS: [&str; 9] =
+    ["chart datum", "gauge datum", "gage datum", "gauge zero", "station datum", "mllw", "mhhw", "acd", "stnd"];
 /// Words for one of several versions of a quantity.
 const VERSIONS: &str = "observed obs measured predicted forecast verified preliminary modelled modeled simulated sim";
 /// Words for columns that accompany a measurement, and for those that only name its row.
@@ -98,7 +102,7 @@ impl Quantity {
         Label::read(if is_usgs { "discharge cfs" } else { heading })
     }
 
-    fn is_rain(&self) -> bool {
+    pub(super) fn is_rain(&self) -> bool {
         self.unit.dimension == Dimension::Speed
     }
 
@@ -166,6 +170,24 @@ impl Quantity {
         }
     }
 
+    /// Refuses levels that a title or a comment puts on a chart's or a gauge's datum, until the scenario places that.
+    pub(super) fn check_datum(&self, sheet: &Sheet, request: &Request) -> Result<(), String> {
+        let names_one = |note: &&String| {
+            let note = format!(" {} ", words(note).join(" "));
+            LOCAL_DATUMS.iter().any(|datum| note.contains(&format!(" {datum} ")))
+        };
+        match sheet.notes.iter().find(names_one).filter(|_| self.unit == Unit::M && request.offset_m.is_none()) {
+            Some(note) => Err(format!(
+                "the file says `{:.80}`. Give that datum's height on the terrain's datum, even if it is 0:\n  \
+                 {} = {{ file = {}, offset_m = ? }}",
+                note.trim(),
+                self.key,
+                toml::Value::from(request.file.as_str())
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// A column's unit, or why it is not certain. Only a column of a plain file may go without one.
     pub(super) fn unit_of(&self, sheet: &Sheet, column: usize, request: &Request) -> Result<Option<Unit>, String> {
         let is_units = |other: &usize| is_among(&words(&sheet.headings[*other]).concat(), "unit units unitname uom");
@@ -206,7 +228,8 @@ impl Quantity {
     pub(super) fn doubt_of_unit(&self, sheet: &Sheet, column: usize, times_s: &[f64]) -> Option<String> {
         let is_other = |unit: &Unit| {
             let is_volume = unit.dimension == Dimension::Volume && self.unit == Unit::M3_S;
-            is_volume || (self.takes(*unit) && !unit.agrees_with(self.unit))
+            let is_feet = unit.is_imperial() && self.unit == Unit::M3_S;
+            is_volume || is_feet || (self.takes(*unit) && !unit.agrees_with(self.unit))
         };
         let suggests_another = |note: &&String| {
             let label = Label::read(note);

@@ -199,6 +199,7 @@ impl Reading<'_> {
             return Err(doubt("the times and the values are one column. Name the first as `time_column`".to_owned()));
         }
         self.settled.column = Some(column);
+        quantity.check_datum(sheet, request).map_err(|what| Fault::new(sheet.line, what))?;
         let stated = quantity.unit_of(sheet, column, request);
         self.settled.unit = stated.clone().ok().flatten();
         let (times, values) = self.cells(&TimeColumn { sheet, columns: &time_columns, request, run }, column)?;
@@ -279,6 +280,7 @@ impl Reading<'_> {
             Some(_) => {
                 return Err(Fault::new(sheet.line, r#"only rain has totals, and their unit is one such as "mm""#));
             }
+            None if quantity.is_rain() => points::check_rain_ends(&points, run)?,
             None => {}
         }
         if request.offset_m.is_some() && quantity.unit.dimension != Dimension::Length {

@@ -12,6 +12,8 @@ use crate::units::{self, Label, is_among, words};
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
 const UNIX_MIN_S: f64 = 1e8;
+/// From this length on, a run's series are seldom given more finely than by the minute.
+const LONG_RUN_S: f64 = 1800.0;
 /// From a spreadsheet's day 0 to 1970.
 const SPREADSHEET_EPOCH_DAYS: f64 = 25_569.0;
 const COMPACT_FORMATS: [&str; 4] = ["%Y%m%d", "%Y%m%d%H", "%Y%m%d%H%M", "%Y%m%d%H%M%S"];
@@ -145,6 +147,8 @@ impl TimeColumn<'_> {
         let duration_s = self.run.duration_s;
         let fits_minutes_better = 60.0 * span * span < duration_s * duration_s;
         let is_coarse = span >= 200.0 * (numbers.len() - 1) as f64 && span * 60.0 != duration_s;
+        // A long record in minutes or hours, of which the run needs only a part, passes for a short one in seconds.
+        let is_fine = span < 60.0 * (numbers.len() - 1) as f64 && duration_s >= LONG_RUN_S && span != duration_s;
         if !self.heading().is_empty() && elapsed(self.heading()).is_none() {
             Some(format!("their heading is `{:.60}`", self.heading()))
         } else if is_steady && first == 0.0 {
@@ -153,6 +157,8 @@ impl TimeColumn<'_> {
             Some(format!("the file says `{:.80}`", note.trim()))
         } else if first > duration_s || (span >= 0.0 && fits_minutes_better && !is_coarse) {
             Some(format!("as seconds they would span {first} to {} of the run's {duration_s}", first + span))
+        } else if span > 0.0 && is_fine {
+            Some("as seconds the rows would be under a minute apart".to_owned())
         } else {
             None
         }

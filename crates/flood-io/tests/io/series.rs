@@ -104,6 +104,7 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
     let rows = "0,1\n1800,2\n";
     for (key, top, keys, one) in [
         (FLOW, "# cubic feet per second\ntime_s,discharge", "unit = 'cfs'", CFS),
+        (FLOW, "# Discharge in second-feet\ntime_s,q", "unit = 'cfs'", CFS),
         (FLOW, "Units: MGD\ntime_s,flow", "unit = '0.0438 m3/s'", 0.0438),
         (FLOW, "Abfluss in l/s", "unit = 'l/s'", 0.001),
         (FLOW, "Flows in thousands\ntime_s,flow", "unit = '1000 m3/s'", 1000.0),
@@ -124,6 +125,7 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (FLOW, "# Times are in minutes? No.\ntime,m3_s", "time_unit = 's'", 1.0),
         (LEVEL, "# Heights in feet\ntime_s,level", "unit = 'ft'", 0.3048),
         (LEVEL, "time_s,Surge (m)", "column = 'Surge'", 1.0),
+        (LEVEL, "time_s,Hm0 (m)", "column = 2", 1.0),
         (LEVEL, "time_s,Level (mASD)", "column = 'Level (mASD)'", 1.0),
         (LEVEL, "time_s,Level (m CD)", "column = 2", 1.0),
         (RAIN, "Daily totals\ntime_s,rain", "unit = 'mm/day'", 1.0 / 24.0),
@@ -152,6 +154,37 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
     let stations = "station,time_s,m3_s\nupper,0,1\nlower,10,20\nupper,1800,2\nlower,1810,30\n";
     assert_refused(read(FLOW, stations, ""), r#"{ file = "q.csv", rows = { "station" = "upper" } }"#);
     assert_reads(FLOW, stations, "rows = { station = 'upper' }", &[0.0, 1.0, 1800.0, 2.0]);
+}
+
+#[test]
+fn a_long_record_in_minutes_is_not_read_as_a_short_one_in_seconds() {
+    let rows =
+        |step: usize, end: usize| (0..=end).step_by(step).map(|t| format!("{t},{}\n", t % 7)).collect::<String>();
+    for csv in [rows(15, 1440), rows(15, 10_080), rows(1, 720)] {
+        assert_refused(read(FLOW, &csv, ""), "under a minute apart");
+        read(FLOW, &csv, "time_unit = 'min'").unwrap();
+    }
+    for csv in [rows(15, 3600), rows(60, 1800)] {
+        read(FLOW, &csv, "").unwrap();
+    }
+}
+
+#[test]
+fn a_record_of_rain_that_stops_in_the_run_must_say_whether_the_rain_does() {
+    let csv = "time_min,rain_mm_h\n0,5\n10,20\n20,5\n";
+    assert_refused(read(RAIN, csv, ""), "line 4: the record ends at 1200 s while it rains");
+    for ending in ["30,0\n", "60,5\n", "30,5\n40,5\n50,5\n"] {
+        read(RAIN, format!("{csv}{ending}"), "").unwrap();
+    }
+}
+
+#[test]
+fn levels_on_a_datum_that_a_comment_names_need_its_height() {
+    for note in ["# Heights above Chart Datum", "Datum: MLLW", "# Stage over gauge zero"] {
+        let csv = format!("{note}\ntime_s,level_m\n0,3\n");
+        assert_refused(read(LEVEL, &csv, ""), r#"level_m = { file = "q.csv", offset_m = ? }"#);
+        assert_reads(LEVEL, &csv, "offset_m = -2", &[0.0, 1.0]);
+    }
 }
 
 #[test]
