@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// When to save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SaveEvery {
-    /// As often as the measured cost of a save allows.
+    /// As often as the measured price of a save allows, and so that half of the work is always saved.
     #[default]
     Auto,
     /// This long from the start of one save to the start of the next.

@@ -30,6 +30,7 @@ mod disk_search;
 mod failures;
 mod hosts;
 mod interface;
+mod interval;
 mod lossy;
 mod names;
 mod nodes;

@@ -2,6 +2,7 @@
 
 use std::ops::Index;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Status;
@@ -73,6 +74,9 @@ pub(crate) struct Tally {
     /// Nodes whose memory is mostly versions kept for replay.
     pub replay_heavy: u64,
     pub near_budget: u64,
+    /// How many nodes have priced a save, and the sum of their prices modulo 2^64.
+    priced: u64,
+    price_micros: u64,
     pub tasks_done: u64,
     /// Messages sent less messages received, modulo 2^64.
     pub in_flight: u64,
@@ -81,6 +85,11 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn of(&self, phase: Phase) -> u64 {
         self.phases[phase as usize]
+    }
+
+    /// The time that a save takes from the run: the mean of what the nodes have measured.
+    pub fn save_price(&self) -> Duration {
+        Duration::from_micros(self.price_micros.cast_signed().max(0).cast_unsigned() / self.priced.max(1))
     }
 
     fn count(&mut self, state: &Node, replay_budget: u64, apply: fn(u64, u64) -> u64) {
@@ -98,6 +107,8 @@ impl Tally {
                 (status.replay_bytes > REPLAY_HEAVY_FROM.max(status.counters.peak_memory_bytes / 2)).into(),
             ),
             (&mut self.near_budget, (status.replay_bytes > replay_budget / 2).into()),
+            (&mut self.priced, status.save_price_micros.is_some().into()),
+            (&mut self.price_micros, status.save_price_micros.unwrap_or(0).cast_unsigned()),
             (&mut self.tasks_done, status.counters.tasks_done),
             (&mut self.in_flight, status.sent.wrapping_sub(status.received)),
         ] {

@@ -9,19 +9,11 @@ use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::doubled;
+use crate::interval::Situation;
 use crate::run::{Change, Destination, Run};
 use crate::walks::ADVICE;
-use crate::{Action, SaveEvery, Time};
+use crate::{Action, Time};
 
-/// By default, a run shorter than this never saves.
-const FIRST_AFTER: Duration = Duration::from_secs(5);
-/// The bounds of the default interval. A long kernel holds a save up, and must not put off the next one for hours.
-const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
-const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
-/// The shortest default interval while a node's memory is mostly versions kept for replay.
-const REPLAY_HEAVY_INTERVAL: Duration = Duration::from_millis(200);
-/// The default interval, in durations of the last save. Even a save that stopped all work would cost only 5%.
-const INTERVAL_IN_SAVES: u32 = 20;
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A round that takes this long is given up for a new one, which may take twice as long.
@@ -53,9 +45,12 @@ pub(crate) struct Saves {
     announced_at: Time,
     /// When the last committed round was announced, or the run began.
     since: Time,
+    /// When this coordinator took the run on, and for how long it had computed by then.
+    started_at: Time,
+    age_at_start: Duration,
     not_before: Time,
     /// How long the last committed round took.
-    cost: Option<Duration>,
+    duration: Option<Duration>,
     /// Whether some node may not yet know its peers or its backups, and so could save to a replaced disk.
     unsettled: bool,
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
@@ -73,11 +68,12 @@ impl Saves {
     /// disks, so the numbers then go on from a random distance ahead.
     pub fn new(run: &mut Run, inherited: bool) -> Self {
         let leap = if inherited { run.draw() >> (u64::BITS - LEAP_BITS) } else { 0 };
-        Self { since: run.now(), unsettled: true, leap, ..Self::default() }
+        let (now, age_at_start) = (run.now(), run.record.ran_for.unwrap_or_default());
+        Self { since: now, started_at: now, age_at_start, unsettled: true, leap, ..Self::default() }
     }
 
     pub fn last_duration(&self) -> Option<Duration> {
-        self.cost
+        self.duration
     }
 
     /// How long the run has computed since the cuts of its last save.
@@ -91,7 +87,7 @@ impl Saves {
     }
 
     pub fn begin(&mut self, now: Time) {
-        self.since = now;
+        (self.since, self.started_at) = (now, now);
     }
 
     /// Abandons the round in progress, because a node or a disk has changed.
@@ -163,20 +159,19 @@ impl Saves {
         if self.hurried || run.is_resharding() {
             return Some(Duration::ZERO);
         }
-        let cheap = self.cost.map(|cost| cost * INTERVAL_IN_SAVES);
-        let usual = match run.config.save_every {
-            SaveEvery::Never => return None,
-            SaveEvery::Fixed(interval) => interval,
-            SaveEvery::Auto => cheap.map_or(FIRST_AFTER, |cheap| cheap.clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)),
-        };
-        // A commit frees what is kept for replay, which is worth an early save but not endless saving.
         let tally = &run.nodes.tally;
-        if run.config.save_every == SaveEvery::Auto && tally.replay_heavy > 0 && tally.replay_broken == 0 {
-            // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
-            return Some(usual.min((cheap.unwrap_or_default() / 2).max(REPLAY_HEAVY_INTERVAL)));
-        }
-        let pressed = tally.near_budget > 0 && tally.replay_broken == 0;
-        Some(if pressed { usual.min(cheap.unwrap_or(usual).max(SHORTEST_INTERVAL) / 2) } else { usual })
+        let (saved_tasks, replays) = (run.record.tasks_in_save(), tally.replay_broken == 0);
+        let situation = Situation {
+            duration: self.duration,
+            price: tally.save_price(),
+            saved_time: self.age_at_start + self.since.saturating_sub(self.started_at),
+            unsaved_time: self.unsaved_for(run.now()),
+            saved_tasks,
+            unsaved_tasks: tally.tasks_done.saturating_sub(saved_tasks),
+            replay_heavy: replays && tally.replay_heavy > 0,
+            near_budget: replays && tally.near_budget > 0,
+        };
+        situation.interval(run.config.save_every)
     }
 
     fn announce(&mut self, run: &mut Run) {
@@ -261,7 +256,7 @@ impl Saves {
             run.restart_all();
             self.since = run.now();
         } else {
-            self.cost = Some(run.now() - self.announced_at);
+            self.duration = Some(run.now() - self.announced_at);
             self.since = self.announced_at;
         }
         // The folders that moved nodes have left behind are useless now.

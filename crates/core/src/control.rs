@@ -260,6 +260,8 @@ pub struct Status {
     pub lossy: Vec<NodeId>,
     /// See [`Pace`].
     pub pace: Pace,
+    /// The time that a save has lately taken from its tasks. Noise can make it negative, which evens out over the nodes.
+    pub save_price_micros: Option<i64>,
     /// Bytes held for replay. Near the budget, a save is due.
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.

@@ -34,6 +34,7 @@ fn config(me: NodeId, nodes: NodeId) -> Config {
         memory: MEMORY as u64,
         copy_budget: 1 << 20,
         replay_budget: 0,
+        replay_memory: 0,
         relay_bytes: RELAY_BYTES as u32,
         relay_fanout: 4,
         read_fanout: 32,

@@ -110,10 +110,12 @@ pub fn exit(code: i32) -> ! {
 impl Process {
     /// Passes on orders, timers and reports, until the agent closes the socket.
     pub fn control(&'static self) {
+        let began = Instant::now();
         loop {
             self.agent.write_reports();
             if self.agent.sleep() {
                 let Ok(order) = frame::read(&mut &self.agent.socket, ORDER_LIMIT) else { exit(0) };
+                self.lock().node.time_order(&order, began.elapsed());
                 self.tell(Input::Order(order));
             }
             while let Some(timer) = self.agent.expired_timer() {

@@ -14,6 +14,8 @@ use ledgerline_store::Caller;
 pub const WIDEST_WINDOW: usize = 16_384;
 /// Enough to keep a producer of 2 MiB tiles well ahead of its readers.
 const COPY_BUDGET: u64 = 32 << 20;
+/// With the copy budget, this keeps a small node within 128 MiB of what it needs without saves.
+const REPLAY_MEMORY: u64 = 88 << 20;
 /// A smaller version takes less time to send than the extra hop adds.
 const RELAY_BYTES: u32 = 256 << 10;
 const RELAY_FANOUT: usize = 4;
@@ -62,6 +64,7 @@ impl From<&Launch> for Config {
                 memory: settings.memory,
                 copy_budget: COPY_BUDGET,
                 replay_budget: settings.replay_budget,
+                replay_memory: REPLAY_MEMORY,
                 relay_bytes: RELAY_BYTES,
                 relay_fanout: RELAY_FANOUT,
                 read_fanout: READ_FANOUT,

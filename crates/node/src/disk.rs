@@ -69,8 +69,8 @@ pub enum DiskDone<K> {
     Spilled(Pin, Arc<Spilled>),
     /// See [`DiskJob::Unspill`].
     Unspilled(Pin, Arc<Buffer>),
-    /// Either of those has failed.
-    SpillFailed(io::Error),
+    /// Either of those has failed. A write gives its pin back.
+    SpillFailed(Option<Pin>, io::Error),
     /// See [`DiskJob::Load`].
     Loaded(Arc<Manifest>, io::Result<Box<Engine<K>>>),
     /// See [`DiskJob::Write`]. The versions have been dropped, and these are their pins.
@@ -102,12 +102,13 @@ impl DiskJob {
         };
         let put = |buffer: &Buffer| spill.put(buffer).map(Arc::new);
         match self {
-            Self::Spill(pin, buffer) => {
-                put(&buffer).map_or_else(DiskDone::SpillFailed, |at| DiskDone::Spilled(pin, at))
-            }
+            Self::Spill(pin, buffer) => match put(&buffer) {
+                Ok(at) => DiskDone::Spilled(pin, at),
+                Err(error) => DiskDone::SpillFailed(Some(pin), error),
+            },
             Self::Unspill(pin, place) => {
                 let read = share(spill.get(&place), pin.is_version());
-                read.map_or_else(DiskDone::SpillFailed, |buffer| DiskDone::Unspilled(pin, buffer))
+                read.map_or_else(|error| DiskDone::SpillFailed(None, error), |buffer| DiskDone::Unspilled(pin, buffer))
             }
             Self::Load { config, start, manifest } => {
                 let load = |entry: &Entry| share(store.load(entry), entry.name.log_segment().is_none());
@@ -129,6 +130,8 @@ impl DiskJob {
             }
             Self::DeleteBetween(after, before) => {
                 store.abandoned(after, before);
+                // The save may have failed for want of room.
+                spill.trim();
                 DiskDone::Deleted
             }
         }

@@ -202,7 +202,11 @@ impl<K: Named> Node<K> {
         match done {
             DiskDone::Spilled(pin, place) => self.engine.spilled(pin, place),
             DiskDone::Unspilled(pin, buffer) => self.engine.loaded(pin, buffer),
-            DiskDone::SpillFailed(error) => self.out.exit_with(self.config.disk_failure("use the spill file", error)),
+            DiskDone::SpillFailed(pin, error) => {
+                if !pin.is_some_and(|pin| self.engine.spill_failed(pin)) {
+                    self.out.exit_with(self.config.disk_failure("use the spill file", error));
+                }
+            }
             DiskDone::Loaded(manifest, engine) => self.loaded(&manifest, engine),
             DiskDone::Written(writing, pins) => {
                 pins.into_iter().for_each(|pin| self.engine.release(pin));

@@ -6,6 +6,7 @@
 
 mod channels;
 mod duties;
+mod price;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use ledgerline_core::engine::Pin;
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_store::{Item, Store, StoreError, Writing};
+pub(crate) use price::{PriceMeter, Reading};
 
 use crate::outbox::Outbox;
 use crate::{Action, ChannelId, Config, Conversation, DiskJob, Timer};

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use ledgerline_core::control::{Pace, Report, Status};
+use ledgerline_core::control::{Order, Pace, Report, Status};
 
 use crate::outbox::Outbox;
+use crate::saves::{PriceMeter, Reading};
 use crate::{Action, Named, Node, Timer, Wait};
 
 /// How often the status is looked at. It is reported only if it has changed.
@@ -39,6 +40,7 @@ pub(crate) struct Reporting {
     gauges: Arc<Gauges>,
     pub kernel_time: Duration,
     pub pace: Pace,
+    price: PriceMeter,
     probe: u64,
     last: Status,
 }
@@ -46,11 +48,18 @@ pub(crate) struct Reporting {
 impl Reporting {
     pub fn new(gauges: Arc<Gauges>, out: &mut Outbox) -> Self {
         out.push(Action::Timer(STATUS_EVERY, Timer::Status));
-        Self { gauges, kernel_time: Duration::ZERO, pace: Pace::default(), probe: 0, last: Status::default() }
+        let (kernel_time, pace, price, last) = Default::default();
+        Self { gauges, kernel_time, pace, price, probe: 0, last }
     }
 }
 
 impl<K: Named> Node<K> {
+    /// Says when an order came, by any steady clock, so that the node can price its saves.
+    pub fn time_order(&mut self, order: &Order, at: Duration) {
+        let Reporting { price, kernel_time, pace, .. } = &mut self.reporting;
+        price.note(order, Reading { at, kernel_time: *kernel_time, pace: *pace });
+    }
+
     pub(crate) fn look_at_status(&mut self) {
         let status = self.status();
         let changed = status != self.reporting.last;
@@ -71,12 +80,12 @@ impl<K: Named> Node<K> {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let Reporting { gauges, kernel_time, pace, probe, .. } = &self.reporting;
+        let Reporting { gauges, kernel_time, pace, price, probe, .. } = &self.reporting;
         let busy_workers = self.running.saturating_sub(self.program.works.into());
         let mut status = self.engine.status(!self.engine.has_work() && busy_workers < self.workers());
         let waits_for_peers = self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go));
         status.idle &= waits_for_peers && self.phase.computes();
-        (status.probe, status.pace) = (*probe, *pace);
+        (status.probe, status.pace, status.save_price_micros) = (*probe, *pace, price.micros());
         status.progress = gauges.progress.load(Relaxed).checked_sub(1);
         status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);
         status.counters.busy_micros = kernel_time.as_micros() as u64;

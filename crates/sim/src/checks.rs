@@ -379,8 +379,8 @@ impl World {
             _ => return self.violation(format!("the run ended with {outcome:?}")),
         }
         let engine = &self.conditions.engine;
-        let must_replay =
-            engine.replay_budget == AMPLE && engine.memory == AMPLE && !self.conditions.coordinator.force_roll_back;
+        let must_replay = [engine.replay_budget, engine.replay_memory, engine.memory] == [AMPLE; 3]
+            && !self.conditions.coordinator.force_roll_back;
         if must_replay && view.roll_backs > 0 && !self.history.registry_lied {
             self.violation("the run rolled back although nothing limited replay".into());
         }

@@ -50,6 +50,7 @@ impl Conditions {
             memory: dice.pick(&[least, least + 8, 2 * least, 4 * least, AMPLE, AMPLE, AMPLE]),
             copy_budget: dice.pick(&[0, 16, AMPLE]),
             replay_budget: dice.pick(&[0, 0, 600, 3000, AMPLE, AMPLE, AMPLE]),
+            replay_memory: [600, 6000, AMPLE, AMPLE][program.tasks as usize % 4],
             relay_bytes: dice.pick(&[1, 16, u32::MAX]),
             relay_fanout: dice.pick(&[1, 1, 2]),
             read_fanout: [1, 2, 32][program.steps.len() % 3],

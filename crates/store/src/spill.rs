@@ -33,6 +33,11 @@ impl Spill {
         Ok(Spilled { blob, stamp: buffer.stamp() })
     }
 
+    /// Gives the free room back to the file system.
+    pub fn trim(&self) {
+        self.0.trim(0);
+    }
+
     /// Reads a version back, and checks it.
     pub fn get(&self, spilled: &Spilled) -> io::Result<Buffer> {
         spilled.blob.load(spilled.stamp)

@@ -4,12 +4,16 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::records::{Key, Retention, State, Version};
+use super::records::{Backing, Key, Retention, State, Version};
 use super::{Config, Engine};
 use crate::{Name, NodeId, Position};
 
 /// What a kept version's record costs, so that tiny tiles are bounded too.
 const RECORD_BYTES: u64 = 256;
+/// Versions kept for replay may take this many halves of the memory that the node's other versions take.
+const MEMORY_IN_HALVES: u64 = 3;
+/// A version under this part of the replay memory, about 1 KiB, costs more to write than its bytes are worth.
+const TOO_SMALL_TO_SPILL: u64 = 1 << 16;
 /// After this many failures in a row, keeping is tried in one interval of 16.
 const MOST_FAILURES: u32 = 5;
 
@@ -29,8 +33,14 @@ pub(super) struct Keeping {
     readers: Vec<Reader>,
     /// How many overwritten versions have a reader yet to pass.
     pub owed_versions: usize,
+    /// Oldest first.
     kept: Vec<Key>,
-    pub kept_bytes: u64,
+    kept_bytes: u64,
+    /// The bytes of those that have not left memory.
+    pub in_memory: u64,
+    /// How many of `kept` have had their turn to be spilled, and the bytes of the others.
+    spilled_up_to: usize,
+    unspilled: u64,
     /// Once one version has been dropped, the rest are no use until the next cut, so none are kept.
     pub on: bool,
     /// Replay needs a committed save with a higher number than this.
@@ -70,6 +80,11 @@ impl Keeping {
         heard.filter(|&(_, heard)| heard > 0).collect()
     }
 
+    /// The version leaves memory, or is no longer kept.
+    pub fn stop_counting<K, S>(&mut self, version: &mut Version<K, S>) {
+        self.in_memory -= if std::mem::take(&mut version.kept_in_memory) { version.size() } else { 0 };
+    }
+
     /// Whether a reader that restarted from the committed save might want this version again.
     fn might_replay<K, S>(&self, version: &Version<K, S>) -> bool {
         version.readers.iter().any(|&(node, last)| last > self.readers[usize::from(node)].committed)
@@ -83,7 +98,7 @@ impl Keeping {
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
-    /// Bytes held only so that a lost reader can replay.
+    /// Bytes held only so that a lost reader can replay, in memory or in the spill file.
     pub fn replay_bytes(&self) -> u64 {
         self.keeping.kept_bytes
     }
@@ -147,7 +162,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             if version.overwritten || self.reached.ended {
                 self.forget(key);
             }
-        } else if version.overwritten && version.state == State::Held && version.retention != Retention::ForReplay {
+        } else if version.retention == Retention::ForReplay {
+            if !matches!(version.backing, Backing::None) {
+                self.unload(key);
+            }
+        } else if version.overwritten && version.state == State::Held {
             if self.keeping.would_keep(version) { self.keep(key) } else { self.forget(key) }
         }
     }
@@ -170,31 +189,68 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     fn keep(&mut self, key: Key) {
         self.end_leftover(key);
-        self.versions[key].retention = Retention::ForReplay;
+        let version = &mut self.versions[key];
+        (version.retention, version.kept_in_memory) = (Retention::ForReplay, version.data.is_some());
         self.keeping.kept.push(key);
-        self.keeping.kept_bytes += self.versions[key].size() + RECORD_BYTES;
-        if self.keeping.kept_bytes <= self.config.replay_budget {
-            return;
-        }
+        self.keeping.kept_bytes += version.size() + RECORD_BYTES;
+        self.keeping.in_memory += if version.kept_in_memory { version.size() } else { 0 };
+        self.keeping.unspilled += version.size();
+        self.settle(key);
         // If a save is under way, what it will make useless goes first: replay then works again once it commits.
-        if let Some((number, heard)) = self.cuts.uncommitted.last().cloned() {
+        if self.keeps_too_much()
+            && let Some((number, heard)) = self.cuts.uncommitted.last().cloned()
+        {
             let broken = self.keeping.broken_up_to.max(Some(number - 1));
             self.keep_for(0, &heard);
             self.keeping.broken_up_to = broken;
         }
-        if self.keeping.kept_bytes > self.config.replay_budget {
-            self.give_up_replay();
+        if self.keeps_too_much() { self.give_up_replay() } else { self.spill_kept() }
+    }
+
+    /// The bytes of the versions in memory that are not there just for replay.
+    fn working_set(&self) -> u64 {
+        self.memory.held - self.keeping.in_memory
+    }
+
+    fn replay_memory(&self) -> u64 {
+        self.config.replay_memory.max(self.working_set() * MEMORY_IN_HALVES / 2)
+    }
+
+    /// Whether the budget is used up, or the memory is because the disk can't keep pace or the versions are tiny.
+    fn keeps_too_much(&self) -> bool {
+        let records = self.keeping.kept.len() as u64 * RECORD_BYTES;
+        self.keeping.kept_bytes > self.config.replay_budget || self.keeping.in_memory + records > self.replay_memory()
+    }
+
+    /// Spills the oldest kept versions once two thirds of the memory for them is used. The rest is for the disk's delays.
+    fn spill_kept(&mut self) {
+        let free = self.config.memory.saturating_sub(self.working_set() + self.memory.in_flight);
+        let records = self.keeping.kept.len() as u64 * RECORD_BYTES;
+        let allowed = (self.replay_memory().saturating_sub(records).min(free) / 3) * 2;
+        while self.keeping.unspilled > allowed {
+            let key = self.keeping.kept[self.keeping.spilled_up_to];
+            let version = &self.versions[key];
+            self.keeping.spilled_up_to += 1;
+            self.keeping.unspilled -= version.size();
+            if version.pins == 0 && version.size() >= self.config.replay_memory / TOO_SMALL_TO_SPILL {
+                self.start_spill(key);
+            }
         }
     }
 
     fn drop_kept(&mut self, useless: impl Fn(&Keeping, &Version<K, S>) -> bool) {
-        for key in std::mem::take(&mut self.keeping.kept) {
-            if useless(&self.keeping, &self.versions[key]) {
-                self.keeping.kept_bytes -= self.versions[key].size() + RECORD_BYTES;
-                self.versions[key].retention = Retention::Released;
+        let spilled_up_to = std::mem::take(&mut self.keeping.spilled_up_to);
+        for (index, key) in std::mem::take(&mut self.keeping.kept).into_iter().enumerate() {
+            let version = &mut self.versions[key];
+            if useless(&self.keeping, version) {
+                self.keeping.kept_bytes -= version.size() + RECORD_BYTES;
+                self.keeping.unspilled -= if index < spilled_up_to { 0 } else { version.size() };
+                self.keeping.stop_counting(version);
+                version.retention = Retention::Released;
                 self.settle(key);
             } else {
                 self.keeping.kept.push(key);
+                self.keeping.spilled_up_to += usize::from(index < spilled_up_to);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::records::{Backing, Key, Version};
+use super::records::{Backing, Key, Retention, Version};
 use super::{Action, Engine, Pin, Pinned};
 use crate::Buffer;
 use crate::walk::Lane;
@@ -77,6 +77,20 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.reserve();
     }
 
+    /// An [`Action::Spill`] has failed. Says whether the node can go on, because the version was only kept for replay.
+    pub fn spill_failed(&mut self, pin: Pin) -> bool {
+        let Pinned::Version(key) = self.take_back(pin) else { return false };
+        match self.versions[key].retention {
+            Retention::Undecided => return false,
+            Retention::ForReplay => self.give_up_replay(),
+            Retention::Released => {}
+        }
+        self.memory.spilling -= self.versions[key].size();
+        self.unpin(key);
+        self.reserve();
+        true
+    }
+
     /// An [`Action::Load`] is done.
     pub fn loaded(&mut self, pin: Pin, buffer: Arc<Buffer>) {
         match self.take_back(pin) {
@@ -130,6 +144,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let version = &mut self.versions[key];
         let buffer = version.data.take()?;
         self.memory.held -= version.size();
+        self.keeping.stop_counting(version);
         let index = version.resident_at;
         self.memory.resident.swap_remove(index as usize);
         if let Some(&moved) = self.memory.resident.get(index as usize) {
@@ -140,22 +155,26 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Evicts until `bytes` more fit, or will once the spills under way are done. Says whether they fit now.
     pub(super) fn make_room(&mut self, bytes: u64) -> bool {
-        if !self.has_room(bytes) && self.keeping.kept_bytes > 0 {
+        if !self.has_room(bytes) && self.keeping.in_memory > 0 {
             self.give_up_replay();
         }
         while self.memory.held + self.memory.in_flight + bytes > self.config.memory + self.memory.spilling {
             let Some(key) = self.victim() else { break };
-            let version = &self.versions[key];
-            if let (Backing::None, Some(buffer)) = (&version.backing, &version.data) {
-                let buffer = buffer.clone();
-                self.memory.spilling += version.size();
-                let pin = self.lend(key);
-                self.actions.push_back(Action::Spill(pin, buffer));
-            } else {
+            if !self.start_spill(key) {
                 self.unload(key);
             }
         }
         self.has_room(bytes)
+    }
+
+    /// Starts to write a version to the spill file, and says so, if its buffer is the only place that has its bytes.
+    pub(super) fn start_spill(&mut self, key: Key) -> bool {
+        let version = &self.versions[key];
+        let (Backing::None, Some(buffer)) = (&version.backing, version.data.clone()) else { return false };
+        self.memory.spilling += version.size();
+        let pin = self.lend(key);
+        self.actions.push_back(Action::Spill(pin, buffer));
+        true
     }
 
     fn victim(&mut self) -> Option<Key> {

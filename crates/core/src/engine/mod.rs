@@ -53,6 +53,8 @@ pub struct Config {
     pub copy_budget: u64,
     /// The bound on versions kept only so that a lost reader can replay.
     pub replay_budget: u64,
+    /// How much of that may be in memory, however little else is. The rest goes to the spill file.
+    pub replay_memory: u64,
     /// Versions at least this large are relayed by their readers.
     pub relay_bytes: u32,
     /// How many readers one node sends a relayed version to.

@@ -104,6 +104,8 @@ pub(super) struct Version<K, S> {
     pub withdrawn: bool,
     /// Its successor has run in another buffer because others still need it, so it counts against the copy budget.
     pub leftover: bool,
+    /// It is kept for replay and has not left memory since, so it counts against the bound on that.
+    pub kept_in_memory: bool,
     /// The task for which room is being made needs it, so it must not be evicted.
     pub guarded: bool,
     /// A cut waits for its writer.
@@ -170,6 +172,7 @@ impl<K, S> Versions<K, S> {
             unused: false,
             withdrawn: false,
             leftover: false,
+            kept_in_memory: false,
             guarded: false,
             awaited: false,
         }) as u32);

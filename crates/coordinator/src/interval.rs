@@ -1,0 +1,132 @@
+//! The checkpoint interval: how long after the start of one save the next is due.
+
+use std::time::Duration;
+
+use crate::SaveEvery;
+
+/// By default, a run shorter than this never saves.
+const FIRST_AFTER: Duration = Duration::from_secs(5);
+const SHORTEST: Duration = Duration::from_secs(2);
+const LONGEST: Duration = Duration::from_secs(600);
+/// The interval, in prices of a save. Saves then take 2.5% of the run.
+const IN_PRICES: u32 = 40;
+/// The same while a node is near its replay budget.
+const IN_PRICES_NEAR_BUDGET: u32 = 10;
+/// The nodes price a save against their speed in the pause before it, so there must be one.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Saving more often than this many times in a run's age would wear its disks for no gain worth having.
+const IN_AGE: u32 = 50;
+/// Half of the work must be saved once a run is 15 s old. These aim a tenth short, for a save that is slow.
+const HALF_SAVED_FROM: Duration = Duration::from_millis(13_500);
+const UNSAVED_TO_SAVED: f64 = 0.8;
+const DURATION_MARGIN: f64 = 1.25;
+/// While a node's memory is mostly versions kept for replay: the interval in durations of a save, and its least.
+const IN_DURATIONS_REPLAY_HEAVY: u32 = 10;
+const SHORTEST_REPLAY_HEAVY: Duration = Duration::from_millis(200);
+
+/// What the interval depends on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Situation {
+    /// How long the last save took, from its announcement to its commit.
+    pub duration: Option<Duration>,
+    /// The time that a save takes from the run. Work goes on during a save, so this is mostly far less.
+    pub price: Duration,
+    /// How long the run had computed at the start of the last save, and for how long it has since.
+    pub saved_time: Duration,
+    pub unsaved_time: Duration,
+    /// The same in tasks.
+    pub saved_tasks: u64,
+    pub unsaved_tasks: u64,
+    /// Whether some node's memory is mostly versions kept for replay.
+    pub replay_heavy: bool,
+    /// Whether some node has used half of its replay budget.
+    pub near_budget: bool,
+}
+
+impl Situation {
+    pub fn interval(&self, setting: SaveEvery) -> Option<Duration> {
+        let usual = match setting {
+            SaveEvery::Never => return None,
+            SaveEvery::Fixed(interval) => interval,
+            SaveEvery::Auto => self.by_default(),
+        };
+        // A commit frees what is kept for replay, which is worth an early save but not endless saving.
+        let early = (self.price * IN_PRICES_NEAR_BUDGET).max(self.duration.unwrap_or_default() + PAUSE);
+        Some(if self.near_budget { usual.min(early) } else { usual })
+    }
+
+    fn by_default(&self) -> Duration {
+        let usual = self.duration.map_or(FIRST_AFTER, |duration| {
+            let affordable = (self.price * IN_PRICES).max(duration + PAUSE).max(self.saved_time / IN_AGE);
+            affordable.clamp(SHORTEST, LONGEST).min(self.to_keep_half_saved(duration))
+        });
+        // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
+        let often = (self.duration.unwrap_or_default() * IN_DURATIONS_REPLAY_HEAVY).max(SHORTEST_REPLAY_HEAVY);
+        if self.replay_heavy { usual.min(often) } else { usual }
+    }
+
+    /// The longest interval with which the next save commits before the work done has doubled, in time or in tasks.
+    fn to_keep_half_saved(&self, duration: Duration) -> Duration {
+        let seconds_a_task = self.unsaved_time.as_secs_f64() / self.unsaved_tasks.max(1) as f64;
+        let doubling = self.saved_time.as_secs_f64().min(self.saved_tasks as f64 * seconds_a_task);
+        let deadline =
+            Duration::from_secs_f64(doubling * UNSAVED_TO_SAVED).max(HALF_SAVED_FROM.saturating_sub(self.saved_time));
+        deadline.saturating_sub(duration.mul_f64(DURATION_MARGIN))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When each save starts in a run of `length` seconds, of which `tasks` says how far it is at any time.
+    fn starts(length: f64, duration: f64, price: f64, tasks: fn(f64) -> f64) -> Vec<f64> {
+        let (seconds, mut starts) = (Duration::from_secs_f64, Vec::<f64>::new());
+        for now in (0..(length * 20.0) as u32).map(|tick| f64::from(tick) / 20.0) {
+            let last = starts.last().copied().unwrap_or(0.0);
+            let situation = Situation {
+                duration: starts.last().map(|_| seconds(duration)),
+                price: seconds(price),
+                saved_time: seconds(last),
+                unsaved_time: seconds(now - last),
+                saved_tasks: tasks(last) as u64,
+                unsaved_tasks: (tasks(now) - tasks(last)) as u64,
+                ..Situation::default()
+            };
+            let is_free = starts.is_empty() || now >= last + duration;
+            if is_free && situation.unsaved_time >= situation.interval(SaveEvery::Auto).unwrap() {
+                starts.push(now);
+            }
+        }
+        starts
+    }
+
+    #[test]
+    fn half_of_the_work_is_saved_from_15_s_on_whatever_a_save_costs() {
+        let steady_and_quickening: [fn(f64) -> f64; 2] = [|time| 1e3 * time, |time| 1e3 * time.powf(1.2)];
+        for tasks in steady_and_quickening {
+            for (duration, price) in [(0.1, 0.0), (1.0, 1.0), (3.0, 0.1), (3.0, 3.0), (4.0, 4.0)] {
+                for pair in starts(600.0, duration, price, tasks).windows(2) {
+                    let commit = pair[1] + duration;
+                    assert!(commit < 15.0 || tasks(pair[0]) >= tasks(commit) / 2.0, "{duration} s: {pair:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_interval_follows_the_price_and_not_the_duration() {
+        let last_interval = |duration, price| {
+            let starts = starts(200.0, duration, price, |time| 1e3 * time);
+            (starts[starts.len() - 1] - starts[starts.len() - 2]).round()
+        };
+        assert_eq!([(3.0, 0.25), (0.25, 0.25), (7.0, 0.01)].map(|(d, p)| last_interval(d, p)), [10.0, 10.0, 8.0]);
+    }
+
+    #[test]
+    fn a_long_run_saves_less_often_even_if_saves_are_free() {
+        let starts = starts(3600.0, 0.1, 0.0, |time| 1e3 * time);
+        assert!(starts.len() < 250, "{}", starts.len());
+        assert!(starts.windows(2).all(|pair| pair[1] - pair[0] < 2.1_f64.max(pair[1] / 49.0)));
+    }
+}
