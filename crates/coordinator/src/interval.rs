@@ -58,7 +58,7 @@ impl Situation {
     fn by_default(&self) -> Duration {
         let usual = self.duration.map_or(FIRST_AFTER, |duration| {
             let affordable = (self.price * IN_PRICES).max(duration + PAUSE).max(self.saved_time / IN_AGE);
-            affordable.clamp(SHORTEST, LONGEST).min(self.to_keep_half_saved(duration))
+            affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved(duration))
         });
         // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
         let often = (self.duration.unwrap_or_default() * IN_DURATIONS_REPLAY_HEAVY).max(SHORTEST_REPLAY_HEAVY);
@@ -66,7 +66,7 @@ impl Situation {
     }
 
     /// The longest interval with which the next save commits before the work done has doubled, in time or in tasks.
-    fn to_keep_half_saved(&self, duration: Duration) -> Duration {
+    fn keeping_half_saved(&self, duration: Duration) -> Duration {
         let seconds_a_task = self.unsaved_time.as_secs_f64() / self.unsaved_tasks.max(1) as f64;
         let doubling = self.saved_time.as_secs_f64().min(self.saved_tasks as f64 * seconds_a_task);
         let deadline =
