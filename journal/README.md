@@ -53,8 +53,10 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 | page | subject |
 | --- | --- |
-| [flood-scheme](flood-scheme.md) | where the published scheme failed, and what changed |
-| [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that brakes it |
+| [flood-full-equations](flood-full-equations.md) | the shallow-water scheme, what each addition gains, and redoing a step that was too long |
+| [flood-edges](flood-edges.md) | free edges, where rivers enter, the sides of seas, and holes of nodata |
+| [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
+| [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |
 | [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |
 | [flood-placement](flood-placement.md) | the size and owners of blocks, and the bytes of their rims |
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
