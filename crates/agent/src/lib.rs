@@ -42,11 +42,12 @@ use self::runs::Runs;
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
 /// How long a client that seeks the leader is kept waiting, in case this agent is about to lead.
 const LEADER_WAIT: Duration = Duration::from_millis(500);
-/// How long a modeler's connection waits for an agent that has yet to hear from a leader who is revoked.
+/// How long a modeler's connection waits until this agent has the leader's list of revoked modelers.
 const REVOKED_WAIT: Duration = Duration::from_secs(5);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
-/// A machine that has lost its disk waits this long before it founds a cluster, so that a live one can claim it.
+/// How long to wait before founding a cluster. If this disk was wiped, a cluster that still runs can enrol it
+/// meanwhile.
 const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 /// Where a voter notes how far its disk has got. It is in memory, so no image of the disk includes it.
 const BOOKMARKS: &str = "/dev/shm";
@@ -249,7 +250,8 @@ impl Agent {
         let dir = self.config.dir.join("registry");
         // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
         let founding = self.config.found && self.memory.borrow().cluster.is_none();
-        // A disk in doubt may wait for every seed. A sole voter has no other to hear of, and may have had another address.
+        // A member whose disk may be old waits for all seeds. A sole voter's stored address is left out: it is this
+        // machine's own, and may have changed.
         let mut seeds = Some(self.memory.borrow().voters.clone()).filter(|voters| voters.len() > 1).unwrap_or_default();
         for seed in self.config.join.iter().filter(|_| founding || self.config.policy.voters > 1) {
             match resolve(seed).await {

@@ -52,8 +52,8 @@ impl Output {
         Self { sent: Newest::default(), held: Newest::default(), left_out: 0, allowance: BURST_BYTES, as_of: now }
     }
 
-    pub fn push(&mut self, speaker: Instance, line: Vec<u8>) {
-        self.left_out += self.held.push((speaker, line), Log::BYTES / 4);
+    pub fn push(&mut self, source: Instance, line: Vec<u8>) {
+        self.left_out += self.held.push((source, line), Log::BYTES / 4);
     }
 
     /// Lets all that is held through, and the lines that follow for a while: a node's last lines matter most.
@@ -69,14 +69,14 @@ impl Output {
     pub fn release(&mut self, now: Instant) -> Vec<Event> {
         let earned = now.duration_since(std::mem::replace(&mut self.as_of, now)).as_secs_f64() * BYTES_A_SECOND;
         self.allowance = BURST_BYTES.min(self.allowance + earned);
-        let Some(&(speaker, _)) = self.held.lines.front().filter(|_| self.allowance > 0.0) else { return Vec::new() };
+        let Some(&(source, _)) = self.held.lines.front().filter(|_| self.allowance > 0.0) else { return Vec::new() };
         let Newest { mut lines, bytes } = std::mem::take(&mut self.held);
         self.allowance -= bytes as f64;
         if let count @ 1.. = std::mem::take(&mut self.left_out) {
-            lines.push_front((speaker, format!("[{count} lines came too fast, and are left out]").into()));
+            lines.push_front((source, format!("[{count} lines came too fast, and are left out]").into()));
         }
         lines.iter().for_each(|line| _ = self.sent.push(line.clone(), Log::BYTES / 2));
-        lines.into_iter().map(|(speaker, line)| Event::Output(speaker, line)).collect()
+        lines.into_iter().map(|(source, line)| Event::Output(source, line)).collect()
     }
 
     /// The latest lines that have been sent.
@@ -91,11 +91,11 @@ mod tests {
 
     #[test]
     fn a_flood_is_thinned_to_a_steady_rate_and_its_newest_line_always_follows() {
-        let (began, speaker) = (Instant::now(), Instance { epoch: 1, node: 0, incarnation: 0 });
+        let (began, source) = (Instant::now(), Instance { epoch: 1, node: 0, incarnation: 0 });
         let (mut output, mut sent) = (Output::new(began), Vec::new());
         let text = |event| if let Event::Output(_, line) = event { String::from_utf8(line).unwrap() } else { panic!() };
         for millis in 0..100_000 {
-            output.push(speaker, format!("{millis:1000}").into());
+            output.push(source, format!("{millis:1000}").into());
             sent.extend(output.release(began + Duration::from_millis(millis)).into_iter().map(text));
         }
         assert!(sent.concat().len() as f64 <= BURST_BYTES + 103.0 * BYTES_A_SECOND);

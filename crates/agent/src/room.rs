@@ -13,7 +13,7 @@ use ledgerline_api::RunId;
 use ledgerline_blobs::Disk;
 
 /// How often the disk's free room is looked at.
-pub const GLANCE: Duration = Duration::from_millis(500);
+pub const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A run that has written less is never to blame, however little room it found.
 const LEAST_BYTES: u64 = 1 << 20;
 

@@ -17,7 +17,7 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report};
 use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
-use ledgerline_host::{Command, Crew, Event, Machine, Preparing, Setup, Unready};
+use ledgerline_host::{Command, Event, HostedNodes, Machine, Preparing, Setup, Unready};
 use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
 use ledgerline_registry::{Contents, Spec};
 use parking_lot::Mutex;
@@ -48,7 +48,8 @@ struct State {
     /// The tidying after a run that may be resumed, which must be over before it is laid out again.
     stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
-    /// Whether the one timer that releases held reports is set. A second would go on setting itself for ever.
+    /// Whether the one timer that releases held reports is set. There must be only one, or each would keep restarting
+    /// itself.
     releasing: bool,
 }
 
@@ -61,7 +62,7 @@ impl State {
 }
 
 struct Hosted {
-    crew: Crew,
+    nodes: HostedNodes,
     spec: Arc<Spec>,
     processes: HashMap<NodeId, (Process, Sticky)>,
     workplace: Option<Workplace>,
@@ -127,12 +128,12 @@ impl Runs {
         });
         let prepare = self.prepare(run, spec.clone(), sources);
         let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
-        let crew = Crew::new(self.machine.clone(), prepare, self.dir(run), sink);
+        let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
         state
             .hosted
-            .insert(run, Hosted { crew, spec, processes, workplace: None, output, releasing_output: false, thinner });
+            .insert(run, Hosted { nodes, spec, processes, workplace: None, output, releasing_output: false, thinner });
     }
 
     pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
@@ -140,9 +141,9 @@ impl Runs {
         match (self.state.lock().hosted.get_mut(&run), command) {
             (Some(hosted), _) => {
                 if matches!(command, Command::Spawn { .. }) {
-                    hosted.crew.prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), Vec::new()));
+                    hosted.nodes.prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), Vec::new()));
                 }
-                hosted.crew.obey(command);
+                hosted.nodes.obey(command);
             }
             (None, &Command::Discard(node)) => {
                 // It is renamed first, as the run may come back here before a large folder is gone.
@@ -193,7 +194,7 @@ impl Runs {
 
     pub fn close(&self, run: RunId, keep: Keep) {
         let mut state = self.state.lock();
-        let dead = state.hosted.remove(&run).map(|hosted| hosted.crew.dismiss());
+        let dead = state.hosted.remove(&run).map(|hosted| hosted.nodes.dismiss());
         let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
         // What can't be removed now is in the next roll, and is closed again.
         let tidy = move || {
@@ -228,7 +229,7 @@ impl Runs {
     /// Fails any run whose program fills the disk, which frees the room for the others.
     pub async fn guard_disk(self: &Arc<Self>) -> ! {
         loop {
-            sleep(room::GLANCE).await;
+            sleep(room::CHECK_EVERY).await;
             if !self.agent.disk().await.is_ok_and(Disk::is_full) {
                 continue;
             }
@@ -236,16 +237,16 @@ impl Runs {
             let machine = self.agent.config.name.clone();
             let Some((run, error)) = blocking(move || room::culprit(&workplaces, &machine)).await else { continue };
             let any_node = |hosted: &Hosted| hosted.processes.values().next().map(|(process, _)| process.instance);
-            let speaker = self.state.lock().hosted.get(&run).and_then(any_node);
-            if let Some(speaker) = speaker {
-                self.clone().note(run, Event::Report(speaker, Report::Failed { error, bad_input: false }));
+            let source = self.state.lock().hosted.get(&run).and_then(any_node);
+            if let Some(source) = source {
+                self.clone().note(run, Event::Report(source, Report::Failed { error, bad_input: false }));
             }
         }
     }
 
     /// Kills all nodes, and waits for their deaths. Their folders stay.
     pub async fn dismiss_all(&self) {
-        let dead: Vec<_> = self.state.lock().hosted.drain().map(|(_, hosted)| hosted.crew.dismiss()).collect();
+        let dead: Vec<_> = self.state.lock().hosted.drain().map(|(_, hosted)| hosted.nodes.dismiss()).collect();
         join_all(dead).await;
     }
 
@@ -306,7 +307,7 @@ impl Runs {
                 if let Some(runs) = runs.upgrade() {
                     runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));
                 }
-                // An agent that offers other than its machine's cores shares them with something.
+                // If --cores differs from the machine's count, other work probably shares the cores.
                 let has_machine = agent.config.size.cores == Size::of_this_machine().cores;
                 let cores = if has_machine { Cores::Spare } else { Cores::Shared };
                 let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
@@ -367,8 +368,8 @@ impl Hosted {
         }
         let is_ending = |report: &_| matches!(report, Report::Computed | Report::Delivered | Report::Failed { .. });
         let other = match event {
-            Event::Output(speaker, line) => {
-                self.output.push(speaker, line);
+            Event::Output(source, line) => {
+                self.output.push(source, line);
                 None
             }
             other => Some(other),

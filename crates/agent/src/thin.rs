@@ -14,7 +14,8 @@ use ledgerline_core::control::{Report, Status};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_host::Event;
 
-/// A save is due when the replay budget runs low, so a change by one of this many parts of it can't wait.
+/// A status is sent at once if its replay bytes have changed by the budget divided by this, since a save is due when
+/// the budget runs low.
 const BUDGET_PARTS: u64 = 16;
 
 /// The question that was last answered, and by how many nodes.
@@ -68,7 +69,7 @@ impl Thinner {
         let (can_wait, is_last) = match &event {
             _ if self.hold.is_none() => return vec![event],
             Event::Report(instance, Report::Status(status)) => {
-                let last = self.urgent.get_mut(&node).filter(|(speaker, _)| speaker == instance);
+                let last = self.urgent.get_mut(&node).filter(|(source, _)| source == instance);
                 let answers = last.is_some_and(|(_, last)| replace(&mut last.probe, status.probe) != status.probe);
                 (self.supersede(*instance, status), answers && self.probes.count(status.probe) >= nodes)
             }
@@ -92,10 +93,10 @@ impl Thinner {
     /// Drops the status that `new` outdates, and says whether `new` can wait in its turn.
     fn supersede(&mut self, instance: Instance, new: &Status) -> bool {
         if let Some(held) = self.held.get_mut(&instance.node) {
-            held.retain(|event| !matches!(event, Event::Report(speaker, Report::Status(_)) if *speaker == instance));
+            held.retain(|event| !matches!(event, Event::Report(source, Report::Status(_)) if *source == instance));
         }
-        let can_wait = self.urgent.get(&instance.node).is_some_and(|(speaker, old)| {
-            *speaker == instance
+        let can_wait = self.urgent.get(&instance.node).is_some_and(|(source, old)| {
+            *source == instance
                 && (old.replay_broken, &old.unreachable) == (new.replay_broken, &new.unreachable)
                 && old.replay_bytes.abs_diff(new.replay_bytes) <= self.replay_budget / BUDGET_PARTS
         });
@@ -148,7 +149,7 @@ mod tests {
             thinner.pass(Event::Report(Instance { node, ..NODE }, Report::Saved(ack)), 3).len()
         };
         assert_eq!([0, 1, 2].map(|node| saved(thinner, node, 1)), [0, 0, 3]);
-        // One that has gone ahead with the statuses still counts, and one for an abandoned save does not.
+        // An answer that was released early with the statuses still counts. One for an abandoned save does not.
         assert_eq!([saved(thinner, 0, 2), saved(thinner, 0, 3), thinner.release().len()], [0, 0, 2]);
         assert_eq!([1, 2].map(|node| saved(thinner, node, 3)), [0, 2]);
     }

@@ -84,7 +84,7 @@ async fn find_leader(agent: &Agent) -> SocketAddr {
 }
 
 /// Obeys the leader until the link breaks, or until it is quiet and a leader answers elsewhere, whose address is
-/// returned. Giving up only then means that a leader which is merely slow is never left for nobody.
+/// returned. So the agent leaves a slow leader only once it has found another.
 async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::link::Link) -> io::Result<SocketAddr> {
     let (mut from, to) = tokio::io::split(link);
     let (up, queue) = mpsc::unbounded_channel();
@@ -117,7 +117,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
     let measure = async {
         let mut told = None;
         loop {
-            sleep(room::GLANCE).await;
+            sleep(room::CHECK_EVERY).await;
             let is_news = |disk: &Disk| told.is_none_or(|told: u64| told.abs_diff(disk.free) > told / 16);
             if let Some(disk) = agent.disk().await.ok().filter(is_news) {
                 told = Some(disk.free);
@@ -152,7 +152,8 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
     }
 }
 
-/// Changes the memory, and stores it in the background. A full disk costs only the head start that it gives.
+/// Changes what the machine remembers of its cluster, and stores it in the background. If that fails, the agent only
+/// takes longer to find the leader after a restart.
 fn remember(agent: &Arc<Agent>, change: impl FnOnce(&mut Memory)) {
     static WRITING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let changed = agent.memory.send_if_modified(|memory| {

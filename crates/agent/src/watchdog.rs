@@ -23,7 +23,7 @@ const PROGRESS_BYTES: u64 = 256 << 10;
 ///
 /// On a slow disk a sync can wait for minutes behind a save. That is no hang, for as long as the device goes on writing.
 ///
-/// It fails if the file vanishes. Only an agent that starts afresh can tell what else has.
+/// It fails if the file vanishes. Other files may be gone too, and only a restart checks them all.
 pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<io::Result<()>>> {
     // The time is counted in steps, so that a pause of this whole process is not taken for the disk's.
     let step = (silence * LIMIT_IN_SILENCES).max(SHORTEST_LIMIT) / LIMIT_IN_SILENCES;
@@ -37,7 +37,7 @@ pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<
         let (mut before, mut idle_steps) = (written(), 0);
         while idle_steps < LIMIT_IN_SILENCES {
             let Ok(outcome) = timeout(step, &mut probe).await else {
-                // Only a sync waits for other writes, so before it they are no excuse.
+                // Only the sync can queue behind other writes. A delay before it is a hang, even on a busy device.
                 let now = if *syncing.borrow() { written() } else { before };
                 (before, idle_steps) = if now >= before + PROGRESS_BYTES { (now, 0) } else { (before, idle_steps + 1) };
                 continue;
@@ -47,7 +47,7 @@ pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<
                     let why = "has been emptied or replaced under its agent: start the agent again";
                     return Err(io::Error::other(format!("{} {why}", dir.display())));
                 }
-                // Another error is an answer too. Saves report those by themselves.
+                // Any other error shows that the disk responds. Saves report such errors themselves.
                 outcome => exists |= outcome.is_ok(),
             }
             sleep(silence).await;

@@ -125,7 +125,8 @@ impl Package {
                 std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
                 pins.push(file.pin_shared().map_err(Unready::Run)?);
             } else if index == 0 && self.is_other_releases("tasks") {
-                // A task list's result does not depend on the build, so it outlasts an upgrade in the agent's own.
+                // A task list's result does not depend on the build, so after an upgrade the agent's own executable
+                // runs it.
                 let agent = format!("/proc/{}/exe", std::process::id());
                 std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
             } else if index == 0 && !ledgerline_host::is_python(&file.path) {

@@ -37,7 +37,8 @@ struct Activity {
 }
 
 impl Activity {
-    /// Gives `relay` a place for as long as it keeps the result, or says who has the places.
+    /// Admits `relay` as a receiver for as long as the result is kept. If there are too many, it returns the present
+    /// ones.
     fn admit(&self, relay: SocketAddr) -> Result<Arc<SocketAddr>, Vec<SocketAddr>> {
         let mut receivers = self.receivers.lock();
         receivers.retain(|receiver| receiver.strong_count() > 0);
@@ -230,7 +231,7 @@ impl Store {
         let sent = stream::send(&mut link, file, blob, written).await;
         drop(link);
         if let Err(Fault::Disk(_)) = sent {
-            // The request may have had the wrong size, so only a second look may condemn the copy.
+            // The request may have had the wrong size, so the copy is verified before it is deleted.
             self.verify(blob).await?;
         }
         Ok(sent?)

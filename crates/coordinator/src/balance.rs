@@ -234,7 +234,8 @@ fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
             share @ ..SLOW => (share * SLACK).max(LEAST_SHARE),
             // Cores that mostly wait run faster than they will under load, and some machines' much more so.
             _ if is_idle => 1.0,
-            // Too much work on one machine holds all up, so a fast one is only half believed.
+            // Too much work on one machine holds all up, so a fast one gets only half of the extra share that it seems
+            // to merit.
             share => share.min(share.sqrt()),
         }
     };

@@ -132,7 +132,8 @@ impl Coordinator {
             self.run.hosts.unheard().clone().into_iter().for_each(|machine| self.machine_lost(machine));
             self.pass_on_changes();
         }
-        // Any of their nodes may show that the record is old, which a newer record would hide.
+        // Nothing is persisted until those machines answer. Their nodes may show that the record is stale, and a new
+        // record would hide that.
         if !self.run.hosts.unheard().is_empty() && self.run.outcome().is_none() {
             return self.run.outbox.drain_ready();
         }
@@ -309,7 +310,8 @@ impl Coordinator {
         }
         for (process, latest) in machine.processes {
             let instance = process.instance;
-            // This leader has spawned nothing here, so it has given out an incarnation that was already taken.
+            // This leader has spawned nothing on this machine. So an earlier one used this incarnation number, and the
+            // record is stale.
             if arrival.first_meeting && self.run.is_current(instance) && !self.run.nodes[instance.node].inherited {
                 self.search.record_is_stale(&mut self.run);
             }

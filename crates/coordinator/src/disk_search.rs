@@ -23,7 +23,7 @@ pub(crate) struct DiskSearch {
     sure: bool,
     /// This epoch's saves up to this number were announced by earlier leaders, who may have committed them.
     inherited: u64,
-    /// Whether the record is an earlier leader's, and has yet to be held against the disks.
+    /// Whether the record is an earlier leader's, and has yet to be compared with the disks.
     unchecked: bool,
     /// Whether nodes have been sent to other folders to list them.
     relocated: bool,
@@ -154,13 +154,15 @@ impl DiskSearch {
         }
     }
 
-    /// Whether a manifest may be of a later save than the record knows of. Epochs have no order, but tasks do.
+    /// Whether a manifest may be of a later save than the record knows of. Epochs are random, so saves of different
+    /// epochs are compared by their task counts.
     fn is_unheard_of(&self, run: &Run, node: NodeId, ack: &Ack) -> bool {
         if ack.save.epoch == run.record.epoch {
             return ack.save.number > run.record.announced;
         }
-        // Under another layout not even tasks compare. But a node that was there before this leader listed its folder
-        // before any later epoch could begin, and before it could delete the save that was resharded.
+        // Task counts can't be compared across layouts, so such a manifest counts as newer. The exception is an
+        // inherited node: it listed its folder before any later epoch began, and perhaps before it deleted the save
+        // that was resharded.
         if ack.layout.as_ref().is_some_and(|layout| *layout != run.record.saved_layout) {
             return self.unchecked && !run.nodes[node].inherited;
         }

@@ -12,7 +12,7 @@ use crate::{MachineId, Time};
 pub(crate) struct LossyLinks {
     /// The nodes that have to resend much to some peer.
     senders: BTreeSet<NodeId>,
-    /// When they are next looked at, if there have been some ever since the last look.
+    /// When the lossy links are next checked, if there have been some ever since the last check.
     look_at: Option<Time>,
     /// The machine that the last look blamed.
     suspect: Option<MachineId>,
@@ -29,7 +29,8 @@ impl LossyLinks {
         }
     }
 
-    /// Returns a machine to empty, once two looks in a row have blamed it. Loss does no harm to a run that `is_busy`.
+    /// Returns a machine to empty, once two checks in a row have found it at fault. Loss does no harm to a run that
+    /// `is_busy`.
     pub fn poll(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
         if !run.config.balance || self.senders.is_empty() || !run.nodes.all_running() {
             return None;

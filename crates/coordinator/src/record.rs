@@ -19,9 +19,11 @@ pub struct Record {
     pub(crate) probe: u64,
     /// The save to restart from. If its epoch is not the run's, it was found on the disks.
     pub(crate) save: Option<SaveId>,
-    /// The tasks that have been called saved: the disks and the nodes vouch for them, even if this record is lost.
+    /// The tasks that have been reported to the user as saved. They can be found on the disks even if this record is
+    /// lost.
     pub(crate) tasks_saved: u64,
-    /// The tasks in the newest save that is known to have had all its copies. It may have yet to be called saved.
+    /// The tasks in the newest save that is known to have had all its copies. They may not have been reported as saved
+    /// yet.
     pub(crate) tasks_committed: u64,
     pub(crate) saves: u64,
     pub(crate) recoveries: u64,

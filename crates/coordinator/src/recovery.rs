@@ -94,7 +94,8 @@ impl Recovery {
         if run.to_spawn.is_empty() {
             self.repair_backups(run, false);
         }
-        // The survivors remember this probe's number, which exposes any later leader whose record is older.
+        // The surviving nodes remember this probe's number, so a later leader with an older record learns that it is
+        // stale.
         if !batch.is_empty() && run.nodes.tally.of(Phase::Unplaced) < run.nodes.count() {
             run.probe();
         }

@@ -58,7 +58,8 @@ impl Relocation {
         let draining = in_use.iter().filter(|host| host.draining || host.evacuating);
         let mut leaving: Vec<NodeId> = draining.flat_map(|host| &host.nodes).copied().collect();
         if leaving.is_empty() && in_use.len() < run.machines_needed() {
-            // A run that began this narrow was given no more. One that a loss has narrowed may take any machine.
+            // A run that started on few machines keeps to those that it was allotted. One that has lost a machine may
+            // take any.
             let narrowed = run.record.nodes.iter().any(|assignment| assignment.incarnation > 0);
             let vacant = hosts().filter(|host| host.nodes.is_empty() && (narrowed || host.share > 0));
             let vacant: Vec<&Host> = vacant.filter(|host| host.connected && !host.draining).collect();

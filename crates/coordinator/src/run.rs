@@ -324,7 +324,8 @@ impl Run {
     pub fn use_save(&mut self, save: SaveId, layout: Layout, acks: &[&Ack]) {
         self.forget_save();
         (self.record.save, self.record.saved_layout) = (Some(save), layout);
-        // A node that acts on this save then knows a probe number that exposes any record which doesn't name it.
+        // Every node that uses this save gets a new probe number, by which a record from before the save is found to be
+        // stale.
         self.probe();
         self.note(Change::SaveChosen);
         for ack in acks {

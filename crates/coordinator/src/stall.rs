@@ -90,7 +90,7 @@ impl Stall {
         }
         let retry_at = *self.retry_at.get_or_insert(run.now() + doubled(RETRY_AFTER, self.retries.min(6)));
         let retry = !no_machine && (timed_out || run.clock.due(retry_at));
-        // While a holder is silent, the likeliest cure is a moment's wait.
+        // A silent holder is most likely to answer soon, so wait for it first.
         let waiting_is_vain = !no_machine && self.lacks.values().any(|lack| lack.all_answered);
         let is_gone = !no_machine && self.lacks.values().any(|lack| lack.all_answered && !lack.met_silence);
         if (retry || waiting_is_vain) && self.try_other_folders(run) || is_gone && search.doubt_save(run) {

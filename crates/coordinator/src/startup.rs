@@ -133,7 +133,7 @@ fn order_backups(run: &mut Run, node: NodeId) {
             run.order(node, Order::Committed(save));
         }
     }
-    // Tickets are random, so that an answer to an earlier leader fits none.
+    // Tickets are random, so that an answer to an earlier leader's order never matches.
     let ticket = run.draw();
     run.nodes.edit(node, |state| state.ticket = Some(ticket));
     run.order(node, Order::Backups { backups, ticket });

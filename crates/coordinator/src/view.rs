@@ -124,7 +124,7 @@ fn fraction(walk: Option<WalkEnd>, tasks_done: u64, progress: Option<f64>) -> Op
     walk.filter(|walk| walk.tasks > 0).map(|walk| tasks_done as f64 / walk.tasks as f64).or(progress)
 }
 
-/// A program speaks for its walk, which is ahead of its tasks.
+/// A program reports the progress of its walk, which is ahead of its tasks.
 fn progress(run: &Run) -> Option<f64> {
     let of = |status: &Status| {
         Some(f64::from(status.progress?) / 1e6 * (status.prefix + 1) as f64 / (status.walked + 1) as f64)

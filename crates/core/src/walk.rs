@@ -256,7 +256,7 @@ pub struct Walk {
     saved_pending: Vec<Position>,
 }
 
-/// Folds a word into a hash. For a given word it loses nothing of the hash, so a difference never washes out.
+/// Folds a word into a hash. For a given word this is a bijection, so two hashes that differ stay different.
 #[inline(always)]
 pub fn absorb(hash: u64, word: u64) -> u64 {
     let mixed = (hash ^ word).wrapping_mul(GOLDEN);

@@ -96,7 +96,7 @@ pub fn report(view: &View, nodes: u32, outcome: &Outcome) -> Report {
 pub struct Once {
     /// How often each line has been shown.
     shown: HashMap<Digest, u64>,
-    /// How often each speaker has printed each line. A replaced speaker's lines can arrive among its successor's.
+    /// How often each process has printed each line. A replaced process's lines can arrive among its successor's.
     heard: HashMap<(Option<Instance>, Digest), u64>,
 }
 
@@ -107,7 +107,7 @@ impl Once {
     /// Of the output that a machine has kept, and may have sent before, the lines that are yet to be shown.
     pub fn catch_up(&mut self, output: impl Iterator<Item = (Instance, String)>) -> Vec<String> {
         let before = std::mem::take(&mut self.heard);
-        let new = output.filter(|(speaker, line)| self.is_new(Some(*speaker), line.as_bytes()));
+        let new = output.filter(|(source, line)| self.is_new(Some(*source), line.as_bytes()));
         let new = new.map(|(_, line)| line).collect();
         for (key, count) in before {
             let heard = self.heard.entry(key).or_default();
@@ -116,16 +116,16 @@ impl Once {
         new
     }
 
-    /// Whether `line`, which `speaker` has printed, is yet to be shown.
-    pub fn is_new(&mut self, speaker: Option<Instance>, line: &[u8]) -> bool {
+    /// Whether `line`, which `source` has printed, is yet to be shown.
+    pub fn is_new(&mut self, source: Option<Instance>, line: &[u8]) -> bool {
         let digest = Digest::of(line);
         if self.shown.len() >= Self::LINES && !self.shown.contains_key(&digest) {
             return true;
         }
         if self.heard.len() >= 2 * Self::LINES {
-            self.heard.retain(|(other, _), _| *other == speaker);
+            self.heard.retain(|(other, _), _| *other == source);
         }
-        let (heard, shown) = (self.heard.entry((speaker, digest)).or_default(), self.shown.entry(digest).or_default());
+        let (heard, shown) = (self.heard.entry((source, digest)).or_default(), self.shown.entry(digest).or_default());
         *heard += 1;
         let is_new = heard > shown;
         *shown += u64::from(is_new);
@@ -141,8 +141,8 @@ mod tests {
     fn a_restart_shows_only_what_is_new() {
         let mut once = Once::default();
         let mut shown = |incarnation, lines: &[&'static str]| -> Vec<&str> {
-            let speaker = Some(Instance { epoch: 1, node: 0, incarnation });
-            lines.iter().copied().filter(|line| once.is_new(speaker, line.as_bytes())).collect()
+            let source = Some(Instance { epoch: 1, node: 0, incarnation });
+            lines.iter().copied().filter(|line| once.is_new(source, line.as_bytes())).collect()
         };
         assert_eq!(shown(1, &["step", "in a kernel", "step"]), ["step", "in a kernel", "step"]);
         assert_eq!(shown(2, &["step", "step", "step", "done"]), ["step", "done"]);
@@ -151,14 +151,14 @@ mod tests {
     #[test]
     fn a_machine_that_redials_neither_repeats_lines_nor_hides_later_ones() {
         let mut once = Once::default();
-        let speaker = |incarnation| Instance { epoch: 1, node: 0, incarnation };
-        let kept = |incarnation, count| std::iter::repeat_n((speaker(incarnation), "step".to_owned()), count);
-        let shown = [1, 2, 2].map(|incarnation| once.is_new(Some(speaker(incarnation)), b"step"));
+        let source = |incarnation| Instance { epoch: 1, node: 0, incarnation };
+        let kept = |incarnation, count| std::iter::repeat_n((source(incarnation), "step".to_owned()), count);
+        let shown = [1, 2, 2].map(|incarnation| once.is_new(Some(source(incarnation)), b"step"));
         assert_eq!(shown, [true, false, true]);
-        // The replaced speaker's machine, then the live one's with only its latest line, then with a missed one.
+        // The replaced source's machine, then the live one's with only its latest line, then with a missed one.
         for (incarnation, count, missed) in [(1, 1, 0), (2, 1, 0), (2, 5, 1)] {
             assert_eq!(once.catch_up(kept(incarnation, count)).len(), missed);
-            assert!(once.is_new(Some(speaker(2)), b"step"));
+            assert!(once.is_new(Some(source(2)), b"step"));
         }
     }
 }

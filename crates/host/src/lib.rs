@@ -87,7 +87,7 @@ impl From<std::io::Error> for Unready {
     }
 }
 
-/// Takes a crew's events, in the order in which they happen to each node.
+/// Takes the nodes' events, in the order in which they happen to each node.
 pub type Sink = Arc<dyn Fn(Event) + Send + Sync>;
 /// An encoded order, shared by all the nodes that it is for.
 type Frame = Arc<[u8]>;
@@ -149,17 +149,17 @@ impl Event {
 }
 
 /// One run's nodes on one machine. Dropping it kills them.
-pub struct Crew {
+pub struct HostedNodes {
     machine: Arc<Machine>,
     setup: Preparing,
     /// Holds the nodes' folders.
     disks: PathBuf,
     sink: Sink,
-    seats: HashMap<NodeId, Seat>,
+    folders: HashMap<NodeId, FolderUse>,
 }
 
 /// The latest use of a node's folder. Each use waits for the one before it.
-struct Seat {
+struct FolderUse {
     alive: Option<Alive>,
     done: JoinHandle<()>,
 }
@@ -173,7 +173,7 @@ struct Alive {
 
 const NODE_PREFIX: &str = "node-";
 
-/// A node's folder among a crew's `disks`.
+/// A node's folder among a machine's `disks`.
 pub fn node_dir(disks: &Path, node: NodeId) -> PathBuf {
     disks.join(format!("{NODE_PREFIX}{node}"))
 }
@@ -183,10 +183,10 @@ pub fn folders(disks: &Path) -> Vec<NodeId> {
     disk::numbered(disks, NODE_PREFIX)
 }
 
-impl Crew {
-    /// A crew with no nodes yet. Their folders go in `disks`.
+impl HostedNodes {
+    /// It has no nodes yet. Their folders go in `disks`.
     pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
-        Self { machine, setup, disks, sink, seats: HashMap::new() }
+        Self { machine, setup, disks, sink, folders: HashMap::new() }
     }
 
     /// Tries the setup again if it failed because of this machine.
@@ -201,19 +201,19 @@ impl Crew {
         match *command {
             Command::Spawn { instance, borrowed_workers } => self.spawn(instance, borrowed_workers),
             Command::Kill(instance) => {
-                self.seats.get_mut(&instance.node).and_then(|seat| seat.alive.take_if(|it| it.instance == instance));
+                self.folders.get_mut(&instance.node).and_then(|used| used.alive.take_if(|it| it.instance == instance));
             }
             Command::Discard(node) => {
                 let dir = node_dir(&self.disks, node);
                 // What can't be removed now goes with the run's other files.
-                self.succeed(node, None, async { drop(disk::blocking(|| std::fs::remove_dir_all(dir)).await) });
+                self.reuse_folder(node, None, async { drop(disk::blocking(|| std::fs::remove_dir_all(dir)).await) });
             }
             Command::Order(instance, ref order) => {
-                let alive = self.seats.get(&instance.node).and_then(|seat| seat.alive.as_ref());
+                let alive = self.folders.get(&instance.node).and_then(|used| used.alive.as_ref());
                 send(alive.filter(|alive| alive.instance == instance), order);
             }
             Command::Broadcast(epoch, ref order) => {
-                let alive = self.seats.values().filter_map(|seat| seat.alive.as_ref());
+                let alive = self.folders.values().filter_map(|used| used.alive.as_ref());
                 send(alive.filter(|alive| alive.instance.epoch == epoch), order);
             }
         }
@@ -224,7 +224,7 @@ impl Crew {
         let (_kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
         let dir = node_dir(&self.disks, instance.node);
-        self.succeed(instance.node, Some(Alive { instance, orders, _kill }), async move {
+        self.reuse_folder(instance.node, Some(Alive { instance, orders, _kill }), async move {
             let setup = tokio::select! {
                 biased;
                 _ = &mut killed => {
@@ -243,22 +243,22 @@ impl Crew {
         });
     }
 
-    /// Kills whatever uses the node's folder, waits for its death, and then does `work`.
-    fn succeed(&mut self, node: NodeId, alive: Option<Alive>, work: impl Future<Output = ()> + Send + 'static) {
-        let before = self.seats.remove(&node).map(|seat| seat.done);
+    /// Kills the process that uses the node's folder, waits for it to exit, and then does `work`.
+    fn reuse_folder(&mut self, node: NodeId, alive: Option<Alive>, work: impl Future<Output = ()> + Send + 'static) {
+        let before = self.folders.remove(&node).map(|used| used.done);
         let done = tokio::spawn(async move {
             if let Some(before) = before {
                 let _ = before.await;
             }
             work.await;
         });
-        self.seats.insert(node, Seat { alive, done });
+        self.folders.insert(node, FolderUse { alive, done });
     }
 
     /// Kills the nodes now. The future ends once they are all dead and their last events are out.
     pub fn dismiss(self) -> impl Future<Output = ()> {
-        let seats: Vec<_> = self.seats.into_values().map(|seat| seat.done).collect();
-        async { drop(futures_util::future::join_all(seats).await) }
+        let folders: Vec<_> = self.folders.into_values().map(|used| used.done).collect();
+        async { drop(futures_util::future::join_all(folders).await) }
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::disk::blocking;
 
-/// What a run's nodes share, and the least and the most that one gets of it.
+/// The bytes of log that a run's nodes share, and the least and the most for one node.
 const RUN_BYTES: usize = 32 << 20;
 const LEAST_BYTES: usize = 128 << 10;
 const MOST_BYTES: usize = 2 << 20;
@@ -52,7 +52,7 @@ impl NodeLog {
     }
 
     /// The last few lines that were pushed.
-    pub fn last_words(&self) -> String {
+    pub fn last_lines(&self) -> String {
         String::from_utf8_lossy(&self.last.lock()).trim_end().into()
     }
 
@@ -144,7 +144,7 @@ mod tests {
             let text = read(dir.path(), 0).unwrap();
             assert!((LEAST_BYTES / 2..=LEAST_BYTES).contains(&text.len()), "{} bytes", text.len());
             assert!(text.starts_with("line 0\nline 1\n") && text.ends_with("line 199998\nline 199999\n"));
-            assert!(text.contains("left out") && log.last_words().ends_with("line 199999"));
+            assert!(text.contains("left out") && log.last_lines().ends_with("line 199999"));
         }
     }
 

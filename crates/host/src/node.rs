@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::log::NodeLog;
 use super::process::Machine;
-use super::silence::Pulse;
+use super::silence::Liveness;
 use super::supervisor::{Descriptors, Supervised};
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk;
@@ -50,10 +50,10 @@ pub(super) struct Node {
 struct Started {
     process: Supervised,
     control: UnixStream,
-    /// Its standard error, and its standard output unless that is `speech`.
+    /// Its standard error, and its standard output unless that is `shown`.
     output: pipe::Receiver,
-    /// The standard output of the node that speaks for all.
-    speech: Option<pipe::Receiver>,
+    /// Node 0's standard output, which is shown as the run's.
+    shown: Option<pipe::Receiver>,
 }
 
 impl Node {
@@ -92,8 +92,8 @@ impl Node {
         control.set_nonblocking(true)?;
         let control = UnixStream::from_std(control)?;
         let (output, stderr) = output_pipe()?;
-        // Every node runs the same program and prints the same things, so one speaks for all.
-        let (speech, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
+        // Every node runs the same program and prints the same things, so only node 0's output is shown.
+        let (shown, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
         let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
         let descriptors = Descriptors { control: theirs.into(), listener: listener.into(), lock: lock.into() };
         let mut exec = self.setup.exec.clone();
@@ -102,7 +102,7 @@ impl Node {
         let process = process.map_err(about(self.setup.exec.program.as_ref()))?;
         let (instance, pid, dir) = (self.instance, process.pid, self.dir.clone());
         (self.sink)(Event::Spawned(Process { instance, address, pid, dir }));
-        Ok(Started { process, control, output, speech })
+        Ok(Started { process, control, output, shown })
     }
 
     /// Relays messages and output until the process is dead, and says how it ended.
@@ -113,23 +113,23 @@ impl Node {
         killed: impl Future,
         log: &NodeLog,
     ) {
-        let Started { mut process, mut control, output, speech } = started;
+        let Started { mut process, mut control, output, shown } = started;
         let (reader, writer) = control.split();
-        let (pulse, dead, pid) = (Pulse::default(), AtomicBool::new(false), process.pid);
-        let reports = self.relay_reports(reader, &pulse).shared();
-        let printed = async { tokio::join!(record(output, log), self.relay_speech(speech, log, &dead)) }.shared();
+        let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
+        let reports = self.relay_reports(reader, &liveness).shared();
+        let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)) }.shared();
         let verdict = tokio::select! {
             _ = process.wait() => None,
             _ = killed => None,
-            _ = self.relay_orders(writer, orders, &pulse).then(|_| std::future::pending::<()>()) => None,
+            _ = self.relay_orders(writer, orders, &liveness).then(|_| std::future::pending::<()>()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
             () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
-            verdict = pulse.lost(pid, self.setup.silence) => Some(verdict),
+            verdict = liveness.lost(pid, self.setup.silence) => Some(verdict),
         };
         process.kill();
         let status = process.wait().await;
         dead.store(true, Ordering::Relaxed);
-        // A node's last words say why it died, so they go first.
+        // A node's last reports say why it ended, so they are relayed before its exit.
         let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed) }).await;
         let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
         let mut how = match (verdict, status) {
@@ -137,7 +137,7 @@ impl Node {
             (None, Ok(status)) => describe(status),
             (None, Err(error)) => format!("was lost: {error}"),
         };
-        let said = log.last_words();
+        let said = log.last_lines();
         if !said.is_empty() {
             how += &format!(". Its last output:\n{said}");
         }
@@ -152,7 +152,7 @@ impl Node {
         &self,
         mut to: WriteHalf<'_>,
         mut orders: mpsc::UnboundedReceiver<Frame>,
-        pulse: &Pulse,
+        liveness: &Liveness,
     ) -> io::Result<()> {
         frame::write_async(&mut to, &self.launch()).await?;
         loop {
@@ -162,7 +162,7 @@ impl Node {
                     0 => return Ok(()),
                     _ => to.write_all(&batch.concat()).await?,
                 },
-                question = pulse.question() => frame::write_async(&mut to, &question).await?,
+                question = liveness.ping() => frame::write_async(&mut to, &question).await?,
             }
         }
     }
@@ -184,7 +184,7 @@ impl Node {
     }
 
     /// Returns whether the node has delivered its part of the results.
-    async fn relay_reports(&self, from: ReadHalf<'_>, pulse: &Pulse) -> bool {
+    async fn relay_reports(&self, from: ReadHalf<'_>, liveness: &Liveness) -> bool {
         let (mut from, mut delivered) = (BufReader::with_capacity(1024, from), false);
         loop {
             let report = match frame::read_async(&mut from, REPORT_BYTES).await {
@@ -196,13 +196,13 @@ impl Node {
                 Err(_) => return delivered,
             };
             delivered |= report == Report::Delivered;
-            // Work that is about to be kept must have come from the pinned bytes alone.
+            // A save or a result counts only if the inputs are still unchanged.
             let trusted = match report {
                 Report::Up(_) => self.pins_hold(true),
                 Report::Saved(_) | Report::Computed | Report::Delivered => self.pins_hold(false),
                 _ => true,
             };
-            if pulse.hear(&report) && trusted {
+            if liveness.hear(&report) && trusted {
                 (self.sink)(Event::Report(self.instance, report));
             }
         }
@@ -225,10 +225,10 @@ impl Node {
         (self.sink)(Event::Report(self.instance, Report::Failed { error, bad_input: false }));
     }
 
-    async fn relay_speech(&self, speech: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
-        let Some(mut speech) = speech.map(BufReader::new) else { return };
+    async fn relay_stdout(&self, shown: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
+        let Some(mut shown) = shown.map(BufReader::new) else { return };
         let mut line = Vec::new();
-        while (&mut speech).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
+        while (&mut shown).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
             log.push(&line);
             (self.sink)(Event::Output(self.instance, std::mem::take(&mut line)));
             while self.setup.unshown.load(Ordering::Relaxed) > UNSHOWN_BYTES && !dead.load(Ordering::Relaxed) {

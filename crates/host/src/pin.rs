@@ -70,7 +70,7 @@ impl Pin {
         self.kind == Kind::Program
     }
 
-    /// Whether it is a machine's own copy and is gone, which is that machine's trouble and not the run's.
+    /// Whether it is a machine's own copy and is gone, so that the node should move and the run need not fail.
     pub(super) fn is_lost_copy(&self) -> bool {
         self.kind == Kind::Copy && !self.path.exists()
     }

@@ -125,7 +125,8 @@ fn receive_descriptors(from: &UnixStream) -> io::Result<Option<Descriptors>> {
     Ok(three.ok().map(|[control, listener, lock]| Descriptors { control, listener, lock }))
 }
 
-/// Is the supervisor, in a process that was started under the name [`SUPERVISOR`]. Returns the program's exit code.
+/// The supervisor's `main`, for a process that was started under the name [`SUPERVISOR`]. Returns the program's exit
+/// code.
 pub fn supervise() -> io::Result<u8> {
     let awaited = [Awaited::SIGCHLD, Awaited::SIGCONT, Awaited::SIGTERM, Awaited::SIGINT, Awaited::SIGHUP];
     let awaited = SigSet::from_iter(awaited);
@@ -141,7 +142,7 @@ pub fn supervise() -> io::Result<u8> {
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
     let started = start(exec.command(), sockets.into_iter().flatten());
     let reply: Reply = started.as_ref().copied().map_err(|error| (error.raw_os_error(), error.to_string()));
-    // A host that can't be told is dead, which the loop finds.
+    // If the write fails the host is dead, and the loop below notices that.
     let _ = frame::write(&mut &socket, &reply);
     let Some(program) = started.ok().and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(1) };
 

@@ -32,7 +32,7 @@ const SWEEP: Duration = Duration::from_secs(15);
 pub struct Files {
     holders: HashMap<Blob, BTreeSet<MachineId>>,
     held: HashMap<MachineId, HashSet<Blob>>,
-    /// Files that a submission or a collection is about to make needed.
+    /// Files that must not be deleted, because a submission or a collection is about to commit them.
     pinned: HashMap<Blob, u32>,
     unneeded_since: HashMap<Blob, Instant>,
     disks: HashMap<MachineId, Disk>,

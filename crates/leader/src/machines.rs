@@ -17,9 +17,9 @@ use crate::{log, voters_among};
 
 /// The time-out doubles at most this often.
 const DOUBLINGS: u32 = 3;
-/// After this long without a false alarm, one doubling is taken back.
+/// After this long without a false alarm, a machine's time-out is halved again.
 const FORGIVENESS: Duration = Duration::from_secs(300);
-/// The least silence of all other machines at which a leader blames itself.
+/// If all other machines are silent for at least this long, the leader takes itself to be the one that is cut off.
 const DESERTED_AFTER: Duration = Duration::from_secs(3);
 
 /// What the leader has heard from one machine. Its times are counts of the leader's own ticks, so neither a clock
@@ -128,7 +128,7 @@ impl Leader {
 
     /// Whether all other machines have fallen quiet, and enough of them vote to elect another leader.
     fn is_deserted(&self) -> bool {
-        // By default this comes before any is lost, so that no node is moved on a deaf leader's word.
+        // By default this comes before any is lost, so that a leader that is cut off moves no node.
         let limit = (self.policy.silence * 3 / 4).max(DESERTED_AFTER);
         let is_quiet = |member: &Member| member.quiet + member.lost.unwrap_or_default() >= limit;
         self.voters().len() >= 3 && self.live.lock().members.iter().all(|(&id, it)| id == self.id || is_quiet(it))

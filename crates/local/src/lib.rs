@@ -31,7 +31,7 @@ pub use self::state::{State, status};
 use ledgerline_api::options::{Plan, Size, random};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::drive::{self, Once, Step};
-use ledgerline_host::{Crew, Exec, Machine, Pin, Setup};
+use ledgerline_host::{Exec, HostedNodes, Machine, Pin, Setup};
 
 /// How often the caller is shown the run's state.
 const GLIMPSE: Duration = Duration::from_millis(200);
@@ -101,7 +101,7 @@ impl From<std::io::Error> for Ended {
 struct Launcher {
     coordinator: Coordinator,
     /// By machine.
-    crews: Vec<Crew>,
+    hosts: Vec<HostedNodes>,
     events: mpsc::UnboundedReceiver<(MachineId, ledgerline_host::Event)>,
     persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
     record: PathBuf,
@@ -143,7 +143,7 @@ impl Launcher {
         let (sender, events) = mpsc::unbounded_channel();
         // An earlier launcher may have had more machines, whose disks are still needed.
         let machines = saves::machines(&disks).last().map_or(0, |last| last + 1).max(request.machines);
-        let mut crews = Vec::new();
+        let mut hosts = Vec::new();
         for index in 0..machines {
             let (id, dir, sender) = (index.into(), saves::machine_dir(&disks, index), sender.clone());
             create_durably(&dir).map_err(about(&dir))?;
@@ -153,11 +153,11 @@ impl Launcher {
             coordinator.handle(began.elapsed(), Event::MachineUp(machine));
             let machine = Machine::on_loopback()?;
             let sink = Arc::new(move |event| drop(sender.send((id, event))));
-            crews.push(Crew::new(Arc::new(machine), setup.clone(), dir, sink));
+            hosts.push(HostedNodes::new(Arc::new(machine), setup.clone(), dir, sink));
         }
         Ok(Self {
             coordinator,
-            crews,
+            hosts,
             events,
             persisting: None,
             record,
@@ -180,13 +180,13 @@ impl Launcher {
         // The status is a convenience, and a full disk must not hide the outcome.
         let _ = state.leave_status(&view);
         drop(listener);
-        join_all(std::mem::take(&mut self.crews).into_iter().map(Crew::dismiss)).await;
+        join_all(std::mem::take(&mut self.hosts).into_iter().map(HostedNodes::dismiss)).await;
         if let Some(persisting) = self.persisting.take() {
             let _ = persisting.await;
         }
         while let Ok((_, event)) = self.events.try_recv() {
-            if let ledgerline_host::Event::Output(speaker, line) = event {
-                self.show(speaker, line);
+            if let ledgerline_host::Event::Output(source, line) = event {
+                self.show(source, line);
             }
         }
         (outcome, report)
@@ -209,7 +209,7 @@ impl Launcher {
                     for (machine, event) in batch.drain(..) {
                         match event.for_coordinator(machine) {
                             Ok(event) => self.handle(event),
-                            Err((speaker, line)) => self.show(speaker, line),
+                            Err((source, line)) => self.show(source, line),
                         }
                     }
                 }
@@ -239,8 +239,8 @@ impl Launcher {
             }
             for action in actions {
                 match action.into() {
-                    Step::To(machine, command) => self.crews[machine as usize].obey(&command),
-                    Step::ToAll(command) => self.crews.iter_mut().for_each(|crew| crew.obey(&command)),
+                    Step::To(machine, command) => self.hosts[machine as usize].obey(&command),
+                    Step::ToAll(command) => self.hosts.iter_mut().for_each(|host| host.obey(&command)),
                     Step::Persist(record) => {
                         let path = self.record.clone();
                         self.persisting =
@@ -287,8 +287,8 @@ impl Launcher {
         tokio::spawn(async move { asker.write_all(&serde_json::to_vec(&view)?).await });
     }
 
-    fn show(&mut self, speaker: Instance, line: Vec<u8>) {
-        if self.once.is_new(Some(speaker), &line) {
+    fn show(&mut self, source: Instance, line: Vec<u8>) {
+        if self.once.is_new(Some(source), &line) {
             (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
         }
     }
@@ -310,7 +310,7 @@ pub fn reserve_descriptors(nodes: NodeId) -> std::io::Result<()> {
     Ok(())
 }
 
-/// The disks are the truth about what is saved, so a damaged record costs nothing but a search.
+/// The saves can be found on the disks, so a damaged record only costs a search.
 fn load_record(path: &Path, notify: &Notify) -> Option<Record> {
     saves::load_record(path)
         .inspect_err(|error| notify(Notice::Log(format!("{error}. The nodes' disks will decide"))))

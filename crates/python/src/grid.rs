@@ -91,7 +91,7 @@ impl<T: Pod> AnyGrid for grid::Grid<T> {
 }
 
 /// What a grid is made from.
-pub struct Plan<'a> {
+pub struct GridSpec<'a> {
     pub name: &'a str,
     pub layout: Layout,
     pub placement: &'a Placement,
@@ -99,12 +99,12 @@ pub struct Plan<'a> {
     pub recipe: Arc<Code>,
 }
 
-fn build<T: Pod>(flow: &mut Flow, plan: &Plan, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
-    let mut grid = grid::Grid::<T>::empty(flow, plan.name, plan.layout);
+fn build<T: Pod>(flow: &mut Flow, spec: &GridSpec, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
+    let mut grid = grid::Grid::<T>::empty(flow, spec.name, spec.layout);
     flow.check()?;
-    let groups = plan.layout.groups(plan.placement, flow.shares())?;
-    for (block, group) in plan.layout.blocks().zip(groups) {
-        let (recipe, dtype) = (plan.recipe.clone(), dtype.clone());
+    let groups = spec.layout.groups(spec.placement, flow.shares())?;
+    for (block, group) in spec.layout.blocks().zip(groups) {
+        let (recipe, dtype) = (spec.recipe.clone(), dtype.clone());
         grid.add(flow, block, group, move |items: &mut [T]| {
             let Cells { bytes, dtype, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &dtype);
             lend(|loan| {
@@ -134,18 +134,18 @@ pub struct Grid {
 }
 
 impl Grid {
-    pub fn new(walker: Arc<Walker>, plan: Plan, dtype: Bound<PyArrayDescr>) -> PyResult<Self> {
+    pub fn new(walker: Arc<Walker>, spec: GridSpec, dtype: Bound<PyArrayDescr>) -> PyResult<Self> {
         let (py, size, dtype) = (dtype.py(), dtype.itemsize(), Arc::new(dtype.unbind()));
         let declare = |flow: &mut Flow| match size {
-            1 => build::<u8>(flow, &plan, &dtype),
-            2 => build::<u16>(flow, &plan, &dtype),
-            4 => build::<u32>(flow, &plan, &dtype),
-            8 => build::<u64>(flow, &plan, &dtype),
-            16 => build::<[u64; 2]>(flow, &plan, &dtype),
+            1 => build::<u8>(flow, &spec, &dtype),
+            2 => build::<u16>(flow, &spec, &dtype),
+            4 => build::<u32>(flow, &spec, &dtype),
+            8 => build::<u64>(flow, &spec, &dtype),
+            16 => build::<[u64; 2]>(flow, &spec, &dtype),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
         };
-        let inner = walker.patiently(py, |flow| flow.call_foreign(plan.recipe.foreign(), declare))?;
-        let (name, layout) = (plan.name.to_owned(), plan.layout);
+        let inner = walker.patiently(py, |flow| flow.call_foreign(spec.recipe.foreign(), declare))?;
+        let (name, layout) = (spec.name.to_owned(), spec.layout);
         let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
         Ok(Self { walker, layout, name, dtype, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
     }

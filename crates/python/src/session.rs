@@ -12,7 +12,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-use crate::grid::{Grid, Plan};
+use crate::grid::{Grid, GridSpec};
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
 use crate::total::{Newest, Round};
 use crate::views::{Axes, invoke, lend};
@@ -257,7 +257,11 @@ impl Session {
     ) -> PyResult<Grid> {
         let (cells, block, halo, layers) = sizes;
         let layout = Layout { cells, block, halo, layers };
-        Grid::new(self.walker.clone(), Plan { name, layout, placement: &placement.0, recipe: Arc::new(init) }, dtype)
+        Grid::new(
+            self.walker.clone(),
+            GridSpec { name, layout, placement: &placement.0, recipe: Arc::new(init) },
+            dtype,
+        )
     }
 
     /// Declares a reduction, and returns its parts.

@@ -10,9 +10,9 @@ use ledgerline_api::RunId;
 
 use super::{Demand, Round, Situation, cores};
 
-/// The queue looks ahead by one of this many parts of the median length of the runs under way.
+/// The horizon, or how far the queue looks ahead, is the median length of the runs under way divided by this.
 const HORIZON_PARTS: u32 = 8;
-/// A run that was about to end is no longer waited for after this many horizons, since its pace has misled.
+/// A run that was about to end is no longer waited for after this many horizons, since the estimate was wrong.
 const TRUSTED_HORIZONS: u32 = 2;
 
 /// What a run's progress says of its length.
@@ -37,7 +37,7 @@ pub(super) struct Forecast {
 #[derive(Clone, Copy)]
 pub(super) struct Prospect {
     pub run: RunId,
-    /// It is worth more than starting a run of fewer cores than this now.
+    /// Waiting for it is better than starting a run now that has fewer cores than this.
     pub beats_cores: f64,
 }
 
@@ -57,7 +57,7 @@ impl Forecast {
         self.ending.sort_unstable();
     }
 
-    /// The best run to wait for. Each core by which it is wider is worth one core's idleness for a horizon.
+    /// The best run to wait for. For each extra core that it has, one core may stay idle for one horizon.
     pub fn prospect(&self, round: &Round) -> Option<Prospect> {
         let (mut free, mut time, mut idle) = (round.free.clone(), Duration::ZERO, 0.0);
         let prospects = self.ending.iter().filter_map(|&(left, index)| {

@@ -5,7 +5,7 @@
 //! For that reason a run that is not small also lets a wider one go first, if the forecast is that it will soon fit.
 //!
 //! That alone could leave a run waiting for ever, so a run may *reserve*: later runs may take only what it won't need,
-//! and it starts at the latest when the runs that were under way at that moment have ended. Two runs can come to it:
+//! and it starts at the latest when the runs that were under way at that moment have ended. Two runs may reserve:
 //! - The *head*, which is the oldest of the owner who has gone longest unserved, once it has been overtaken enough.
 //! - The widest, once later runs have kept the cluster in small pieces for a while. A wide run that ends leaves room
 //!   for the next, so emptying the cluster once gets them all going.
@@ -241,7 +241,7 @@ impl Queue {
         reserved.place(&left).is_some()
     }
 
-    /// The wider run for which `demand` should leave its cores free. A reservation has the last word.
+    /// The wider run for which `demand` should leave its cores free. A reservation overrides this.
     fn better_prospect(&self, demand: &Demand, round: &Round) -> Option<Prospect> {
         if self.reservation.is_some() || round.is_small(demand) || round.is_left_out(&demand.owner) {
             return None;

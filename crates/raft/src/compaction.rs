@@ -8,12 +8,12 @@ use crate::member::Raft;
 
 /// The log is compacted once it is larger than both this and the snapshot, so each byte is rewritten about once.
 pub(crate) const LOG_BYTES: u64 = 2 << 20;
-const GLANCE: Duration = Duration::from_millis(250);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// A trigger fails only once the member has stopped, which it reports by itself.
 pub(crate) async fn keep_short<M: Machine>(raft: &Raft<M>, disk: &Disk) -> ! {
     loop {
-        tokio::time::sleep(GLANCE).await;
+        tokio::time::sleep(CHECK_EVERY).await;
         let snapshot = disk.snapshot();
         let bound = snapshot.as_ref().map_or(0, |it| it.snapshot.len() as u64).max(LOG_BYTES);
         let covered = snapshot.and_then(|it| it.meta.last_log_id).map(|last| last.index);

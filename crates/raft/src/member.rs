@@ -1,4 +1,4 @@
-//! One member's life: it proves its disk, runs Raft, answers the others, and reports.
+//! One member: it checks that its disk is up to date, runs Raft, answers the others, and reports its status.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

@@ -174,7 +174,8 @@ impl Answers {
     fn verdict(&self, trust_disk: bool) -> Verdict {
         use Trust::{InDoubt, Proven, Unsound, Vouched};
         let configs = || self.membership.get_joint_config().iter();
-        // Whichever one disk in doubt is an old image, every majority has another that has answered and remembers.
+        // Even if one of the disks in doubt is an old image, every majority includes another disk that has answered and
+        // is up to date.
         let is_witnessed = configs().all(|voters| {
             let sound = self.count(voters, &[Proven, Vouched]) + self.count(voters, &[InDoubt]).saturating_sub(1);
             2 * sound >= voters.len()

@@ -30,7 +30,7 @@ const BATCH: usize = 256;
 pub const FEW_CORES: u32 = 50;
 /// How long a report may be held back, for each of the cluster's cores.
 const HOLD_A_CORE: Duration = Duration::from_millis(2);
-/// Just under two heartbeats, so that the second is saved.
+/// Just under two heartbeat intervals, so that the held reports replace the second heartbeat.
 const LONGEST_HOLD: Duration = Duration::from_millis(850);
 
 /// An agent's first message.
@@ -63,7 +63,7 @@ pub struct Presence {
     pub folders: Vec<NodeId>,
     /// The nodes that run here, each with the reports that a new coordinator must hear again.
     pub processes: Vec<(Process, Sticky)>,
-    /// The latest lines of the program's output, if it speaks here.
+    /// The latest lines of the program's output, if node 0 runs here.
     pub output: Vec<(Instance, Vec<u8>)>,
 }
 
@@ -95,7 +95,7 @@ pub enum Down {
     Open(RunId, Opening),
     /// From a run's coordinator.
     Command(RunId, ledgerline_host::Command),
-    /// Kill the run's nodes, and delete all else of it but this.
+    /// Kill the run's nodes, and delete its files except those to keep.
     Close(RunId, Keep),
     /// The run is resumed: say what the machine has of it, with [`Up::Present`].
     Recall(RunId),
@@ -134,7 +134,8 @@ pub struct Opening {
 pub enum Ask {
     /// Have this file whole and synced, fetching it from these machines if need be.
     Hold(Blob, Vec<SocketAddr>),
-    /// Check this node's part of the results, and hold it. The last is how many bytes of names to answer with.
+    /// Check this node's part of the results, and hold it. The number is how many bytes of tile names the answer may
+    /// have.
     Adopt(RunId, NodeId, usize),
     /// The end of this node's log.
     Log(RunId, NodeId),

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const VERSION: u8 = 3;
 /// The bytes before a frame's body.
 pub const HEADER_BYTES: usize = 5;
-/// The most that a reader allocates on a header's word alone.
+/// The most that a reader allocates before the body's bytes have arrived.
 const TRUSTED_BYTES: usize = 64 << 10;
 
 /// Returns `message` as a whole frame.

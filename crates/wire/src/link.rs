@@ -233,7 +233,7 @@ fn refusal(why: &str) -> io::Error {
 
 impl AsyncRead for Link {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        // No peer says a TLS goodbye, as every message has a length. rustls would blame its absence.
+        // Peers send no TLS close_notify, since every message has a length. rustls would report that as the error.
         Pin::new(&mut self.stream).poll_read(cx, buffer).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"),
             _ => error,

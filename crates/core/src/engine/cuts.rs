@@ -196,8 +196,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             cut.pending.extend(restored.pending.iter().filter(|&&position| position > cut.walked));
             (cut.walked, cut.walk_hash, cut.list_hash) = (restored.walked, restored.walk_hash, restored.list_hash);
         }
-        // A node that did without its part has to read again what that part had logged, whose versions may be gone.
-        // Until then it claims to have heard more from itself than the cut holds, which fails the commit test.
+        // A node that restarted without its part of the save must log those reads again, and their versions may be
+        // gone. Until it has, it reports its own watermark as beyond its cut, so that the save fails the commit test.
         let forgotten = self.reads.forgotten;
         let rereads = self.tasks.unstarted().any(|task| task.position <= forgotten && matches!(task.kind, Kind::Read));
         if rereads || (cut.walked < forgotten && !self.reached.ended) {

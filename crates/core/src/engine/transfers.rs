@@ -175,7 +175,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             }
             Message::Have(name, buffer) => self.arrived(peer, name, buffer),
             Message::Progress { prefix, save } => {
-                // Rule 7: the reader's cut may still need what this progress would let go of.
+                // Rule 7: the reader's cut may still need versions that this watermark would free.
                 if self.config.rules.on(Rule::CutBeforeProgress) {
                     self.cut(save);
                 }
@@ -383,7 +383,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
         let coming = |&key: &Key| match self.versions[key].state {
             State::Unasked => false,
-            // A relay that has restarted may be waiting for a log, and that log for the very node that is asking.
+            // A restarted relay may be waiting for a logged read, which in turn waits for the node that is asking.
             State::Asked(_) => self.versions[key].in_log_of.is_none(),
             _ => self.versions[key].has_bytes(),
         };

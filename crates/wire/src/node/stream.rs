@@ -48,7 +48,7 @@ impl Read for Stream {
         loop {
             match tls.reader().read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                // Nodes exit without a TLS goodbye. Every message has a length, so a cut one is still noticed.
+                // Nodes exit without a TLS close_notify. Every message has a length, so a cut one is still noticed.
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
                 done => return done,
             }
