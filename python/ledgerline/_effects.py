@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from ._script import Block
 from ._source import inner, name_of, nested, variables_of
 
 # A function's runs are checked until the checks have taken this long.
@@ -18,21 +19,23 @@ _SECONDS = 0.0005
 _LARGEST_ARRAY = 16 << 20
 _PLAIN = (int, float, complex, str, list, dict, set, bytearray, np.generic, np.ndarray)
 
-# For each open flow, the variables and attributes that its `with` block reads.
-_READ: list[frozenset[str]] = []
+# The `with` block of each open flow.
+_BLOCKS: list[Block] = []
+# The names of the functions that run as tasks.
+_GUARDED: set[str] = set()
 # By the line where a function begins, since one may be defined anew for each call.
 _SPENT: collections.defaultdict[tuple[str, int], float] = collections.defaultdict(float)
 
 
 @contextlib.contextmanager
-def script_reading(names: frozenset[str]) -> Iterator[None]:
-    """Has kernels refused that change one of these."""
-    _READ.append(names)
+def script_reading(block: Block) -> Iterator[None]:
+    """Has kernels refused that change what `block` reads."""
+    _BLOCKS.append(block)
     _SPENT.clear()
     try:
         yield
     finally:
-        _READ.remove(names)
+        _BLOCKS.remove(block)
 
 
 def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
@@ -41,6 +44,7 @@ def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..
     if not isinstance(found, types.FunctionType):
         return body
     place = found.__code__.co_filename, found.__code__.co_firstlineno
+    _GUARDED.add(found.__name__)
 
     def checked(*args: Any) -> Any:
         if _SPENT[place] > _SECONDS:
@@ -60,9 +64,17 @@ def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..
 
 
 def _checksums(function: types.FunctionType) -> dict[str, int]:
-    """Of the data that both the function and the script name."""
-    read, variables = frozenset().union(*_READ), variables_of(function)
-    attributes = read.intersection(name for code in nested(function.__code__) for name in code.co_names)
+    """Of the data that both the function, with its helpers, and the script name."""
+    functions, variables = [function], dict[str, object]()
+    for known in functions:
+        variables = variables_of(known) | variables
+        helpers = {value for value in variables.values() if isinstance(value, types.FunctionType)} - set(functions)
+        functions += [helper for helper in helpers if helper.__globals__ is function.__globals__]
+    named = {name for known in functions for code in nested(known.__code__) for name in code.co_names}
+    # A helper that both call may keep a cache.
+    skipped = _GUARDED | named | variables.keys()
+    read = {name for block in _BLOCKS for name in block.names_read(skipped)}
+    attributes = read & named
     values = {name: value for name, value in variables.items() if name in read}
     for name, owner in variables.items():
         fields = getattr(owner, "__dict__", {})

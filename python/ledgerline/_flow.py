@@ -57,7 +57,7 @@ class Flow:
             raise Error(_SECOND_FLOW)
         self._settings.enter_context(_process.one_thread_each())
         self._settings.enter_context(_process.catching_compiled_errors())
-        self._settings.enter_context(_effects.script_reading(_script.names_read_in_block(sys._getframe(1))))
+        self._settings.enter_context(_effects.script_reading(_script.Block(sys._getframe(1))))
         self._opened = Session()
         Flow._first = self if _process.LAUNCHED else None
         return self
@@ -160,6 +160,8 @@ class Flow:
         inside = self._recipe(name, sizes, dtype, init, leading=len(layers))
         what = f"the `boundary` of `{name}`"
         fixed = None if callable(boundary) else np.array(_values.unmasked(what, boundary))
+        if fixed is not None:
+            self._session.note_data(_values.checksum(fixed))
 
         def recipe(cells: NDArray[Any], window: Block) -> None:
             cells[...] = _values.unmasked(what, boundary(*np.ogrid[window])) if callable(boundary) else fixed
@@ -306,7 +308,8 @@ class Reduction:
 
 def _scripts_own(function: Callable[..., None], label: str = "") -> _Code:
     """For a function of the script's that writes into its first argument."""
-    return _Code(_effects.guard(_outputs.guard_first(function), function), number_of(function, label), pure=False)
+    body = _values.refusing_masks(_outputs.guard_first(function))
+    return _Code(_effects.guard(body, function), number_of(function, label), pure=False)
 
 
 def _sizes(shape: Shape, axes: int = 1) -> list[int]:

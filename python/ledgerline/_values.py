@@ -1,7 +1,9 @@
 """Checks the values that a script gives for its tiles."""
 
 import mmap
+import sys
 import zlib
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -23,6 +25,24 @@ def _holds_masked(given: object) -> bool:
     if isinstance(given, list | tuple):
         return any(_holds_masked(item) for item in given if not isinstance(item, int | float))
     return hasattr(given, "mask") and np.ma.is_masked(given)
+
+
+class _Unmasked(np.ndarray[Any, Any]):
+    """A view of a tile that refuses masked items, of which a plain array takes whatever lies under the mask."""
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        if _holds_masked(value):
+            unmasked("the value that is stored in the tile", value)
+        super().__setitem__(key, value)
+
+
+def refusing_masks(function: Callable[..., Any]) -> Callable[..., Any]:
+    """The function, which writes into its first argument, with a refusal of `tile[:] = masked`."""
+
+    def checked(tile: NDArray[Any], *rest: Any) -> Any:
+        return function(tile.view(_Unmasked) if "numpy.ma" in sys.modules else tile, *rest)
+
+    return checked
 
 
 def fitting(what: str, given: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:

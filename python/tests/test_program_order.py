@@ -138,6 +138,19 @@ RIGHT = {
         "step.map(y)",
         2,
     ),
+    "a cache that the script fills too": (
+        "cache = {}\ndef rate(key):\n    return cache.setdefault(key, key)\n"
+        "def model(work):\n    add.map(y, rate(work))\nwork = np.zeros(1)"
+        + kernel("work[:] = rate(2)\nh += work")
+        + kernel("work[:] = 3\nh += work", "other"),
+        "model(1)\nstep.map(y)\nfor tile in y:\n    other(tile)",
+        6,
+    ),
+    "a mask that is filled": (
+        "gaps = np.ma.masked_less([1, -9], 0)\ndef load(tile, block):\n    tile[:] = gaps[block].filled(0)",
+        "y = flow.array('z', 2, tile=1, init=load)",
+        [1, 0],
+    ),
     "an open file": (
         "file = tempfile.TemporaryFile()\nfile.write(bytes(range(6)))\n"
         "def load(tile, block):\n    file.seek(block[0].start)\n    time.sleep(0.01)\n    tile[:] = file.read(1)[0]",
@@ -229,6 +242,12 @@ WRONG = {
         "step.map(y)\nflow.report('seen', seen)",
         "`seen`",
     ),
+    "a list for the script, through helpers": (
+        "seen = []\ndef note(h):\n    seen.append(h[0])\n"
+        "class Model:\n    def run(self):\n        step.map(y)\n        add.map(y, len(seen))" + kernel("note(h)"),
+        "Model().run()",
+        "`seen`",
+    ),
     "a peak for the script": (
         "model = types.SimpleNamespace(peak=-1)" + kernel("model.peak = max(model.peak, h[0])"),
         "step.map(y)\nflow.report('peak', model.peak)",
@@ -243,6 +262,11 @@ WRONG = {
     "exports in a loop": ("", "for i in range(3):\n    flow.export(y, f'y{i}')\n    add.map(y)", "snapshot"),
     "an export on the way": ("", "add.map(z := flow.array('z', 6, tile=1))\nflow.export(z)\nadd.map(z)", "snapshot"),
     "masked values": (MASK, "flow.array('z', 6, tile=1, init=gaps)", MASKED),
+    "masked values in a function": (
+        f"{MASK}\ndef load(tile, block):\n    tile[:] = gaps[block]",
+        "flow.array('z', 6, tile=1, init=load)",
+        MASKED,
+    ),
     "masked rows": (MASK, "flow.grid('z', (2, 6), init=[gaps, gaps])", MASKED),
     "a masked boundary": ("", "flow.grid('z', (2, 2), boundary=lambda row, col: np.ma.masked_less(row, 0))", MASKED),
     "masked arguments": (MASK, "add.map(y, ll.each(gaps))", MASKED),
@@ -280,6 +304,11 @@ def test_first_values_that_differ_between_nodes_fail_the_run(scene, init):
     """
     block = f"flow.array('z', noise.shape, tile=10_000, init={init})"
     assert "the nodes walk different lists" in scene.fail("--nodes", 3, program(scene, before, block))
+
+
+def test_a_boundary_that_differs_between_nodes_fails_the_run(scene):
+    block = "flow.grid('z', (4, 4), block=2, boundary=random.random())"
+    assert "the nodes walk different lists" in scene.fail("--nodes", 3, program(scene, block=block))
 
 
 def test_a_snapshot_has_the_value_of_its_call(scene):
