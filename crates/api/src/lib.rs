@@ -43,13 +43,13 @@ pub enum Request {
     Runs,
     /// Answered by [`Reply::Run`].
     Run(RunId),
-    /// Like `Run`, but the answer is held back for up to a second while the run has not ended.
+    /// Like `Run`, but the answer is held back for up to a second while the run neither ends nor is delivered.
     Wait(RunId),
     /// The run's log from this line on, counting from 0. Answered by [`Reply::Log`].
     Log(RunId, u64),
     /// The end of what one node has printed. Answered by [`Reply::NodeLog`].
     NodeLog(RunId, NodeId),
-    /// Answered by [`Reply::Results`], if the run is complete, or by [`Reply::Run`] if its results are lost.
+    /// Answered by [`Reply::Results`], if the run is complete or delivered, or by [`Reply::Run`] if its results are lost.
     Results(RunId),
     /// Stops a run. For its owner or an admin. Answered by [`Reply::Run`], as the run may have ended otherwise.
     Cancel(RunId),
@@ -107,7 +107,7 @@ pub enum Reply {
     },
     /// For each machine that has run the node: its name, and the end of the node's output there.
     NodeLog(Vec<(String, String)>),
-    /// A complete run, and for each node its part of the results with the machines that hold it now.
+    /// The run, and for each node its part of the results with the machines that hold it now.
     Results(Box<RunView>, Vec<(Blob, Vec<SocketAddr>)>),
     /// The names of the tiles whose owners have answered. A long one is cut short.
     Names(Vec<(TileId, String)>),
@@ -166,6 +166,8 @@ pub struct RunView {
     pub resumable: bool,
     /// What it was made from. A list of runs leaves this out.
     pub provenance: Option<Box<Provenance>>,
+    /// Whether all its nodes' parts can be read, while it waits for their copies. It may yet fail, or make them again.
+    pub is_delivered: bool,
     /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
     pub results_lost: bool,
     /// Which of the files that it was submitted with no machine that is up has, if any.

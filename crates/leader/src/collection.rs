@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::future::try_join_all;
 use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, MachineId};
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::{Contents, Run};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
@@ -40,18 +41,38 @@ impl Collection {
     /// It waits out a lost machine, whose nodes the coordinator restarts before it asks for a new collection. A part
     /// that other machines fail to copy for the stall timeout is made again, in the end elsewhere.
     pub async fn collect(self: Arc<Self>, parts: Vec<(MachineId, Instance)>) -> Collected {
-        let (this, names) = (&self, Contents::BYTES / parts.len().max(1));
-        let collect = |(machine, instance): (MachineId, Instance)| async move {
-            this.collect_one(machine, instance, names).await.map_err(|error| (instance, error))
+        let (names, turns) = (Contents::BYTES / parts.len().max(1), Semaphore::new(AT_ONCE));
+        let delivered = Mutex::new(vec![None; parts.len()]);
+        let (this, turns, delivered) = (&self, &turns, &delivered);
+        let collect = |(place, (machine, instance)): (usize, (MachineId, Instance))| async move {
+            let adopted = |blob| {
+                let mut delivered = delivered.lock();
+                if delivered[place].replace(blob) != Some(blob) && delivered.iter().all(Option::is_some) {
+                    this.announce(delivered.iter().copied().collect());
+                }
+            };
+            this.collect_one(machine, instance, names, turns, adopted).await.map_err(|error| (instance, error))
         };
-        futures_util::stream::iter(parts).map(collect).buffered(AT_ONCE).try_collect().await
+        try_join_all(parts.into_iter().enumerate().map(collect)).await
     }
 
+    /// Tells a waiting client which parts it can fetch while they are being copied, or that they no longer stand.
+    pub fn announce(&self, parts: Option<Vec<Blob>>) {
+        let is_news = parts.is_some();
+        self.leader.live.lock().runs.entry(self.run).and_modify(|active| active.delivered = parts);
+        if is_news {
+            self.leader.endings.send_replace(());
+        }
+    }
+
+    /// Every machine takes in its own parts at once, but the copies take `turns`.
     async fn collect_one(
         &self,
         machine: MachineId,
         node: Instance,
         names: usize,
+        turns: &Semaphore,
+        adopted: impl Fn(Blob),
     ) -> Result<(Pinned, Contents), String> {
         let (leader, mut failing_since) = (&self.leader, None);
         loop {
@@ -60,6 +81,8 @@ impl Collection {
             if let Some(Answer::Adopted(blob, contents)) = OptionFuture::from(asked).await.flatten().transpose()? {
                 self.adopted.lock().insert(blob);
                 leader.live.lock().files.set(machine, blob, true);
+                adopted(blob);
+                let _turn = turns.acquire().await;
                 let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
                 match leader.replicate(blob, self.copies, &[]).await {
                     Ok(pinned) => return Ok((pinned, contents)),

@@ -80,7 +80,7 @@ pub struct Leader {
     live: Mutex<Live>,
     /// Tells the queue that a run or some room may have turned up.
     requeue: Notify,
-    /// Changes whenever a run ends.
+    /// Changes whenever a run ends, or is delivered.
     endings: watch::Sender<()>,
 }
 

@@ -51,7 +51,7 @@ impl Leader {
             }))),
             Request::Run(id) => self.run(id),
             Request::Wait(id) => {
-                let _ = tokio::time::timeout(WAIT, self.ended(id)).await;
+                let _ = tokio::time::timeout(WAIT, self.ended_or_delivered(id)).await;
                 self.run(id)
             }
             Request::Log(id, from) => self.log(id, from),
@@ -108,6 +108,17 @@ impl Leader {
         let _ = self.endings.subscribe().wait_for(has_ended).await;
     }
 
+    /// A run that is delivered already must end, or its client would ask again at once.
+    async fn ended_or_delivered(&self, id: RunId) {
+        let is_delivered = || self.live.lock().runs.get(&id).is_some_and(|active| active.delivered.is_some());
+        let (mut changes, was_delivered) = (self.endings.subscribe(), is_delivered());
+        let delivered = async { while changes.changed().await.is_ok() && !is_delivered() {} };
+        tokio::select! {
+            () = self.ended(id) => {}
+            () = delivered, if !was_delivered => {}
+        }
+    }
+
     fn log(&self, id: RunId, from: u64) -> Verdict {
         self.with_run(id, |_, _, run| {
             let first = from.max(run.log.dropped);
@@ -134,9 +145,13 @@ impl Leader {
             if view.results_lost {
                 return Ok(Reply::Run(view.into()));
             }
+            let locate = |parts: &[_]| Vec::from_iter(parts.iter().map(|&part| (part, live.sources(part))));
+            if let Some(parts) = live.delivered(id, run) {
+                return Ok(Reply::Results(view.into(), locate(parts)));
+            }
             let complete = run.ending().filter(|ending| ending.outcome == Outcome::Complete);
             let ending = complete.ok_or_else(|| format!("run {id} has no results: it is {}", view.state()))?;
-            let parts: Vec<_> = ending.parts.iter().map(|&part| (part, live.sources(part))).collect();
+            let parts = locate(&ending.parts);
             Ok(match parts.iter().position(|(_, sources)| sources.is_empty()) {
                 Some(node) => Reply::Later(format!("no machine that is up holds node {node}'s part of the results")),
                 None => Reply::Results(view.into(), parts),
@@ -247,6 +262,7 @@ impl Live {
             resumable: ending.is_some_and(|ending| ending.resumable) && run.spec.package.check_release().is_ok(),
             provenance: whole.then(|| run.spec.package.provenance.clone().into()),
             outcome: ending.map(|ending| ending.outcome.clone()),
+            is_delivered: self.delivered(id, run).is_some(),
             results_lost: false,
             inputs_lost: None,
             view,
@@ -256,6 +272,11 @@ impl Live {
             shown.view.missing_tiles.clear();
         }
         shown
+    }
+
+    /// The parts of a run that waits only for their copies.
+    fn delivered(&self, id: RunId, run: &Run) -> Option<&[ledgerline_blobs::Blob]> {
+        self.runs.get(&id).filter(|_| run.ending().is_none())?.delivered.as_deref()
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 use ledgerline_api::{Line, RunId};
-use ledgerline_blobs::Disk;
+use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
@@ -43,6 +43,8 @@ pub struct Active {
     pub view: View,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
     pub made_way: bool,
+    /// Its nodes' parts, once they are all stored on their own machines, until one must be made again.
+    pub delivered: Option<Vec<Blob>>,
     inputs: mpsc::UnboundedSender<Input>,
 }
 
@@ -119,7 +121,14 @@ pub fn launch(
         });
         OptionFuture::from(outcome.map(|outcome| runner.end(outcome))).await;
     });
-    Active { demand: schedule::demand(id, run), placed: allotment.clone(), view, made_way: false, inputs }
+    Active {
+        demand: schedule::demand(id, run),
+        placed: allotment.clone(),
+        view,
+        made_way: false,
+        delivered: None,
+        inputs,
+    }
 }
 
 struct Runner {
@@ -299,6 +308,7 @@ impl Runner {
     fn command(&mut self, machine: MachineId, command: Command) {
         if matches!(command, Command::Spawn { .. }) {
             self.make_way(false);
+            self.collection.announce(None);
         }
         let Some(session) = self.sessions.get(&machine) else { return };
         if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {

@@ -78,8 +78,7 @@ impl Folder {
     /// Starts the run. From here on the folder's earlier results can't pass for its own.
     pub fn begin(&self, start: Start) -> Result<()> {
         let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
-        if_present(fs::remove_dir_all(&self.staging)).at(&self.staging)?;
-        fs::create_dir(&self.staging).at(&self.staging)?;
+        self.clear_staging()?;
         self.earlier.set_aside()?;
         self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         std::mem::take(&mut *self.made.lock()).keep();
@@ -94,6 +93,12 @@ impl Folder {
     /// The absolute path of the staging folder, for [`PartWriter::create`](crate::PartWriter::create).
     pub fn staging(&self) -> &Path {
         &self.staging
+    }
+
+    /// Gives up all that has been staged. An [`Intake`] from before is of no more use.
+    pub fn clear_staging(&self) -> Result<()> {
+        if_present(fs::remove_dir_all(&self.staging)).at(&self.staging)?;
+        fs::create_dir(&self.staging).at(&self.staging)
     }
 
     /// What takes the run's parts in, for [`Folder::complete`].

@@ -1,5 +1,6 @@
 //! The commands with which modelers use a standing cluster.
 
+mod download;
 mod end;
 mod fetch;
 mod logs;

@@ -8,6 +8,7 @@ use ledgerline_api::client::Client;
 use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_results::Folder;
 
+use super::download::Download;
 use super::logs::Tail;
 use super::{fetch, run_view};
 use crate::connect::Connect;
@@ -43,11 +44,13 @@ pub(super) async fn finish(
     patience: Duration,
     json: bool,
 ) -> Result<()> {
-    let run = follow(client, id).await.with_context(|| format!("can't follow run {id}, which may still be going"))?;
-    fetch::conclude(client, &run, folder, patience, json).await
+    let mut download = folder.map(Download::new);
+    let run = follow(client, id, download.as_mut()).await;
+    let run = run.with_context(|| format!("can't follow run {id}, which may still be going"))?;
+    fetch::conclude(client, &run, download, patience, json).await
 }
 
-async fn follow(client: &mut Client, id: RunId) -> Result<RunView> {
+async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Download>) -> Result<RunView> {
     let (mut progress, mut tail, mut waiting) = (Progress::default(), Tail::new(id), None);
     let mut lost = None;
     loop {
@@ -60,6 +63,9 @@ async fn follow(client: &mut Client, id: RunId) -> Result<RunView> {
             return Ok(run);
         } else if run.started.is_some() {
             progress.view(&run.view);
+            if let Some(download) = download.as_mut().filter(|_| run.is_delivered) {
+                download.begin(client, id).await?;
+            }
         } else if let Some(why) = run.waiting.filter(|why| waiting.as_ref() != Some(why)) {
             progress.log(&format!("queued: {}", printable(&why)));
             waiting = Some(why);

@@ -7,7 +7,7 @@ use std::path::Path;
 use ledgerline_blobs::Blob;
 
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, is_alive, wait_for};
+use crate::support::{List, Run, Scene, is_alive, wait_for};
 
 /// The machines that are alive and hold `file`.
 fn holders(cluster: &StandIn, file: &str) -> Vec<usize> {
@@ -57,6 +57,45 @@ fn three_copies_of_inputs_and_results_outlast_any_two_machines_and_are_made_agai
     cluster.ask("ana", "cancel 2").says(0, &[]);
     cluster.ask("ana", "wait 3 --out out").right(&list);
     assert!((1..=3).all(|run| cluster.json("ana", &format!("ps {run} --json"))["short_of_copies"] == 0));
+}
+
+#[test]
+fn parts_are_fetched_while_they_wait_for_a_copy_and_published_only_with_it() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    for (run, fate) in (1..).zip(["copied", "made again", "cancelled"]) {
+        wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
+        scene.model("held", &list, 0, "");
+        cluster.json("ana", "submit --nodes 1 --save-every never --stall-timeout 600 --dump --trace ./held");
+        let own = wait_for("the node to start", || {
+            let node = cluster.json("ana", &format!("ps {run} --json"))["nodes"][0].clone();
+            cluster.machines.iter().position(|it| node["pid"].is_number() && node["machine"] == it.name)
+        });
+        // With no folder for drafts, the other machines can take no copy.
+        let drafts = [1, 2].map(|other| cluster.machines[(own + other) % 3].dir.join("files/drafts"));
+        drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).unwrap());
+        fs::remove_dir(scene.path("held.d/brake")).unwrap();
+        let waiting = Run::start(&scene, cluster.command("ana", &format!("wait {run} --out out")));
+        let staged = || fs::read(scene.path("out/.ledgerline-staging/data/3.bin")).ok();
+        wait_for("the part to arrive", || staged().filter(|bytes| *bytes == list.bytes(3)));
+        assert!(!scene.path("out/tiles.jsonl").exists() && !scene.path("out/data/3.bin").exists());
+
+        if fate == "cancelled" {
+            cluster.ask("ana", &format!("cancel {run}")).says(0, &[]);
+            waiting.wait().says(1, &["was cancelled"]);
+            assert_eq!(scene.names("out"), ["ledgerline-previous", "report.json"]);
+            break;
+        } else if fate == "made again" {
+            destroy(&cluster, &[own]);
+            fs::remove_dir_all(cluster.machines[own].dir.join("runs")).unwrap();
+            cluster.restart(own);
+        }
+        drafts.iter().for_each(|drafts| fs::create_dir(drafts).unwrap());
+        waiting.wait().right(&list);
+        cluster.ask("ana", &format!("fetch {run} --out afterwards")).right(&list);
+        let [early, late] = ["out", "afterwards"].map(|out| fs::read(scene.path(out).join("trace.json")).unwrap());
+        assert!(early == late && fs::read(scene.path("out/data/3.bin")).unwrap() == list.bytes(3));
+    }
 }
 
 #[test]

@@ -1,0 +1,107 @@
+//! Streams a run's parts from the machines that hold them into the output folder's files.
+
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunId, RunView};
+use ledgerline_blobs::{Blob, Disk};
+use ledgerline_results::{Folder, Intake, Part, Report};
+
+use crate::connect::{call, unexpected};
+
+/// One stream is often slower than the client's link, and neighbouring parts are on different machines.
+const DOWNLOADS_AT_ONCE: usize = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+/// An output folder, and what has arrived in its staging folder.
+pub(super) struct Download {
+    pub folder: Folder,
+    intake: Arc<Intake>,
+    /// Each node's part, and what it holds once it has arrived.
+    parts: Vec<(Blob, Option<Part>)>,
+    last_arrival: Instant,
+}
+
+impl Download {
+    pub fn new(folder: Folder) -> Self {
+        Self { intake: folder.intake().into(), folder, parts: Vec::new(), last_arrival: Instant::now() }
+    }
+
+    /// Gets what it can of a run whose parts are still being given their copies. [`Download::finish`] gets the rest.
+    pub async fn begin(&mut self, client: &mut Client, id: RunId) -> Result<()> {
+        if let Ok(Reply::Results(_, held)) = client.call(&Request::Results(id)).await {
+            self.get_missing(client, &held).await?;
+        }
+        Ok(())
+    }
+
+    /// Gets a complete run's parts and publishes them. After a failure it asks afresh who holds them, until none has
+    /// arrived for `patience`. If a part turns out to be lost, it returns the run as it then is.
+    pub async fn finish(
+        &mut self,
+        client: &mut Client,
+        id: RunId,
+        report: &Report,
+        patience: Duration,
+    ) -> Result<Option<RunView>> {
+        self.last_arrival = Instant::now();
+        loop {
+            let held = match call(client, &Request::Results(id)).await? {
+                Reply::Results(_, held) => held,
+                Reply::Run(run) if run.results_lost => return Ok(Some(*run)),
+                other => return Err(unexpected(&other)),
+            };
+            let Some(trouble) = self.get_missing(client, &held).await? else { break };
+            if self.last_arrival.elapsed() > patience {
+                bail!(
+                    "no good copy of run {id}'s results from nodes {:?} is in reach: {trouble}. \
+                     Fetch it again when the machines are back, or submit it again",
+                    self.missing()
+                );
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+        let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
+        tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?;
+        Ok(None)
+    }
+
+    fn missing(&self) -> Vec<usize> {
+        (0..self.parts.len()).filter(|&node| self.parts[node].1.is_none()).collect()
+    }
+
+    /// Tries once for each part that has not arrived. If some still have not, it returns the last reason.
+    async fn get_missing(&mut self, client: &Client, held: &[(Blob, Vec<SocketAddr>)]) -> Result<Option<io::Error>> {
+        if !self.parts.iter().map(|(blob, _)| blob).eq(held.iter().map(|(blob, _)| blob)) {
+            // A part that was made again after a loss may have other pieces, such as a shorter timeline.
+            self.folder.clear_staging()?;
+            self.intake = self.folder.intake().into();
+            self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
+            let (bytes, free) =
+                (held.iter().map(|(blob, _)| blob.bytes).sum::<u64>(), Disk::of(self.folder.staging())?.free);
+            ensure!(bytes <= free, "can't write the results: no room for {bytes} bytes: {free} are free");
+        }
+        let get = |node: usize| {
+            let (intake, name) = (self.intake.clone(), PathBuf::from(format!("node {node}'s part of the results")));
+            let take_in = move |bytes: &mut dyn Read| intake.read(&name, bytes);
+            async move { (node, ledgerline_blobs::read(client.dialer(), &held[node].1, held[node].0, take_in).await) }
+        };
+        let (mut gets, mut trouble) = (stream::iter(self.missing()).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
+        while let Some((node, result)) = gets.next().await {
+            match result {
+                Ok(part) => {
+                    self.parts[node].1 = Some(part.context("can't write the results")?);
+                    self.last_arrival = Instant::now();
+                }
+                Err(error) => trouble = Some(error),
+            }
+        }
+        Ok(trouble)
+    }
+}
