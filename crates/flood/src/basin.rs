@@ -1,6 +1,6 @@
 //! The flood's tiles, and the tasks that move its water.
 //!
-//! A block has no tiles and no tasks until water comes near it. The [`Dealer`] then chooses its node.
+//! A block has no tiles and no tasks until water comes near it. The [`Dealer`] then chooses its node, and may move it later.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,7 +66,7 @@ impl Basin {
             water: Grid::empty(flow, "water", layout).reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
-            dealer: Dealer::new(flow, model),
+            dealer: Dealer::new(model),
             tree: Tree::new("survey"),
             spell: None,
             time_s: 0.0,
@@ -76,15 +76,15 @@ impl Basin {
         let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         gauged.clone().enumerate().for_each(|(gauge, index)| basin.gauged.entry(index).or_default().push(gauge));
         if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
-            let survey = probe(flow, model)?;
-            basin.follow(flow, &survey);
+            basin.dealer.observe(&probe(flow, model)?);
         }
         let sources = model.edges.source_cells().map(|cell| Window::around([cell]));
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
         for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
-            basin.wake(flow, index, 0.0);
+            basin.dealer.expect(index, f64::from(model.settings.rains));
         }
+        basin.wake_blocks(flow);
         basin.for_blocks(flow, |flow, model, block, water, tiles| {
             let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
             flow.task_with("open", model.fingerprint, accesses, move |_, (ground, water, records, tally)| {
@@ -94,13 +94,10 @@ impl Basin {
         Ok(basin)
     }
 
-    /// Wakes the blocks that a survey has found water near.
+    /// Wakes the blocks that a survey has found water near, and moves blocks between nodes to even out their work.
     pub fn follow(&mut self, flow: &mut Flow, survey: &Survey) {
         self.dealer.observe(survey);
-        let mut waking: Vec<_> = survey.near().filter(|&(index, _)| self.companions[index].is_none()).collect();
-        // Dealing the heaviest first leaves the light ones to even things out.
-        waking.sort_by(|a, b| b.1.total_cmp(&a.1));
-        waking.into_iter().for_each(|(index, load)| self.wake(flow, index, load));
+        self.wake_blocks(flow);
     }
 
     /// Adds the tasks that take every block through a batch of steps.
@@ -202,13 +199,12 @@ impl Basin {
         all.into_values().collect()
     }
 
-    fn wake(&mut self, flow: &mut Flow, index: usize, load: f64) {
-        if self.companions[index].is_some() {
-            return;
-        }
-        let Model { scenario, settings, .. } = &*self.model;
-        let block = settings.layout.nth(index);
-        let group = self.dealer.deal(index, load);
+    fn wake_blocks(&mut self, flow: &mut Flow) {
+        self.dealer.deal(flow, &self.water).into_iter().for_each(|(block, group)| self.wake(flow, block, group));
+    }
+
+    fn wake(&mut self, flow: &mut Flow, block: Block, group: Group) {
+        let (scenario, index) = (&self.model.scenario, block.index);
         let name = |part: &str| format!("{part} {},{}", block.row, block.col);
 
         let model = Arc::clone(&self.model);

@@ -1,71 +1,70 @@
-//! Choosing the node for a block that wakes.
-//!
-//! A block stays where it is first put. But in a river flood blocks wake one after another as the front moves, so
-//! each can go to the node that has the least work by then, which makes up for earlier blocks that turned out wetter or
-//! drier than expected.
+//! Choosing the blocks' nodes. Each node has one compact patch, and the patches follow the water.
 
-use ledgerline::{Flow, Group, Shares};
+use ledgerline::grid::{Block, Grid, Layout};
+use ledgerline::{Flow, Group};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
 use crate::survey::Survey;
 
 /// What a dry block costs, as a share of a wet one.
-const DRY_LOAD: f64 = 0.05;
-/// What a block that has just woken is expected to cost.
-const YOUNG_LOAD: f64 = 0.3;
-/// For how many batches a block may still be filling.
-const YOUNG_BATCHES: usize = 60;
-
-struct Dealt {
-    block: usize,
-    node: usize,
-    batch: usize,
-}
+const DRY_LOAD: f64 = 0.06;
+/// The patches are cut again whenever a block wakes, and otherwise after this many batches.
+const BATCHES_A_CUT: usize = 16;
 
 /// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
 pub struct Dealer {
-    /// Every block's node, if the placement is compact.
-    fixed: Vec<usize>,
-    dealt: Vec<Dealt>,
-    /// The work that each node is expected to have.
-    loads: Vec<f64>,
-    shares: Shares,
-    batch: usize,
+    layout: Layout,
+    placement: Placement,
+    /// The cells that each block computes in a step, or 0 while it is asleep.
+    costs: Vec<f64>,
+    /// The batches until the next cut.
+    wait: usize,
 }
 
 impl Dealer {
     /// A dealer for the model's placement.
-    pub fn new(flow: &Flow, model: &Model) -> Self {
-        let fixed = match model.settings.placement {
-            Placement::Compact => model.settings.layout.patches(flow.shares()),
-            Placement::Scattered => Vec::new(),
-        };
-        Self { fixed, dealt: Vec::new(), loads: vec![0.0; flow.nodes()], shares: flow.shares(), batch: 0 }
+    pub fn new(model: &Model) -> Self {
+        let (layout, placement) = (model.settings.layout, model.settings.placement);
+        Self { layout, placement, costs: vec![0.0; layout.blocks().len()], wait: 0 }
     }
 
-    /// Takes the nodes' loads from a new survey.
+    /// Notes that a block has to be awake, and computes at least this share of its cells.
+    pub fn expect(&mut self, block: usize, load: f64) {
+        if self.costs[block] == 0.0 {
+            self.wait = 0;
+        }
+        self.costs[block] = self.costs[block].max(self.cost(block, load));
+    }
+
+    /// Takes the blocks' loads from a new survey.
     pub fn observe(&mut self, survey: &Survey) {
-        self.batch += 1;
-        self.loads.fill(0.0);
-        for dealt in &self.dealt {
-            self.loads[dealt.node] += expected(survey.load(dealt.block).unwrap_or(0.0), self.batch - dealt.batch);
+        self.wait = self.wait.saturating_sub(1);
+        for block in 0..self.costs.len() {
+            if self.costs[block] > 0.0 {
+                self.costs[block] = self.cost(block, 0.0);
+            }
+        }
+        survey.near().for_each(|(block, load)| self.expect(block, load));
+    }
+
+    /// Moves blocks if that is due and pays, and returns those that have to wake, each with its group.
+    pub fn deal(&mut self, flow: &mut Flow, water: &Grid<f32>) -> Vec<(Block, Group)> {
+        if self.wait > 0 {
+            return Vec::new();
+        }
+        self.wait = BATCHES_A_CUT;
+        match self.placement {
+            Placement::Compact => water.extend(flow, &self.costs),
+            Placement::Scattered => {
+                let waking = |block: &Block| self.costs[block.index] > 0.0 && water.tile(block).is_none();
+                self.layout.blocks().filter(waking).map(|block| (block, Group::from(block.index as u64))).collect()
+            }
         }
     }
 
-    /// The group of a block that wakes with a share `load` of its cells wet.
-    pub fn deal(&mut self, block: usize, load: f64) -> Group {
-        if let Some(&node) = self.fixed.get(block) {
-            return self.shares.group(block as u64, node);
-        }
-        let time = |node: usize| self.loads[node] / self.shares.of_node(node);
-        let node = (0..self.loads.len()).min_by(|&a, &b| time(a).total_cmp(&time(b))).unwrap_or(0);
-        self.loads[node] += expected(load, 0);
-        self.dealt.push(Dealt { block, node, batch: self.batch });
-        self.shares.group(block as u64, node)
+    fn cost(&self, block: usize, load: f64) -> f64 {
+        let Block { rows, halo, stride, .. } = self.layout.nth(block);
+        (DRY_LOAD + load) * ((rows + halo) * stride) as f64
     }
-}
-
-fn expected(load: f64, age_batches: usize) -> f64 {
-    (DRY_LOAD + load).max(if age_batches < YOUNG_BATCHES { YOUNG_LOAD } else { 0.0 })
 }

@@ -70,7 +70,7 @@ impl Settings {
             steps_per_batch: steps_per_batch(grid.rows * grid.cols),
             alpha,
             max_dt_s: given.max_dt_s.unwrap_or(5.0),
-            placement: given.placement.unwrap_or(if rains { Placement::Compact } else { Placement::Scattered }),
+            placement: given.placement.unwrap_or(Placement::Compact),
             rains,
         })
     }

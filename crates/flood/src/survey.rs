@@ -20,13 +20,13 @@ pub struct Survey {
     /// All the blocks' figures, merged.
     pub tally: Tally,
     /// For each block, 0 if water can't reach it within the next two batches, and otherwise 1 plus its load in
-    /// [`LOAD_STEPS`]. Empty where every block is awake from the start.
+    /// [`LOAD_STEPS`].
     near: Vec<u8>,
 }
 
 impl Survey {
     /// The share of a block that is being computed, if water can reach it within the next two batches.
-    pub fn load(&self, block: usize) -> Option<f64> {
+    fn load(&self, block: usize) -> Option<f64> {
         Some(f64::from(self.near.get(block)?.checked_sub(1)?) / LOAD_STEPS)
     }
 
@@ -89,8 +89,7 @@ impl Tree {
         tallies: &[(Tile<Tally>, Group)],
         time_s: f64,
     ) -> Pending {
-        let followed = if model.settings.rains { 0 } else { model.settings.layout.blocks().len() };
-        let words = TALLY_WORDS + followed.div_ceil(size_of::<u64>());
+        let words = TALLY_WORDS + model.settings.layout.blocks().len().div_ceil(size_of::<u64>());
         let (name, turn, levels) = (self.name, self.surveys % 2, &mut self.levels[self.surveys % 2]);
         self.surveys += 1;
         // A parent lives with its first child.
@@ -142,7 +141,7 @@ fn split(words: &mut [u64]) -> (&mut Tally, &mut [u8]) {
 fn add_block(model: &Model, words: &mut [u64], child: &Tally) {
     let (tally, near) = split(words);
     tally.merge(child);
-    let Some(wet) = child.wet().filter(|_| !near.is_empty()) else { return };
+    let Some(wet) = child.wet() else { return };
     blocks_near(model, wet).for_each(|block| near[block] = near[block].max(1));
     near[model.settings.layout.holding(wet.row as usize, wet.col as usize).index] = 1 + (child.load * LOAD_STEPS) as u8;
 }

@@ -11,6 +11,7 @@ use crate::{Flow, Group, Result, Shares, bad_input};
 
 /// Every move costs a transfer, so none is made unless the busiest node's time falls to this part of what it was.
 const WORTHWHILE: f64 = 0.95;
+const REFUSED: &str = "the tiles can't be balanced";
 
 impl Flow {
     /// Moves `group` to `node`, modulo the number of nodes: later tasks whose first output is in the group run there,
@@ -25,7 +26,7 @@ impl Flow {
     /// The untyped form of [`Flow::balance`].
     pub fn balance_raw(&mut self, array: RawArray, costs: &[f64]) -> Result<()> {
         let tile = |index: usize| Some(array.first.saturating_add(index as TileId));
-        self.balance_tiles(array.tiling.grid(), &|_| (1, 1), &tile, costs)
+        self.balance_tiles(array.tiling.grid(), &|_| (1, 1), &tile, costs).map(drop)
     }
 
     /// The untyped form of [`Grid::balance`](crate::grid::Grid::balance). `tile` gives each block's tile, if it has one.
@@ -35,29 +36,31 @@ impl Flow {
         tile: &dyn Fn(usize) -> Option<TileId>,
         costs: &[f64],
     ) -> Result<()> {
-        self.balance_tiles(layout.counts().into(), &|index| layout.shape(index), tile, costs)
+        let of_added = |(index, &cost): (usize, &f64)| if cost >= 0.0 && tile(index).is_none() { 0.0 } else { cost };
+        check_count(costs.len(), "costs", layout.counts().into()).context(REFUSED)?;
+        let costs = Vec::from_iter(costs.iter().enumerate().map(of_added));
+        self.balance_tiles(layout.counts().into(), &|index| layout.shape(index), tile, &costs).map(drop)
     }
 
-    fn balance_tiles(
+    /// Moves the tiles if that pays, and returns a node for each that has a cost, whether or not it exists yet.
+    pub(crate) fn balance_tiles(
         &mut self,
         grid: [usize; 2],
         shape: &dyn Fn(usize) -> (usize, usize),
         tile: &dyn Fn(usize) -> Option<TileId>,
         costs: &[f64],
-    ) -> Result<()> {
-        let refused = "the tiles can't be balanced";
-        check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(refused)?;
-        let homes = self.homes((0..costs.len()).map(tile)).context(refused)?;
-        let cost = |index: usize| homes[index].map_or(0.0, |_| costs[index]);
+    ) -> Result<Vec<usize>> {
+        check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(REFUSED)?;
+        let homes = self.homes((0..costs.len()).map(tile)).context(REFUSED)?;
         let (shares, now) = (self.shares(), |index: usize| homes[index].map(|(_, node)| node));
-        let next = Tiles { grid, cost: &cost, shape }.owners_near(&shares, &now);
-        if longest(&shares, costs, |index| now(index).and(Some(next[index])))
-            < WORTHWHILE * longest(&shares, costs, now)
-        {
-            let moves = homes.iter().zip(next).filter_map(|(home, to)| Some((home.filter(|home| home.1 != to)?.0, to)));
+        let next = Tiles { grid, cost: &|index| costs[index], shape }.owners_near(&shares, &now);
+        let unmoved = longest(&shares, costs, |index| now(index).unwrap_or(next[index]));
+        if longest(&shares, costs, |index| next[index]) < WORTHWHILE * unmoved {
+            let moves =
+                homes.iter().zip(&next).filter_map(|(home, &to)| Some((home.filter(|home| home.1 != to)?.0, to)));
             moves.for_each(|(group, to)| self.walk.place(shares.group(group, to)));
         }
-        Ok(())
+        Ok(next)
     }
 
     /// The group and home of each tile. No two may share a group.
@@ -75,9 +78,10 @@ impl Flow {
 }
 
 /// The time of the node that takes longest, if it works at a speed in proportion to its share.
-fn longest(shares: &Shares, costs: &[f64], node: impl Fn(usize) -> Option<usize>) -> f64 {
+fn longest(shares: &Shares, costs: &[f64], node: impl Fn(usize) -> usize) -> f64 {
     let mut times = vec![0.0; shares.nodes()];
-    for (node, cost) in costs.iter().enumerate().filter_map(|(index, cost)| Some((node(index)?, cost))) {
+    for (index, cost) in costs.iter().enumerate().filter(|&(_, &cost)| cost > 0.0) {
+        let node = node(index);
         times[node] += cost / shares.of_node(node);
     }
     times.into_iter().fold(0.0, f64::max)
@@ -89,7 +93,7 @@ mod tests {
     use ledgerline_core::walk::{Batch, Walk};
 
     use super::*;
-    use crate::grid::Grid;
+    use crate::grid::{Block, Grid};
     use crate::sequential::Sequential;
     use crate::{Array, Placement, Tiling};
 
@@ -132,7 +136,7 @@ mod tests {
                 flow.balance(array, &costs);
                 let after = homes(&flow);
                 let cut = Tiles { grid: [SIDE; 2], cost: &|tile| costs[tile], shape: &|_| (1, 1) }.owners(&shares);
-                let ratio = longest(&shares, &costs, |tile| Some(after[tile])) / costs.iter().sum::<f64>();
+                let ratio = longest(&shares, &costs, |tile| after[tile]) / costs.iter().sum::<f64>();
                 assert!(ratio < 1.15, "the busiest node has {ratio} times its share");
                 assert!(rim(&after) * 4 <= rim(&cut) * 5, "{} edges are cut, and not {}", rim(&after), rim(&cut));
                 (moves, fresh_moves) = (moves + differences(&before, &after), fresh_moves + differences(&fresh, &cut));
@@ -174,6 +178,29 @@ mod tests {
         grid.balance(&mut flow, &[1.0; 8]);
         let tiles = layout.blocks().filter_map(|block| grid.tile(&block));
         assert_eq!(tiles.map(|(tile, _)| flow.walk.home(tile.id())).collect::<Vec<_>>(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn a_grid_that_grows_along_a_winding_band_stays_even_and_is_cut_across_the_band() {
+        let (mut flow, _) = watch(&[1.0; 6], &Placement::blocks());
+        let layout = Layout::new(8 * SIDE, 8 * SIDE).block(8, 8);
+        let mut grid = Grid::<f32>::empty(&mut flow, "g", layout);
+        for reached in 6..=SIDE {
+            let in_band = |(i, j): (usize, usize)| j < reached && i.abs_diff(20 + j.abs_diff(24) / 3) < 2;
+            let costs = Vec::from_iter((0..SIDE * SIDE).map(|tile| f64::from(in_band((tile / SIDE, tile % SIDE)))));
+            for (block, group) in grid.extend(&mut flow, &costs) {
+                grid.add(&mut flow, block, group, |_| ());
+            }
+            let home = |block: Block| grid.tile(&block).map(|(tile, _)| usize::from(flow.walk.home(tile.id())));
+            let homes = Vec::from_iter(layout.blocks().map(home));
+            assert!(homes.iter().zip(&costs).all(|(home, &cost)| home.is_some() == (cost > 0.0)));
+            let most = (0..6).map(|node| homes.iter().filter(|&&home| home == Some(node)).count()).max().unwrap();
+            assert!(most <= reached / 2 + 2, "a node has {most} of {} blocks", 3 * reached);
+            let cut =
+                |by: usize| homes.iter().zip(&homes[by..]).filter(|(a, b)| a.and(**b).is_some() && a != b).count();
+            assert!(cut(1) + cut(SIDE) <= 5 * 5, "{} edges are cut at {reached}", cut(1) + cut(SIDE));
+        }
+        flow.check().unwrap();
     }
 
     #[test]

@@ -31,19 +31,27 @@ pub(crate) struct Tiles<'a> {
 impl Tiles<'_> {
     /// The node of each tile. Every node gets its share of the cost, give or take one tile's.
     pub fn owners(self, shares: &Shares) -> Vec<usize> {
-        self.cut(shares, &|_| None, 0.0)
+        self.cut(shares, &|_| true, &|_| None, 0.0)
     }
 
-    /// Like [`Tiles::owners`], leaving many tiles with the node that has them `now`.
+    /// Like [`Tiles::owners`], leaving many tiles with the node that has them `now`. A tile with no node and no cost
+    /// is left out, so a cut through such tiles counts as no rim.
     pub fn owners_near(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>) -> Vec<usize> {
         let smallest = (0..shares.nodes()).map(|node| shares.of_node(node)).fold(1.0, f64::min);
-        self.cut(shares, now, SLACK * smallest)
+        self.cut(shares, &|tile| now(tile).is_some() || (self.cost)(tile) > 0.0, now, SLACK * smallest)
     }
 
-    fn cut(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>, slack: f64) -> Vec<usize> {
+    fn cut(
+        self,
+        shares: &Shares,
+        counts: &dyn Fn(usize) -> bool,
+        now: &dyn Fn(usize) -> Option<usize>,
+        slack: f64,
+    ) -> Vec<usize> {
         let [rows, cols] = self.grid;
-        let by_rows = Vec::from_iter(0..rows * cols);
-        let by_cols = (0..cols).flat_map(|j| (0..rows).map(move |i| i * cols + j)).collect();
+        let by_rows = Vec::from_iter((0..rows * cols).filter(|&tile| counts(tile)));
+        let mut by_cols = by_rows.clone();
+        by_cols.sort_by_key(|tile| tile % cols);
         let total = by_rows.iter().map(|&tile| (self.cost)(tile)).sum();
         let mut cutter = Cutter { tiles: self, shares, now, slack, total, owners: vec![0; rows * cols] };
         cutter.share([by_rows, by_cols], 0..shares.nodes(), 0.0);

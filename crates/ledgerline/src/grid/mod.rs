@@ -26,7 +26,7 @@ use std::sync::Arc;
 use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 
-use crate::raw::Rows;
+use crate::raw::{Rows, TileId};
 use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile, npy};
 use layout::RimLine;
 pub use layout::{Block, Layout};
@@ -150,8 +150,19 @@ impl<T: Pod> Grid<T> {
     /// Moves blocks between nodes to even out `costs`, which has one for each block of the layout. Blocks that have not
     /// been added are left out. See [`Flow::balance`].
     pub fn balance(&self, flow: &mut Flow, costs: &[f64]) {
-        let tile = |index: usize| self.places[index].map(|place| self.members[place].tile.id());
-        flow.attempt(|flow| flow.balance_blocks_raw(self.layout, &tile, costs));
+        flow.attempt(|flow| flow.balance_blocks_raw(self.layout, &|index| self.tile_id(index), costs));
+    }
+
+    /// Like [`Grid::balance`], for a grid that grows as its work spreads. Blocks that have a cost count even if they
+    /// have not been added. It returns those, each with the group to [add](Grid::add) it in, so that every node keeps
+    /// one compact patch.
+    pub fn extend(&self, flow: &mut Flow, costs: &[f64]) -> Vec<(Block, Group)> {
+        let (layout, shares, family) = (self.layout, flow.shares(), self.name.as_str().fold(0));
+        let (shape, tile) = (|index| layout.shape(index), |index| self.tile_id(index));
+        let nodes = flow.attempt(|flow| flow.balance_tiles(layout.counts().into(), &shape, &tile, costs));
+        let nodes = nodes.into_iter().flatten().enumerate();
+        let new = nodes.filter(|&(index, _)| costs[index] > 0.0 && self.places[index].is_none());
+        new.map(|(index, node)| (layout.nth(index), shares.group(index.fold(family), node))).collect()
     }
 
     /// Adds one task for each block. `kernel` gets `arg`, the block, its tile with the halo as the neighbours were
@@ -239,6 +250,10 @@ impl<T: Pod> Grid<T> {
             }
         }
         Ok(())
+    }
+
+    fn tile_id(&self, block: usize) -> Option<TileId> {
+        self.places[block].map(|place| self.members[place].tile.id())
     }
 
     fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
