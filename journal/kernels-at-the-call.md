@@ -61,6 +61,13 @@ Timed alone, import and set-up took 26 ms against 30 before, and the tasks 0.10 
 | an export in a loop | Making every export a snapshot would silently change scripts that export first and compute afterwards. So writing both before and after is refused, and `snapshot` is new |
 | only the first of three flows ran | Always going on after the block would break scripts that plot there. The script goes on only if its source might open another flow, and fails if it does. C has no source to read, so its flow ends at exit |
 
+## On a quiet machine
+
+The runs above were on a machine with several times more work than cores, and showed the examples 10 to 24% slower. So heat and Cholesky were
+declared pure. On a quiet one, with one worker a node, the unchanged scripts took 0.95 to 1.08 times as long as before. With the default 8
+workers, pure Cholesky took 1.54 s against 0.56 s at the call, and three times the processor time, as its workers fought over the GIL. The
+declarations came out again.
+
 ## Still open
 
 - A kernel that reads a variable which differs between nodes, or one that another kernel set. Comparing the variables that

@@ -2,8 +2,6 @@
 
 The kernels subtract one outer product at a time, so each item gets its terms in a fixed order. That gives the same
 bits on every processor. `a.T @ b` is many times faster, and gives the same bits only on processors of one kind.
-
-They are declared pure, so a node can start on the next column while it waits for tiles of this one.
 """
 
 import argparse
@@ -12,7 +10,7 @@ import ledgerline as ll
 import numpy as np
 
 
-@ll.kernel(pure=True)
+@ll.kernel
 def potrf(a: ll.Update) -> None:
     for k in range(len(a)):
         a[k, :k] = 0
@@ -20,20 +18,20 @@ def potrf(a: ll.Update) -> None:
         a[k + 1 :] -= np.outer(a[k, k + 1 :], a[k])
 
 
-@ll.kernel(pure=True)
+@ll.kernel
 def trsm(u: ll.Read, b: ll.Update) -> None:
     for k in range(len(u)):
         b[k] /= u[k, k]
         b[k + 1 :] -= np.outer(u[k, k + 1 :], b[k])
 
 
-@ll.kernel(pure=True)
+@ll.kernel
 def gemm(a: ll.Read, b: ll.Read, c: ll.Update) -> None:
     for k in range(len(a)):
         c -= np.outer(a[k], b[k])
 
 
-@ll.kernel(pure=True)
+@ll.kernel
 def largest(a: ll.Read, part: ll.Fill) -> None:
     part[0] = np.abs(a).max()
 

@@ -6,9 +6,9 @@ import ledgerline as ll
 import numpy as np
 
 
-@ll.kernel(pure=True)
+@ll.kernel
 def diffuse(u: ll.Update) -> None:
-    """`u` is a block with one cell of halo on each side. Being pure, it can run on all of a node's workers."""
+    """`u` is a block with one cell of halo on each side."""
     inside = u[1:-1, 1:-1]
     inside += 0.2 * (u[:-2, 1:-1] + u[2:, 1:-1] + u[1:-1, :-2] + u[1:-1, 2:] - 4.0 * inside)
 
