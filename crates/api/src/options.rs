@@ -75,13 +75,18 @@ impl Size {
         Self { cores: self.cores.saturating_sub(other.cores), memory: self.memory.saturating_sub(other.memory) }
     }
 
-    /// The cores that this process may use, and three quarters of its memory: programs and buffers need the rest.
+    /// The cores that this process may use, and the part of its memory that is [for tiles](Self::for_tiles).
     pub fn of_this_machine() -> Self {
         let mut system = System::new();
         system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
         let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { cores: cores as u32, memory: system.total_memory().min(limit) / 4 * 3 }
+        Self { cores: cores as u32, memory: Self::for_tiles(system.total_memory().min(limit)) }
+    }
+
+    /// Three quarters of `memory`. Programs and buffers need the rest.
+    pub fn for_tiles(memory: u64) -> u64 {
+        memory / 4 * 3
     }
 }
 

@@ -142,13 +142,14 @@ async fn configure(args: Args) -> Result<Config> {
     })
 }
 
-async fn one_address(name: &str) -> Result<SocketAddr> {
+/// The address of a `host:port`, IPv4 if it has one.
+pub async fn one_address(name: &str) -> Result<SocketAddr> {
     let found = resolve(name).await.map_err(bad_input)?.into_iter().min_by_key(SocketAddr::is_ipv6);
     found.ok_or_else(|| bad_input(format!("{name} has no address")))
 }
 
 /// The address from which this machine would reach another agent, or else the one that its host name has.
-async fn own_ip(listen: SocketAddr, join: &[String], host: &str) -> Result<IpAddr> {
+pub async fn own_ip(listen: SocketAddr, join: &[String], host: &str) -> Result<IpAddr> {
     let any: IpAddr = if listen.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     // Connecting a datagram socket only looks up the route: nothing is sent.
     let source = |target| {

@@ -53,7 +53,7 @@ enum Command {
     Move(move_node::Args),
     /// Join this machine to a standing cluster.
     Agent(agent::Args),
-    /// Start a stand-in cluster, or look after a cluster's machines.
+    /// Start a cluster on this machine or under Slurm, or look after a cluster's machines.
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Make the files that let machines and modelers into a cluster, or shut a modeler out.

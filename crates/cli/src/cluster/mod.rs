@@ -1,5 +1,6 @@
-//! `ledgerline cluster`: starting a stand-in cluster, and looking after a cluster's machines.
+//! `ledgerline cluster`: starting a cluster on this machine or under Slurm, and looking after a cluster's machines.
 
+mod slurm;
 mod up;
 
 use std::fmt::Write as _;
@@ -21,6 +22,10 @@ pub(crate) const POLL: Duration = Duration::from_millis(100);
 pub enum Command {
     /// Start a stand-in cluster of real agents on this machine, and keep it up until interrupted.
     Up(up::Args),
+    /// Start a cluster on the machines of this Slurm allocation, run a command against it, and stop it.
+    Slurm(slurm::Args),
+    #[command(hide = true)]
+    SlurmTask,
     /// List the machines, and show the registry's load.
     Status {
         /// Print one JSON object
@@ -49,6 +54,8 @@ pub fn run(command: Command) -> Result<()> {
     block_on(async {
         match command {
             Command::Up(args) => up::run(args).await,
+            Command::Slurm(args) => slurm::run(args).await,
+            Command::SlurmTask => slurm::task().await,
             Command::Status { json, connect } => {
                 let view = look(&mut connect.client()?).await?;
                 say(if json { serde_json::to_string(&view)? } else { describe(&view) }).map(drop)

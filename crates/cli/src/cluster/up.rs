@@ -23,10 +23,10 @@ use crate::text::say;
 const LIST: &str = "machines.json";
 const FORMAT: u32 = 1;
 /// How many agents the others, and clients, are told of.
-const SEEDS: usize = 5;
+pub(super) const SEEDS: usize = 5;
 /// Ports below those that the kernel hands out by itself, so that no connection takes one while its agent is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -127,12 +127,17 @@ fn addresses(dir: &Path, count: usize) -> Result<Vec<SocketAddr>> {
         let list = list.ok_or_else(|| bad_input(format!("{} is damaged, or from another release", path.display())))?;
         addresses.extend(list.machines.iter().map(|machine| machine.address));
     }
-    let start = usize::from(u16::from_le_bytes(random()));
-    let ports = PORTS.cycle().skip(start).take(PORTS.len()).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let free = ports.filter(|address| !addresses.contains(address) && TcpListener::bind(address).is_ok());
+    let free = free_addresses().filter(|address| !addresses.contains(address));
     let new: Vec<_> = free.take(count.saturating_sub(addresses.len())).collect();
     addresses.extend(new);
     Ok(addresses)
+}
+
+/// Loopback addresses whose ports nothing listens on, from a random port on.
+pub(super) fn free_addresses() -> impl Iterator<Item = SocketAddr> {
+    let start = usize::from(u16::from_le_bytes(random()));
+    let ports = PORTS.cycle().skip(start).take(PORTS.len()).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    ports.filter(|address| TcpListener::bind(address).is_ok())
 }
 
 fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[String]) -> Result<StandIn> {
@@ -154,7 +159,7 @@ fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[Str
 }
 
 /// Waits until all machines are up, and the registry has all the voters that it will get.
-async fn until_ready(connect: &Connect, machines: usize, most_voters: usize) -> Result<()> {
+pub(super) async fn until_ready(connect: &Connect, machines: usize, most_voters: usize) -> Result<()> {
     let mut client = connect.client()?;
     loop {
         let view = super::look(&mut client).await?;

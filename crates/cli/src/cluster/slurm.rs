@@ -1,0 +1,212 @@
+//! `ledgerline cluster slurm`: a cluster on the machines of a Slurm allocation, for as long as one command runs.
+//!
+//! One `srun` starts a task on every machine, which becomes its agent. Each task prints its name and a free port. The
+//! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. When
+//! that input closes, as it does however the launcher ends, the agents stop and delete their folders.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::BufRead;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::ExitStatusExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_api::options::Size;
+use ledgerline_host::Machine;
+use ledgerline_wire::credentials::{Credentials, Role};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{ChildStdin, ChildStdout, Command};
+use tokio::time::timeout;
+
+use super::up::{PATIENCE, SEEDS, free_addresses, until_ready};
+use crate::agent::{self, Policy};
+use crate::connect::Connect;
+use crate::exit::{self, bad_input};
+use crate::scratch::Scratch;
+use crate::signals::Stop;
+
+/// How long the agents have to stop and delete their folders, before `srun` is killed.
+const STOPPING: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The command to run, such as `ledgerline submit --out results flood basin.toml`, or a script of several
+    #[arg(value_name = "COMMAND", required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+/// What the launcher tells every task, as one line of JSON.
+#[derive(Serialize, Deserialize)]
+struct Briefing {
+    /// By Slurm's names for the machines.
+    addresses: BTreeMap<String, SocketAddr>,
+    credentials: String,
+    policy: Vec<String>,
+}
+
+impl Briefing {
+    /// The agents that others ask first. The first of them founds the cluster.
+    fn seeds(&self) -> Vec<String> {
+        self.addresses.values().take(SEEDS).map(SocketAddr::to_string).collect()
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = Stop::new()?;
+    let (job, hosts) = (variable("SLURM_JOB_ID")?, allocation().await?);
+    let (scratch, admin) = (Scratch::new()?, Credentials::new_cluster()?);
+    let credentials = scratch.path().join("admin.pem");
+    admin.save(&credentials)?;
+    let log = format!("ledgerline-{job}.log");
+    let mut srun = srun(hosts.len())?;
+    srun.stderr(File::options().create(true).append(true).open(&log).with_context(|| log.clone())?);
+    let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
+    let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
+    let work = async {
+        let briefing = brief(&mut input, output, &hosts, &admin, &args.policy).await;
+        let cluster = briefing.with_context(|| format!("see {log}"))?.seeds();
+        let mut command = Command::new(&args.command[0]);
+        command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", cluster.join(","));
+        command.env("LEDGERLINE_CREDENTIALS", &credentials);
+        let connect = Connect { cluster, credentials: Some(credentials), patience: PATIENCE };
+        let ready = timeout(PATIENCE, until_ready(&connect, hosts.len(), args.policy.voters)).await;
+        ready.with_context(|| format!("not all agents have joined: see {log}"))??;
+        eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
+        let started = command.kill_on_drop(true).spawn();
+        let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
+        match status.code().or(status.signal().map(|signal| 128 + signal)) {
+            Some(0) => Ok(()),
+            code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
+        }
+    };
+    let result = tokio::select! {
+        result = work => result,
+        _ = srun.wait() => Err(anyhow::anyhow!("all agents have ended: see {log}")),
+        signal = stop.heard() => Err(anyhow::anyhow!("stopped by {signal}")),
+    };
+    drop(input);
+    let _ = timeout(STOPPING, srun.wait()).await;
+    result
+}
+
+fn variable(name: &str) -> Result<String> {
+    std::env::var(name).map_err(|_| bad_input(format!("{name} is not set: run this under sbatch or salloc")))
+}
+
+/// The allocation's machines, each with the address at which Slurm itself reaches it.
+async fn allocation() -> Result<BTreeMap<String, IpAddr>> {
+    let mut sinfo = Command::new("sinfo");
+    sinfo.args(["--all", "--noheader", "--Node", "--format=%N %o", "--nodes", &variable("SLURM_JOB_NODELIST")?]);
+    let listed = sinfo.stderr(Stdio::inherit()).output().await.context("sinfo")?;
+    anyhow::ensure!(listed.status.success(), "sinfo can't list the allocation's machines");
+    let mut hosts = BTreeMap::new();
+    for (name, host) in String::from_utf8(listed.stdout)?.lines().filter_map(|line| line.trim().split_once(' ')) {
+        let address = agent::one_address(&crate::connect::address(host).map_err(anyhow::Error::msg)?).await?;
+        hosts.insert(name.to_owned(), address.ip());
+    }
+    if hosts.len() < 2 {
+        return Err(bad_input(
+            "a cluster needs two machines: ask Slurm for --nodes=2 or more, or use `ledgerline run`",
+        ));
+    }
+    // Debian gives a machine's own name a loopback address, at which the others would reach themselves.
+    if let Some(other) =
+        hosts.values().find(|ip| !ip.is_loopback()).map(|&ip| SocketAddr::new(ip, crate::connect::PORT))
+    {
+        for (name, ip) in hosts.iter_mut().filter(|(_, ip)| ip.is_loopback()) {
+            *ip = agent::own_ip(other, &[other.to_string()], name).await?;
+        }
+    }
+    Ok(hosts)
+}
+
+/// One task on each machine, with all that the job has there. The step goes on when a task or a machine is lost.
+fn srun(machines: usize) -> Result<Command> {
+    let mut srun = Command::new("srun");
+    srun.args([format!("--nodes={machines}"), format!("--ntasks={machines}")]);
+    srun.args(["--ntasks-per-node=1", "--whole", "--overlap", "--cpu-bind=none", "--mpi=none", "--export=ALL"]);
+    srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=all", "--label", "--job-name=ledgerline"]);
+    srun.arg(std::env::current_exe()?).args(["cluster", "slurm-task"]);
+    // A Ctrl-C must reach only the launcher, which then stops the agents in good order.
+    srun.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+    Ok(srun)
+}
+
+/// Hears every task's port, and tells them all where the others are.
+async fn brief(
+    input: &mut ChildStdin,
+    output: ChildStdout,
+    hosts: &BTreeMap<String, IpAddr>,
+    admin: &Credentials,
+    policy: &Policy,
+) -> Result<Briefing> {
+    let (mut lines, mut addresses) = (BufReader::new(output).lines(), BTreeMap::new());
+    while addresses.len() < hosts.len() {
+        let line = timeout(PATIENCE, lines.next_line()).await.ok().transpose()?.flatten();
+        let Some(line) = line else { bail!("only {} of {} agents have started", addresses.len(), hosts.len()) };
+        // A site's prolog may print lines of its own.
+        if let [_label, name, port] = line.split_whitespace().collect::<Vec<_>>()[..]
+            && let (Some(&ip), Ok(port)) = (hosts.get(name), port.parse())
+        {
+            addresses.insert(name.to_owned(), SocketAddr::new(ip, port));
+        }
+    }
+    tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
+    let briefing =
+        Briefing { addresses, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words().into() };
+    input.write_all((serde_json::to_string(&briefing)? + "\n").as_bytes()).await?;
+    Ok(briefing)
+}
+
+/// The task that `srun` starts on each machine.
+pub async fn task() -> Result<()> {
+    let mut stop = Stop::new()?;
+    let name = variable("SLURMD_NODENAME")?;
+    crate::text::say(format!("{name} {}", free_addresses().next().context("no port is free")?.port()))?;
+    let (sender, mut lines) = tokio::sync::mpsc::unbounded_channel();
+    std::thread::spawn(move || {
+        std::io::stdin().lock().lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
+    });
+    let briefing: Briefing = tokio::select! {
+        Some(line) = lines.recv() => serde_json::from_str(&line)?,
+        _ = stop.heard() => return Ok(()),
+    };
+    let scratch = Scratch::new()?;
+    let credentials = scratch.path().join("machine.pem");
+    Credentials::from_pem(&briefing.credentials)?.save(&credentials)?;
+    let Size { cores, memory } = allotted_size();
+    let mut agent = Command::new(std::env::current_exe()?);
+    agent.arg("agent").arg("--dir").arg(scratch.path().join("agent")).arg("--credentials").arg(credentials);
+    agent.args([format!("--name={name}"), format!("--listen={}", briefing.addresses[&name])]);
+    agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
+    agent.arg(format!("--join={}", briefing.seeds().join(","))).args(&briefing.policy);
+    agent.args((briefing.addresses.keys().next() == Some(&name)).then_some("--found")).stdin(Stdio::null());
+    let parent = Machine::on_loopback()?;
+    let mut agent = parent.spawn(agent).await?;
+    tokio::select! {
+        status = agent.wait() => bail!("the agent has ended ({})", status?),
+        _ = lines.recv() => {}
+        _ = stop.heard() => {}
+    }
+    // Its nodes must be dead before their folders can be deleted, and it waits for that.
+    if let Some(pid) = agent.id().and_then(|pid| rustix::process::Pid::from_raw(pid as i32)) {
+        rustix::process::kill_process(pid, rustix::process::Signal::TERM)?;
+    }
+    agent.wait().await?;
+    Ok(())
+}
+
+/// What Slurm has given the job on this machine, whether or not it enforces that.
+fn allotted_size() -> Size {
+    let number = |name| std::env::var(name).ok()?.parse::<u64>().ok().filter(|&number| number > 0);
+    let machine = Size::of_this_machine();
+    let cores = number("SLURM_CPUS_ON_NODE").map_or(machine.cores, |cores| cores as u32);
+    let mebibytes = number("SLURM_MEM_PER_NODE").or(number("SLURM_MEM_PER_CPU").map(|each| each * u64::from(cores)));
+    Size { cores, memory: mebibytes.map_or(machine.memory, |all| machine.memory.min(Size::for_tiles(all << 20))) }
+}

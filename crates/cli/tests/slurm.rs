@@ -1,0 +1,80 @@
+//! `ledgerline cluster slurm`, under a real Slurm. It needs root, and Debian's slurmctld, slurmd, slurm-client and munge.
+
+mod support;
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use support::{COMMAND, Ended, List, Run, Scene};
+
+/// Runs `job` as the command of a batch job with these options. `None` where Slurm can't be started.
+fn sbatch(scene: &Scene, options: &str, job: &str) -> Option<Ended> {
+    let isolated = || {
+        let mut command = Command::new("unshare");
+        command.args(["--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh"]).current_dir(scene.path(""));
+        command
+    };
+    if !isolated().args(["-c", "which slurmctld slurmd sbatch munged ip"]).output().is_ok_and(|it| it.status.success())
+    {
+        eprintln!("skipped: no Slurm, or no right to make namespaces");
+        return None;
+    }
+    std::os::unix::fs::symlink(COMMAND, scene.path("ledgerline")).unwrap();
+    fs::create_dir(scene.path("tmp")).unwrap();
+    scene.script("job", job);
+    let batch = format!(
+        "sbatch --wait --output=job.log {options} --wrap './ledgerline cluster slurm ./job' && code=0 || code=$?
+         cat job.log ledgerline-1.log; exit $code"
+    );
+    let mut command = isolated();
+    command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/slurm.sh"), "sh", "-c", &batch]);
+    command.env("TMPDIR", scene.path("tmp"));
+    Some(Run::start(scene, command).wait())
+}
+
+#[test]
+fn a_job_gets_a_cluster_of_just_its_allocation_and_leaves_nothing_behind() {
+    let (scene, list) = (Scene::new(), List::ring(8, 4096, 20));
+    let tasks = scene.tasks(&list);
+    let job = format!("./ledgerline cluster status --json >status\n./ledgerline submit --nodes 6 --out out {tasks}");
+    let Some(ended) = sbatch(&scene, "--nodes=3 --ntasks-per-node=2 --mem=1G", &job) else { return };
+    ended.exact(&list);
+    let status: Value = serde_json::from_slice(&fs::read(scene.path("status")).unwrap()).unwrap();
+    let machines = status["machines"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(machines.iter().map(|machine| &machine["name"])), ["n1", "n2", "n3"]);
+    assert!(machines.iter().all(|it| it["size"]["cores"] == 2 && it["size"]["memory"] == 768 << 20), "{status}");
+    assert_eq!(scene.names("tmp"), [""; 0]);
+}
+
+#[test]
+fn a_run_outlasts_a_machine_that_slurm_takes_away() {
+    let (scene, list) = (Scene::new(), List::ring(8, 4096, 100));
+    scene.model("model", &list, 100, "");
+    let job = r#"./ledgerline submit --nodes 3 --save-every 0.2 ./model
+        until ./ledgerline ps 1 --json | grep -q '"tasks_saved":[1-9]'; do sleep 0.1; done
+        scontrol update nodename=n3 state=down reason=test
+        until ./ledgerline ps 1 --json | grep -q '"recoveries":[1-9]'; do sleep 0.1; done
+        rmdir model.d/brake
+        ./ledgerline wait 1 --out out"#;
+    let Some(ended) = sbatch(&scene, "--nodes=3 --cpus-per-task=2 --mem-per-cpu=512M --no-kill", job) else { return };
+    assert!(ended.right(&list).count("recoveries") > 0);
+}
+
+#[test]
+fn the_job_ends_with_the_commands_exit_code() {
+    let scene = Scene::new();
+    let Some(ended) = sbatch(&scene, "--nodes=2 --mem=1G", "exit 7") else { return };
+    ended.says(7, &["the 2 machines of job 1"]);
+    assert_eq!(scene.names("tmp"), [""; 0]);
+}
+
+#[test]
+fn one_machine_or_no_allocation_is_refused() {
+    let scene = Scene::new();
+    let mut outside = scene.command("cluster slurm true");
+    outside.env_remove("SLURM_JOB_ID");
+    Run::start(&scene, outside).wait().says(2, &["under sbatch or salloc"]);
+    let Some(ended) = sbatch(&scene, "--nodes=1 --mem=1G", "true") else { return };
+    ended.says(2, &["needs two machines"]);
+}
