@@ -12,7 +12,7 @@ use futures_util::future::{BoxFuture, Shared, join_all};
 use ledgerline_api::options::Size;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk};
-use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report};
 use ledgerline_files::{about, create_durably};
@@ -64,7 +64,7 @@ impl State {
 struct Hosted {
     nodes: HostedNodes,
     spec: Arc<Spec>,
-    processes: HashMap<NodeId, (Process, Sticky)>,
+    processes: HashMap<NodeId, (Process, LatestReports)>,
     workplace: Option<Workplace>,
     output: Output,
     /// Whether the timer that releases held output is set.
@@ -88,10 +88,10 @@ impl Runs {
         self.agent.config.dir.join("logs").join(run.to_string())
     }
 
-    /// Sends the roll to `uplink`, and from then on every event.
+    /// Sends the inventory to `uplink`, and from then on every event.
     pub async fn connect(self: &Arc<Self>, uplink: mpsc::UnboundedSender<Up>, files: Vec<Blob>) {
         let runs = self.clone();
-        let mut roll: BTreeMap<RunId, Presence> = blocking(move || {
+        let mut inventory: BTreeMap<RunId, Presence> = blocking(move || {
             let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
             let presence = |run| Presence { folders: ledgerline_host::folders(&runs.dir(run)), ..Presence::default() };
             found.into_iter().map(|run| (run, presence(run))).collect()
@@ -99,11 +99,11 @@ impl Runs {
         .await;
         let mut state = self.state.lock();
         for (&run, hosted) in &state.hosted {
-            let presence = roll.entry(run).or_default();
+            let presence = inventory.entry(run).or_default();
             presence.processes = hosted.processes.values().cloned().collect();
             presence.output = hosted.output.latest();
         }
-        let _ = uplink.send(Up::Roll(roll.into_iter().collect(), files));
+        let _ = uplink.send(Up::Inventory(inventory.into_iter().collect(), files));
         state.uplink = Some(uplink);
     }
 
@@ -113,7 +113,7 @@ impl Runs {
 
     pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, sources, hold }: Opening) {
         // This machine was cut off while the run was stopped, and resumed with another node count.
-        if self.state.lock().hosted.get(&run).is_some_and(|hosted| hosted.spec.plan != spec.plan) {
+        if self.state.lock().hosted.get(&run).is_some_and(|hosted| hosted.spec.options != spec.options) {
             self.close(run, Keep::Saves);
         }
         let state = &mut *self.state.lock();
@@ -130,7 +130,7 @@ impl Runs {
         let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
         let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
-        let thinner = Thinner::new(hold, spec.plan.config(&spec.settings).replay_budget);
+        let thinner = Thinner::new(hold, spec.options.config(&spec.settings).replay_budget);
         state
             .hosted
             .insert(run, Hosted { nodes, spec, processes, workplace: None, output, releasing_output: false, thinner });
@@ -196,7 +196,7 @@ impl Runs {
         let mut state = self.state.lock();
         let dead = state.hosted.remove(&run).map(|hosted| hosted.nodes.dismiss());
         let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
-        // What can't be removed now is in the next roll, and is closed again.
+        // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
             if keep != Keep::Saves {
                 let _ =
@@ -291,7 +291,7 @@ impl Runs {
         let prepare = async move {
             let mut sources = sources.into_iter();
             for file in spec.package.files.iter().filter(|file| !file.shared) {
-                let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.plan.stall_timeout);
+                let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.options.stall_timeout);
                 fetched.await.map_err(|unready| unready.about(&file.path))?;
                 if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
                     let _ = uplink.send(Up::Fetched(file.blob));
@@ -310,7 +310,7 @@ impl Runs {
                 // If --cores differs from the machine's count, other work probably shares the cores.
                 let has_machine = agent.config.size.cores == Size::of_this_machine().cores;
                 let cores = if has_machine { Cores::Spare } else { Cores::Shared };
-                let (secret, nodes, settings) = (spec.secret, spec.plan.nodes, spec.settings.clone());
+                let (secret, nodes, settings) = (spec.secret, spec.options.nodes, spec.settings.clone());
                 let silence = agent.config.policy.silence;
                 let (staging, unshown) = Default::default();
                 Ok(Arc::new(Setup { exec, pins, logs, staging, secret, nodes, cores, settings, silence, unshown }))
@@ -351,15 +351,15 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
 impl Hosted {
     /// Keeps what a new leader will need to know, and returns what to tell the present one.
     fn note(&mut self, event: Event) -> Vec<Event> {
-        let current = |processes: &HashMap<NodeId, (Process, Sticky)>, instance: &Instance| {
+        let current = |processes: &HashMap<NodeId, (Process, LatestReports)>, instance: &Instance| {
             processes.get(&instance.node).is_some_and(|(process, _)| process.instance == *instance)
         };
         match &event {
             Event::Spawned(process) => {
-                drop(self.processes.insert(process.instance.node, (process.clone(), Sticky::default())))
+                drop(self.processes.insert(process.instance.node, (process.clone(), LatestReports::default())))
             }
             Event::Report(instance, report) if current(&self.processes, instance) => {
-                self.processes.entry(instance.node).and_modify(|(_, sticky)| sticky.note(report));
+                self.processes.entry(instance.node).and_modify(|(_, latest)| latest.note(report));
             }
             Event::Exited { instance, .. } if current(&self.processes, instance) => {
                 drop(self.processes.remove(&instance.node))

@@ -1,7 +1,7 @@
 //! An agent's session with the leader, whoever that is.
 //!
-//! Without a leader the machine's nodes go on computing. The next leader hears of them in the roll, and kills those
-//! that have been replaced meanwhile.
+//! Without a leader the machine's nodes go on computing. The next leader hears of them in the inventory, and kills
+//! those that have been replaced meanwhile.
 
 use std::io;
 use std::net::SocketAddr;

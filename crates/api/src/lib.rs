@@ -15,7 +15,7 @@ use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::options::{Plan, Size};
+use crate::options::{RunOptions, Size};
 use crate::package::Package;
 
 /// A run's number, from 1. Numbers are never reused.
@@ -132,7 +132,7 @@ pub struct Submission {
     /// What to call it in lists.
     pub name: String,
     /// How to run it.
-    pub plan: Plan,
+    pub options: RunOptions,
     /// What to run.
     pub package: Package,
     /// The machines that the client has put files on.
@@ -170,7 +170,7 @@ pub struct RunView {
     pub is_delivered: bool,
     /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
     pub results_lost: bool,
-    /// Which of the files that it was submitted with no machine that is up has, if any.
+    /// A message that names its input files that are out of reach, if there are any.
     pub inputs_lost: Option<String>,
     /// Where it stands, or last stood.
     pub view: View,

@@ -22,7 +22,7 @@ pub const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A run's options. What is `None` follows from the machines that run it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Plan {
+pub struct RunOptions {
     /// How many nodes.
     pub nodes: NodeId,
     /// If the user named no node count: what the job can use. The cluster then sets `nodes`.
@@ -90,7 +90,7 @@ impl Size {
     }
 }
 
-impl Plan {
+impl RunOptions {
     /// Refuses values that no command would send.
     pub fn check(&self) -> Result<(), String> {
         let interval = if let SaveEvery::Fixed(interval) = self.save_every { interval } else { LONGEST };
@@ -105,7 +105,7 @@ impl Plan {
         rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(format!("a run has {rule}")))
     }
 
-    /// The nodes' settings, with `default` for a node's workers and memory where the plan leaves them open.
+    /// The nodes' settings, with `default` for a node's workers and memory where the options leave them open.
     pub fn settings(&self, default: Size) -> Settings {
         let memory = self.memory.unwrap_or(default.memory);
         let replays = !self.roll_back && self.nodes > 1 && self.save_every != SaveEvery::Never;

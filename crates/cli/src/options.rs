@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
-use ledgerline_api::options::{LONGEST, MAX_WORKERS, Plan};
+use ledgerline_api::options::{LONGEST, MAX_WORKERS, RunOptions};
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
@@ -79,9 +79,9 @@ pub enum Balance {
 }
 
 impl Options {
-    /// The plan that these options describe. Without `--nodes` it has the fewest that hold each copy of a save.
-    pub fn plan(&self) -> Plan {
-        Plan {
+    /// These options as a run stores them. Without `--nodes` it has the fewest nodes that hold each copy of a save.
+    pub fn resolved(&self) -> RunOptions {
+        RunOptions {
             nodes: self.nodes.unwrap_or(self.copies.into()),
             fit_to: None,
             workers: self.workers,

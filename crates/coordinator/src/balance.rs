@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_core::NodeId;
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Pace, Status};
 
 use crate::clock::doubled;
@@ -76,7 +76,7 @@ pub(crate) struct Balance {
     window: Option<(Time, Samples)>,
     streak: Option<Streak>,
     /// The layout to change to as soon as a save has committed.
-    decided: Option<Layout>,
+    decided: Option<RunLayout>,
     /// How often it has changed the shares. Each change doubles the evidence that the next one needs.
     changes: u32,
     /// The part of the run's time that workers were in kernels, in the last window.
@@ -97,13 +97,13 @@ impl Balance {
     }
 
     /// Asks for a save, and for a reshard once that has committed.
-    pub fn change_to(&mut self, layout: Layout, saves: &mut Saves) {
+    pub fn change_to(&mut self, layout: RunLayout, saves: &mut Saves) {
         self.decided = Some(layout);
         saves.hurry();
     }
 
     /// The layout to change to, now that a save has committed.
-    pub fn save_committed(&mut self) -> Option<Layout> {
+    pub fn save_committed(&mut self) -> Option<RunLayout> {
         self.decided.take().inspect(|_| self.changes += 1)
     }
 
@@ -118,7 +118,7 @@ impl Balance {
         run: &mut Run,
         saves: &mut Saves,
         fraction_done: impl FnOnce(&Run) -> Option<f64>,
-    ) -> Option<Layout> {
+    ) -> Option<RunLayout> {
         let enabled = run.config.balance && run.config.save_every != SaveEvery::Never;
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
         if !enabled || !computing || run.is_resharding() || self.decided.is_some() {
@@ -193,10 +193,10 @@ impl Balance {
 }
 
 /// Logs the proposal, and returns its layout.
-fn announce(run: &mut Run, proposal: &Proposal) -> Layout {
+fn announce(run: &mut Run, proposal: &Proposal) -> RunLayout {
     let share = |node| run.machine_of(node).and_then(|machine| proposal.shares.get(&machine)).copied();
     let layout =
-        Layout::weighted(&(0..run.layout().nodes()).map(|node| share(node).unwrap_or(1.0)).collect::<Vec<_>>());
+        RunLayout::weighted(&(0..run.layout().nodes()).map(|node| share(node).unwrap_or(1.0)).collect::<Vec<_>>());
     let mut changed: Vec<_> = proposal.shares.iter().filter(|(_, share)| share.ln().abs() > 0.05).collect();
     changed.sort_by(|a, b| a.1.total_cmp(b.1));
     let describe = |(&machine, share): (_, &f64)| format!("{:.0}% on {}", share * 100.0, run.hosts.name_of(machine));

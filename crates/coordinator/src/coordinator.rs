@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Report, Status};
 use ledgerline_core::names::MAX_NODES;
 use ledgerline_core::{NodeId, Rule, TileId};
@@ -82,7 +82,7 @@ impl Coordinator {
             this.run.log(format!("going on with {nodes} nodes in place of {before}"));
             // A reshard that has not committed is simply given up, if the save has the count that is wanted.
             let saved = Some(this.run.record.saved_layout.clone()).filter(|saved| saved.nodes() == nodes);
-            this.search.change_layout(&mut this.run, saved.unwrap_or(Layout::equal(nodes)));
+            this.search.change_layout(&mut this.run, saved.unwrap_or(RunLayout::equal(nodes)));
             this.pass_on_changes();
         }
         this
@@ -194,7 +194,7 @@ impl Coordinator {
 
     /// Changes the shares as if it had measured the machines, for the simulator, whose runs are too short for that.
     #[doc(hidden)]
-    pub fn rebalance_to(&mut self, layout: Layout) {
+    pub fn rebalance_to(&mut self, layout: RunLayout) {
         if layout.nodes() == self.run.config.nodes && !self.run.is_resharding() {
             self.balance.change_to(layout, &mut self.saves);
         }

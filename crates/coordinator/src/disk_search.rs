@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
 
@@ -67,7 +67,7 @@ impl DiskSearch {
     }
 
     /// Restarts all nodes from the save, under a new epoch with another layout.
-    pub fn change_layout(&mut self, run: &mut Run, layout: Layout) {
+    pub fn change_layout(&mut self, run: &mut Run, layout: RunLayout) {
         run.restart_all();
         self.draw_epoch(run);
         run.set_layout(layout);
@@ -327,10 +327,10 @@ impl DiskSearch {
 }
 
 /// The layout of a save. Version 1 names none: its shares are equal, and its parts name each other as backups.
-fn layout_of(acks: &[Ack]) -> Layout {
+fn layout_of(acks: &[Ack]) -> RunLayout {
     let named =
         acks.iter().flat_map(|ack| ack.disks.iter().copied().chain(ack.heard.iter().map(|&(reader, _)| reader)));
-    acks[0].layout.clone().unwrap_or_else(|| Layout::equal(named.max().map_or(1, |last| last + 1)))
+    acks[0].layout.clone().unwrap_or_else(|| RunLayout::equal(named.max().map_or(1, |last| last + 1)))
 }
 
 fn tasks(acks: &[Ack]) -> u64 {

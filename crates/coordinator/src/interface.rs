@@ -43,9 +43,9 @@ pub struct Process {
 
 /// The latest report of each kind from one process. Its agent keeps them, to bring a new leader up to date.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sticky(pub(crate) Vec<Report>);
+pub struct LatestReports(pub(crate) Vec<Report>);
 
-impl Sticky {
+impl LatestReports {
     /// Takes note of a report that the process has made.
     pub fn note(&mut self, report: &Report) {
         self.0.retain(|old| discriminant(old) != discriminant(report));
@@ -67,7 +67,7 @@ pub struct Machine {
     /// The nodes of this run that have a folder here.
     pub folders: Vec<NodeId>,
     /// This run's live processes here, of any epoch or incarnation.
-    pub processes: Vec<(Process, Sticky)>,
+    pub processes: Vec<(Process, LatestReports)>,
 }
 
 /// Something that happened.

@@ -50,6 +50,6 @@ mod walks;
 
 pub use config::{Config, SaveEvery};
 pub use coordinator::Coordinator;
-pub use interface::{Action, Cause, Event, Instance, Machine, MachineId, Outcome, Process, Sticky, Time};
+pub use interface::{Action, Cause, Event, Instance, LatestReports, Machine, MachineId, Outcome, Process, Time};
 pub use record::Record;
 pub use view::{NodeView, State, View};

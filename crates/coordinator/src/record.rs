@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_core::control::Counters;
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::{Incarnation, NodeId, Position, SaveId};
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +38,9 @@ pub struct Record {
     pub(crate) nodes: Vec<Assignment>,
     /// The layout of this epoch, and that of the save. While they differ, the run reshards.
     #[serde(default)]
-    pub(crate) layout: Layout,
+    pub(crate) layout: RunLayout,
     #[serde(default)]
-    pub(crate) saved_layout: Layout,
+    pub(crate) saved_layout: RunLayout,
     /// How many reshards have committed.
     #[serde(default)]
     pub(crate) reshards: u64,
@@ -71,7 +71,7 @@ impl Record {
     /// Release 0.1 stored no layouts, and knew only equal shares.
     pub(crate) fn with_layouts(mut self) -> Self {
         for layout in [&mut self.layout, &mut self.saved_layout].into_iter().filter(|layout| layout.nodes() == 0) {
-            *layout = Layout::equal(self.nodes.len() as NodeId);
+            *layout = RunLayout::equal(self.nodes.len() as NodeId);
         }
         self
     }
@@ -99,7 +99,7 @@ impl Record {
     }
 
     /// The layout of that save.
-    pub fn saved_layout(&self) -> &Layout {
+    pub fn saved_layout(&self) -> &RunLayout {
         &self.saved_layout
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Counters, Order, Status};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
@@ -135,12 +135,12 @@ impl Run {
         }
     }
 
-    pub fn layout(&self) -> &Layout {
+    pub fn layout(&self) -> &RunLayout {
         &self.record.layout
     }
 
     /// Call it only before any node is started under the epoch.
-    pub fn set_layout(&mut self, layout: Layout) {
+    pub fn set_layout(&mut self, layout: RunLayout) {
         self.grow_to(layout.nodes());
         self.record.layout = layout;
         self.outbox.record_changed();
@@ -321,7 +321,7 @@ impl Run {
     }
 
     /// Makes `save`, with each node's acknowledgement in order, the one to restart from.
-    pub fn use_save(&mut self, save: SaveId, layout: Layout, acks: &[&Ack]) {
+    pub fn use_save(&mut self, save: SaveId, layout: RunLayout, acks: &[&Ack]) {
         self.forget_save();
         (self.record.save, self.record.saved_layout) = (Some(save), layout);
         // Every node that uses this save gets a new probe number, by which a record from before the save is found to be

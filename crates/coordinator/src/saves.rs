@@ -225,7 +225,8 @@ impl Saves {
             self.behind = readers_behind(&acks);
             if !self.behind.is_empty() {
                 self.not_before = run.now() + RETRY_AFTER;
-                // A node that names itself can't say how far it must get, so the save is simply tried again.
+                // If the reader that is behind is the owner itself, there is no watermark to wait for, so the save is
+                // tried again.
                 let names_itself = |node: NodeId| round.acks[&node].heard.iter().any(|&(reader, _)| reader == node);
                 self.behind.retain(|&node, needed| run.nodes[node].status.prefix < *needed && !names_itself(node));
                 return;

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::layout::Layout;
+pub use self::layout::RunLayout;
 pub(crate) use self::layout::Spillover;
 use crate::manifest::Ack;
 use crate::{Incarnation, NodeId, Position, SaveId, TileId};
@@ -122,7 +122,7 @@ pub struct Start {
     /// Whether the node holds its first task until [`Order::Go`].
     pub wait_for_go: bool,
     /// The layout of `save`, or of the run if there is none.
-    pub layout: Layout,
+    pub layout: RunLayout,
     /// What the node does once it has its part of `save`.
     pub role: Role,
 }
@@ -135,7 +135,7 @@ pub enum Role {
     /// It runs no task. At [`Order::Save`] it writes its part of the same save in another layout.
     Reshard {
         /// That layout.
-        to: Layout,
+        to: RunLayout,
         /// The nodes whose parts of the save have tasks.
         sources: Vec<NodeId>,
     },

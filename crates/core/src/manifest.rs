@@ -5,7 +5,7 @@ mod reshard;
 use serde::{Deserialize, Serialize};
 
 pub use self::reshard::{NewPart, Reshard, ReshardError};
-use crate::control::Layout;
+use crate::control::RunLayout;
 use crate::{Digest, Name, NodeId, Position, SaveId};
 
 /// The set of a node's tasks that a save includes: all of its own up to `walked`, except `pending`.
@@ -19,7 +19,7 @@ pub struct Cut {
     /// save of version 1.
     pub list_hash: Option<u64>,
     /// The layout of the walk. It is absent in a save of version 1.
-    pub layout: Option<Layout>,
+    pub layout: Option<RunLayout>,
     /// The node's own positions up to `walked` that had not started, ascending. The window bounds their number, except
     /// after a reshard.
     pub pending: Vec<Position>,
@@ -77,7 +77,7 @@ pub struct Ack {
     /// The nodes whose disks it is written to: the owner, then its backups.
     pub disks: Vec<NodeId>,
     /// See [`Cut::layout`].
-    pub layout: Option<Layout>,
+    pub layout: Option<RunLayout>,
     /// See [`Cut::prefix`].
     pub prefix: Position,
     /// See [`Cut::walked`].

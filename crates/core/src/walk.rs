@@ -28,7 +28,7 @@ mod moves;
 use std::ops::Range;
 
 use self::moves::Moves;
-use crate::control::{Layout, Spillover, WalkEnd};
+use crate::control::{RunLayout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
 use crate::names::MAX_TILE_BYTES;
@@ -232,7 +232,7 @@ pub struct Stop {
 pub struct Walk {
     me: NodeId,
     nodes: NodeId,
-    layout: Layout,
+    layout: RunLayout,
     spillover: Spillover,
     skips_nothing: bool,
     tiles: Vec<TileState>,
@@ -275,8 +275,8 @@ impl Walk {
         Self {
             me,
             nodes,
-            layout: Layout::equal(nodes),
-            spillover: Spillover::new(&Layout::equal(nodes)),
+            layout: RunLayout::equal(nodes),
+            spillover: Spillover::new(&RunLayout::equal(nodes)),
             skips_nothing: false,
             tiles: Vec::new(),
             groups: Vec::new(),
@@ -298,7 +298,7 @@ impl Walk {
 
     /// The same walk with the nodes and shares of `layout`. Call it before any tile is declared.
     #[must_use]
-    pub fn in_layout(self, layout: &Layout) -> Self {
+    pub fn in_layout(self, layout: &RunLayout) -> Self {
         Self { nodes: layout.nodes(), layout: layout.clone(), spillover: Spillover::new(layout), ..self }
     }
 
@@ -309,7 +309,7 @@ impl Walk {
     }
 
     /// The run's nodes and their shares.
-    pub fn layout(&self) -> &Layout {
+    pub fn layout(&self) -> &RunLayout {
         &self.layout
     }
 

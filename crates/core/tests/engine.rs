@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_core::control::{Layout, Role, Start};
+use ledgerline_core::control::{Role, RunLayout, Start};
 use ledgerline_core::engine::{Action, Config, Message, Route, Work};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
@@ -226,7 +226,7 @@ fn a_saved_task_may_have_read_what_unsaved_tasks_beyond_the_window_write_again()
         tasks: 1,
         announced: 1,
         wait_for_go: false,
-        layout: Layout::equal(1),
+        layout: RunLayout::equal(1),
         role: Role::Compute,
     };
     let load = |_: &Entry| Ok::<_, ()>(Arc::new(Buffer::copy_of(&[20; 8], 5)));

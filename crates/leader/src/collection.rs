@@ -35,7 +35,13 @@ pub struct Collection {
 
 impl Collection {
     pub fn new(leader: Arc<Leader>, id: RunId, run: &Run) -> Self {
-        Self { leader, run: id, copies: run.copies(), patience: run.spec.plan.stall_timeout, adopted: Mutex::default() }
+        Self {
+            leader,
+            run: id,
+            copies: run.copies(),
+            patience: run.spec.options.stall_timeout,
+            adopted: Mutex::default(),
+        }
     }
 
     /// It waits out a lost machine, whose nodes the coordinator restarts before it asks for a new collection. A part

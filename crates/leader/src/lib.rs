@@ -1,7 +1,7 @@
 //! What an agent does while its member of the registry leads: it watches the machines, starts queued runs, drives
 //! their coordinators, keeps the copies of every file, and answers clients.
 //!
-//! All that a leader knows beyond the registry, it learns again from the agents' rolls. So on any doubt it simply
+//! All that a leader knows beyond the registry, it learns again from the agents' inventories. So on any doubt it simply
 //! steps down, and the next leader, here or elsewhere, starts afresh.
 
 mod collection;
@@ -40,10 +40,10 @@ use self::machines::Member;
 use self::reach::Doubt;
 use self::runner::Active;
 
-/// How often the leader looks round.
+/// How often the leader checks its machines and runs.
 const TICK: Duration = Duration::from_millis(250);
 
-/// A leader's numbers. Give every agent the same ones.
+/// A leader's settings. Give every agent the same ones.
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
     /// The most voters that the registry has.
@@ -90,7 +90,7 @@ struct Live {
     members: HashMap<MachineId, Member>,
     doubts: HashMap<MachineId, Doubt>,
     runs: HashMap<RunId, Active>,
-    /// What the runs take of each machine. Whoever changes that empties this.
+    /// What the runs take of each machine. It is a cache, cleared on every change.
     used: OnceCell<Room>,
     files: Files,
     queue: Queue,

@@ -33,7 +33,7 @@ impl Leader {
     }
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
-        // They may still find the leader, or they would never hear why they are refused.
+        // A revoked client may still find the leader. Otherwise it would never be told why it is refused.
         if !matches!(request, Request::Leader) && self.group.peek(|registry| registry.revoked.includes(role)) {
             return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
         }
@@ -253,7 +253,7 @@ impl Live {
             id,
             name: run.name.clone(),
             owner: run.owner.clone(),
-            nodes: run.spec.plan.nodes,
+            nodes: run.spec.options.nodes,
             node_size: run.spec.node_size(),
             submitted: run.submitted,
             started: run.started,
@@ -296,6 +296,6 @@ pub(super) fn may_change(role: &Role, id: RunId, run: &Run) -> Result<(), String
 }
 
 fn has_node(id: RunId, run: &Run, node: NodeId) -> Result<(), String> {
-    let nodes = run.spec.plan.nodes.max(run.record().map_or(0, |record| record.processes()));
+    let nodes = run.spec.options.nodes.max(run.record().map_or(0, |record| record.processes()));
     if node < nodes { Ok(()) } else { Err(format!("run {id} has no node {node}: its nodes are 0 to {}", nodes - 1)) }
 }

@@ -3,7 +3,7 @@
 
 use std::time::SystemTime;
 
-use ledgerline_api::options::Plan;
+use ledgerline_api::options::RunOptions;
 use ledgerline_api::{Line, Reply, RunId};
 use ledgerline_coordinator::{MachineId, Outcome, Record};
 use ledgerline_core::NodeId;
@@ -20,7 +20,7 @@ impl Leader {
     pub(super) async fn resume(&self, role: &Role, id: RunId, nodes: Option<NodeId>) -> Result<Reply, String> {
         let (has_ended, is_driven, nodes) = self.with_run(id, |live, registry, run| {
             may_change(role, id, run)?;
-            let before = run.spec.plan.nodes;
+            let before = run.spec.options.nodes;
             let nodes = nodes.unwrap_or(before);
             match run.ending() {
                 Some(ending) if ending.outcome == Outcome::Complete => Err(format!("run {id} is complete")),
@@ -30,7 +30,7 @@ impl Leader {
                 Some(_) => {
                     run.spec.package.check_release()?;
                     if nodes != before {
-                        Plan { nodes, ..run.spec.plan.clone() }.check()?;
+                        RunOptions { nodes, ..run.spec.options.clone() }.check()?;
                         let demand = Demand { nodes: nodes.into(), ..schedule::demand(id, run) };
                         sizes::check_fits(registry, &demand, "--nodes")?;
                     }
@@ -58,18 +58,18 @@ fn kept_save(run: &Run) -> Option<&Record> {
 }
 
 /// Whether the run has yet to commit a save with the node count that it has been given.
-pub(super) fn changes_count(record: &Record, plan: &Plan) -> bool {
-    record.saved_layout().nodes() != plan.nodes
+pub(super) fn changes_count(record: &Record, options: &RunOptions) -> bool {
+    record.saved_layout().nodes() != options.nodes
 }
 
 /// Where a stopped run's nodes have their folders, and so will restart. Under another node count they go anywhere.
 pub(super) fn saved_on(run: &Run) -> Allotment {
-    let (plan, mut machines) = (&run.spec.plan, Allotment::new());
-    if let Some(record) = run.kept.as_deref().filter(|record| !changes_count(record, plan)) {
-        (0..plan.nodes).flat_map(|node| record.machine(node)).for_each(|id| *machines.entry(id).or_default() += 1);
+    let (options, mut machines) = (&run.spec.options, Allotment::new());
+    if let Some(record) = run.kept.as_deref().filter(|record| !changes_count(record, options)) {
+        (0..options.nodes).flat_map(|node| record.machine(node)).for_each(|id| *machines.entry(id).or_default() += 1);
     }
     // A run that was stopped before all of its nodes had a machine is placed anew.
-    if machines.values().sum::<u32>() == u32::from(plan.nodes) { machines } else { Allotment::new() }
+    if machines.values().sum::<u32>() == u32::from(options.nodes) { machines } else { Allotment::new() }
 }
 
 impl Live {

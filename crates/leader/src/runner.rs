@@ -32,7 +32,7 @@ use super::{Leader, TICK, resume, schedule};
 const TICKS_A_SECOND: u32 = 4;
 /// How many bytes of a run's output are committed at a time while the registry's disks are full.
 const OUTPUT_ON_FULL_DISKS: usize = 1 << 10;
-/// Tiles of up to one in this many parts of a node's memory fit in what an agent does not offer to runs.
+/// Tiles of up to a node's memory divided by this fit in the memory that an agent doesn't offer to runs.
 const SLIGHT_MEMORY: u64 = 16;
 
 /// The leader's handle on a run under way.
@@ -86,7 +86,7 @@ pub fn launch(
     let run = &registry.runs[&id];
     let (inputs, queue) = mpsc::unbounded_channel();
     let (spec, now) = (run.spec.clone(), leader.began.elapsed());
-    let mut config = spec.plan.config(&spec.settings);
+    let mut config = spec.options.config(&spec.settings);
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
     let mut coordinator = Coordinator::new(config, record.cloned(), now);
@@ -94,7 +94,7 @@ pub fn launch(
     let view = coordinator.view(now);
     let mut once = Once::default();
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
-    let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.plan));
+    let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
     let mut runner = Runner {
         leader: leader.clone(),
         id,
@@ -106,7 +106,7 @@ pub fn launch(
         awaited: if record.is_none() || changes_count { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
-        manned: HashSet::new(),
+        with_processes: HashSet::new(),
         persisting: None,
         collecting: None,
         logging: None,
@@ -141,12 +141,12 @@ struct Runner {
     changes_count: bool,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
     awaited: HashSet<MachineId>,
-    /// The session in which the coordinator last heard each machine's roll.
+    /// The session in which the coordinator last heard each machine's inventory.
     sessions: HashMap<MachineId, Arc<Session>>,
     /// The machines that have been sent the run's spec in that session.
     opened: HashSet<MachineId>,
     /// The machines that may have one of the run's processes, to which broadcasts go.
-    manned: HashSet<MachineId>,
+    with_processes: HashSet<MachineId>,
     persisting: Option<BoxFuture<'static, ()>>,
     collecting: Option<AbortOnDropHandle<Collected>>,
     logging: Option<BoxFuture<'static, ()>>,
@@ -213,7 +213,7 @@ impl Runner {
                 for event in events {
                     match event.for_coordinator(machine) {
                         Ok(event) => self.handle(event),
-                        Err((speaker, line)) => self.printed(speaker, &line),
+                        Err((source, line)) => self.printed(source, &line),
                     }
                 }
             }
@@ -233,10 +233,10 @@ impl Runner {
     fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output }: Presence) {
         let (id, name) = (session.id, session.profile.name.clone());
         if !processes.is_empty() {
-            self.manned.insert(id);
+            self.with_processes.insert(id);
         }
         if !output.is_empty() {
-            let missed = self.once.catch_up(output.iter().map(|(speaker, line)| (*speaker, text_of(line))));
+            let missed = self.once.catch_up(output.iter().map(|(source, line)| (*source, text_of(line))));
             missed.into_iter().for_each(|text| self.show(text));
         }
         // The run's other nodes here soon wait for one that replays, so it may borrow their cores.
@@ -253,9 +253,9 @@ impl Runner {
         room.into_iter().for_each(|(machine, nodes)| self.handle(Event::Room(machine, nodes)));
     }
 
-    fn printed(&mut self, speaker: Instance, line: &[u8]) {
+    fn printed(&mut self, source: Instance, line: &[u8]) {
         let text = text_of(line);
-        if self.once.is_new(Some(speaker), text.as_bytes()) {
+        if self.once.is_new(Some(source), text.as_bytes()) {
             self.show(text);
         }
     }
@@ -272,11 +272,11 @@ impl Runner {
             match action.into() {
                 Step::To(machine, command) => self.command(machine, command),
                 Step::ToAll(command) => {
-                    let sessions = self.manned.iter().filter_map(|machine| self.sessions.get(machine));
+                    let sessions = self.with_processes.iter().filter_map(|machine| self.sessions.get(machine));
                     sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
                 }
                 Step::Persist(record) => {
-                    self.changes_count = resume::changes_count(&record, &self.spec.plan);
+                    self.changes_count = resume::changes_count(&record, &self.spec.options);
                     self.persisting = Some(self.commit(Edit::Record(self.id, record.into())));
                 }
                 Step::Collect(parts) => {
@@ -312,7 +312,7 @@ impl Runner {
         }
         let Some(session) = self.sessions.get(&machine) else { return };
         if matches!(command, Command::Spawn { .. }) && self.opened.insert(machine) {
-            self.manned.insert(machine);
+            self.with_processes.insert(machine);
             let live = self.leader.live.lock();
             let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
             let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
@@ -335,7 +335,7 @@ impl Runner {
     fn publish(&mut self, each_second: bool) {
         let view = self.view();
         let mut placed = Some(Allotment::new());
-        for node in view.nodes.iter().take(self.spec.plan.nodes.into()) {
+        for node in view.nodes.iter().take(self.spec.options.nodes.into()) {
             placed = placed.zip(node.machine.as_deref()).map(|(mut placed, name)| {
                 *placed.entry(machine_id(name)).or_default() += 1;
                 placed

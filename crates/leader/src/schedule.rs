@@ -18,13 +18,13 @@ use super::{Leader, Live, resume, runner};
 const RECONSIDER: Duration = Duration::from_secs(1);
 
 pub fn demand(id: RunId, run: &Run) -> Demand {
-    let (plan, node_size) = (&run.spec.plan, run.spec.node_size());
+    let (options, node_size) = (&run.spec.options, run.spec.node_size());
     Demand {
         run: id,
         owner: run.owner.clone(),
-        nodes: plan.nodes.into(),
+        nodes: options.nodes.into(),
         node_size,
-        spread: plan.copies.into(),
+        spread: options.copies.into(),
         home: Allotment::new(),
     }
 }

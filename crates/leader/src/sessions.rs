@@ -115,8 +115,8 @@ impl Leader {
             live.heard_from(session.id);
             for message in batch {
                 match message {
-                    Up::Roll(roll, files) => {
-                        self.group.peek(|registry| self.enter(live, registry, session, roll, files))
+                    Up::Inventory(inventory, files) => {
+                        self.group.peek(|registry| self.enter(live, registry, session, inventory, files))
                     }
                     Up::Present(run, presence) => {
                         if let Some(run) = live.runs.get(&run) {
@@ -147,18 +147,18 @@ impl Leader {
         live: &mut Live,
         registry: &Registry,
         session: &Arc<Session>,
-        roll: Vec<(RunId, Presence)>,
+        inventory: Vec<(RunId, Presence)>,
         files: Vec<Blob>,
     ) {
         live.members.entry(session.id).or_default().connect(session.clone());
         live.files.listed(session.id, files);
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
-        let mut roll: HashMap<RunId, Presence> = roll.into_iter().collect();
+        let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
         for (id, run) in &live.runs {
-            run.introduce(session, roll.remove(id).unwrap_or_default(), registry);
+            run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);
         }
-        for run in roll.into_keys() {
+        for run in inventory.into_keys() {
             session.send(Down::Close(run, registry.runs.get(&run).map_or(Keep::Nothing, Run::closing)));
         }
         self.requeue.notify_one();

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bytesize::ByteSize;
-use ledgerline_api::options::{Plan, Size};
+use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::{Shape, memory_per_core};
 use ledgerline_core::control::Settings;
 use ledgerline_queue::{Demand, Room};
@@ -37,19 +37,19 @@ pub fn check_fits(registry: &Registry, demand: &Demand, options: &str) -> Result
 }
 
 impl Live {
-    /// The plan with its node count, and the nodes' settings.
-    pub(super) fn settle(&self, registry: &Registry, owner: &str, plan: Plan) -> (Plan, Settings) {
+    /// The options with the node count, and the nodes' settings.
+    pub(super) fn settle(&self, registry: &Registry, owner: &str, options: RunOptions) -> (RunOptions, Settings) {
         let enrolled = enrolled(registry);
         let up = Some(self.capacity(registry)).filter(|up| !up.is_empty() && self.is_settled());
         let machines = Vec::from_iter(up.as_ref().unwrap_or(&enrolled).values().copied());
-        let Shape { nodes, workers } = match plan.fit_to {
-            Some(job) => job.fit(&machines, fair_share(registry, owner, &machines), plan.copies, plan.workers),
-            None => Shape { nodes: plan.nodes, workers: plan.workers.unwrap_or(1) },
+        let Shape { nodes, workers } = match options.fit_to {
+            Some(job) => job.fit(&machines, fair_share(registry, owner, &machines), options.copies, options.workers),
+            None => Shape { nodes: options.nodes, workers: options.workers.unwrap_or(1) },
         };
         let memory = memory_per_core(&Vec::from_iter(enrolled.into_values())).saturating_mul(workers.into());
-        let plan = Plan { nodes, ..plan };
-        let settings = plan.settings(Size { cores: workers, memory });
-        (plan, settings)
+        let options = RunOptions { nodes, ..options };
+        let settings = options.settings(Size { cores: workers, memory });
+        (options, settings)
     }
 
     /// Fits queued runs anew to the machines that are up, if the cluster chose their sizes and has shrunk since.
@@ -58,12 +58,12 @@ impl Live {
         if capacity.is_empty() || !self.is_settled() {
             return Vec::new();
         }
-        let open = registry.runs.iter().filter(|(_, run)| run.spec.plan.fit_to.is_some() && run.has_never_started());
+        let open = registry.runs.iter().filter(|(_, run)| run.spec.options.fit_to.is_some() && run.has_never_started());
         let too_large = open.filter(|&(&id, run)| schedule::demand(id, run).place(&capacity).is_none());
         let refit = too_large.filter_map(|(&id, run)| {
-            let (plan, settings) = self.settle(registry, &run.owner, run.spec.plan.clone());
-            let differs = (&plan, &settings) != (&run.spec.plan, &run.spec.settings);
-            differs.then(|| Edit::Refit(id, Box::new((plan, settings))))
+            let (options, settings) = self.settle(registry, &run.owner, run.spec.options.clone());
+            let differs = (&options, &settings) != (&run.spec.options, &run.spec.settings);
+            differs.then(|| Edit::Refit(id, Box::new((options, settings))))
         });
         refit.collect()
     }

@@ -84,25 +84,25 @@ fn check(submission: &Submission) -> Result<(), String> {
     if submission.sources.len() > ledgerline_api::package::MAX_FILES {
         return Err("a submission names more sources than it can have files".into());
     }
-    submission.plan.check().and_then(|()| submission.package.check())
+    submission.options.check().and_then(|()| submission.package.check())
 }
 
 /// Leaves out the files' paths, since a compiled task list has a new one each time.
-fn fingerprint(Submission { plan, package, .. }: &Submission) -> Fingerprint {
+fn fingerprint(Submission { options, package, .. }: &Submission) -> Fingerprint {
     let files: Vec<Blob> = package.files.iter().map(|file| file.blob).collect();
-    let job: (_, _, &[Arg]) = (plan.nodes, files, &package.args);
+    let job: (_, _, &[Arg]) = (options.nodes, files, &package.args);
     blake3::hash(&postcard::to_stdvec(&job).expect("these types always serialise")).into()
 }
 
 /// Settles what the submission leaves open, and refuses a run that could never start.
 fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) -> Result<Run, String> {
-    let Submission { name, plan, package, .. } = submission;
+    let Submission { name, options, package, .. } = submission;
     let queued = registry.runs.values().filter(|run| run.owner == owner && matches!(run.stage, Stage::Queued));
     if queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
     }
-    let (plan, settings) = live.settle(registry, owner, plan);
-    let spec = Arc::new(Spec { plan, settings, package, secret: random() });
+    let (options, settings) = live.settle(registry, owner, options);
+    let spec = Arc::new(Spec { options, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
     let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log, kept: None };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;

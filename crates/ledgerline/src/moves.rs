@@ -101,7 +101,7 @@ mod tests {
 
     /// A flow that only watches a run with these shares, and an array of 48 by 48 tiles.
     fn watch(shares: &[f64], placement: &Placement) -> (Flow, Array<u8>) {
-        let layout = control::Layout::weighted(shares);
+        let layout = control::RunLayout::weighted(shares);
         let walk = Walk::skipping_nothing(layout.nodes()).in_layout(&layout);
         let mut flow = Flow::with(walk, 0, layout.nodes(), Box::new(Sequential::without_kernels()));
         let array = flow.array("a", Tiling::matrix([SIDE; 2], [1; 2]), placement);

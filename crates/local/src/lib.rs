@@ -28,7 +28,7 @@ pub use self::identity::Identity;
 pub use self::printed::Printed;
 pub use self::saves::Saves;
 pub use self::state::{State, status};
-use ledgerline_api::options::{Plan, Size, random};
+use ledgerline_api::options::{RunOptions, Size, random};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::drive::{self, Once, Step};
 use ledgerline_host::{Exec, HostedNodes, Machine, Pin, Setup};
@@ -45,7 +45,7 @@ pub struct Request {
     /// The program's file, and those that it reads.
     pub pins: Vec<Pin>,
     /// How to run it.
-    pub plan: Plan,
+    pub options: RunOptions,
     /// How many stand-in machines to spread the nodes over.
     pub machines: u16,
     /// How long a node may stay stopped before it is replaced.
@@ -76,7 +76,7 @@ pub async fn run(
     notify: Notify,
     stop: impl Future,
 ) -> (Outcome, Report) {
-    let nodes = request.plan.nodes.into();
+    let nodes = request.options.nodes.into();
     match Launcher::new(request, state, out, notify) {
         Ok(launcher) => launcher.run(state, std::pin::pin!(stop)).await,
         Err(Ended(outcome)) => (outcome.clone(), drive::report(&View::default(), nodes, &outcome)),
@@ -118,13 +118,13 @@ struct Launcher {
 
 impl Launcher {
     fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
-        let (plan, size) = (&request.plan, Size::of_this_machine());
-        let nodes = u32::from(plan.nodes);
+        let (options, size) = (&request.options, Size::of_this_machine());
+        let nodes = u32::from(options.nodes);
         let (record, disks) = state.record_and_disks();
-        let settings = plan.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
+        let settings = options.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
         let resumed = load_record(&record, &notify).map(Record::resumed);
         let began = Instant::from_std(request.began);
-        let mut coordinator = Coordinator::new(plan.config(&settings), resumed, began.elapsed());
+        let mut coordinator = Coordinator::new(options.config(&settings), resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
@@ -133,7 +133,7 @@ impl Launcher {
             logs: state.logs(),
             staging: Some(out.staging().into()),
             secret: random(),
-            nodes: plan.nodes,
+            nodes: options.nodes,
             cores: Cores::of(size.cores, nodes, settings.workers),
             settings,
             silence: request.silence,

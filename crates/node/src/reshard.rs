@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Layout, Report};
+use ledgerline_core::control::{Report, RunLayout};
 use ledgerline_core::manifest::{Manifest, NewPart, Reshard, ReshardError};
 use ledgerline_core::walk::Walk;
 use ledgerline_store::{BorrowedLog, Borrowing, StoreError};
@@ -26,7 +26,7 @@ enum Step {
 }
 
 pub(crate) struct Resharding {
-    to: Layout,
+    to: RunLayout,
     /// The nodes whose old parts have tasks.
     sources: Vec<NodeId>,
     step: Step,
@@ -43,7 +43,7 @@ pub(crate) struct Resharding {
 
 impl Resharding {
     /// It takes no order to save up to `announced`.
-    pub fn new(to: Layout, sources: Vec<NodeId>, announced: u64) -> Self {
+    pub fn new(to: RunLayout, sources: Vec<NodeId>, announced: u64) -> Self {
         let step = Step::Borrowing;
         Self { to, sources, step, walk: None, log: None, number: announced, is_wanted: false, channel: None }
     }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ledgerline_api::options::{Plan, Size};
+use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::package::Package;
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
@@ -90,7 +90,8 @@ pub fn machine_id(name: &str) -> MachineId {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Spec {
     /// The options that the user gave.
-    pub plan: Plan,
+    #[serde(rename = "plan")]
+    pub options: RunOptions,
     /// The nodes' settings that follow from them.
     pub settings: Settings,
     /// The program and its files.
@@ -107,8 +108,13 @@ impl Spec {
 
     /// The same run with another number of nodes, each as large as before.
     pub fn with_nodes(&self, nodes: NodeId) -> Self {
-        let plan = Plan { nodes, fit_to: None, ..self.plan.clone() };
-        Self { settings: plan.settings(self.node_size()), plan, package: self.package.clone(), secret: self.secret }
+        let options = RunOptions { nodes, fit_to: None, ..self.options.clone() };
+        Self {
+            settings: options.settings(self.node_size()),
+            options,
+            package: self.package.clone(),
+            secret: self.secret,
+        }
     }
 }
 
@@ -218,7 +224,7 @@ impl Run {
 
     /// How many machines are to hold each of its files.
     pub fn copies(&self) -> usize {
-        self.spec.plan.copies.into()
+        self.spec.options.copies.into()
     }
 
     /// What a machine is to do with the run while no coordinator drives it.
@@ -297,7 +303,7 @@ pub enum Edit {
     /// Queues the run, unless its owner has used the token before.
     Submit(String, Fingerprint, Box<Run>),
     /// Gives a run other nodes and settings, if it has never started.
-    Refit(RunId, Box<(Plan, Settings)>),
+    Refit(RunId, Box<(RunOptions, Settings)>),
     /// Starts queued runs on these machines, at this time.
     Start(Vec<(RunId, Allotment)>, SystemTime),
     /// Stores the latest record of a run's coordinator.
@@ -349,8 +355,8 @@ impl Registry {
             Edit::Submit(..) => {}
             Edit::Refit(id, fitted) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.has_never_started())?;
-                let ((plan, settings), Spec { package, secret, .. }) = (*fitted, &*run.spec);
-                run.spec = Arc::new(Spec { plan, settings, package: package.clone(), secret: *secret });
+                let ((options, settings), Spec { package, secret, .. }) = (*fitted, &*run.spec);
+                run.spec = Arc::new(Spec { options, settings, package: package.clone(), secret: *secret });
             }
             Edit::Start(runs, at) => {
                 for (id, allotment) in runs {
@@ -378,7 +384,7 @@ impl Registry {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
                 (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
                 run.kept = run.kept.take().map(|record| record.resumed().into());
-                if nodes != run.spec.plan.nodes {
+                if nodes != run.spec.options.nodes {
                     run.spec = run.spec.with_nodes(nodes).into();
                 }
                 run.log.push(line);

@@ -1,7 +1,7 @@
 //! What an agent and the registry's leader say to each other.
 //!
 //! The agent dials, and sends a [`Hello`]. After a welcome, both send batches of messages, the agent's first being
-//! its [`Up::Roll`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new roll.
+//! its [`Up::Inventory`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new inventory.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_api::RunId;
 use ledgerline_blobs::{Blob, Disk};
-use ledgerline_coordinator::{Instance, Process, Sticky};
+use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_wire::frame;
 use ledgerline_wire::link::Link;
@@ -62,7 +62,7 @@ pub struct Presence {
     /// The nodes that have a folder here.
     pub folders: Vec<NodeId>,
     /// The nodes that run here, each with the reports that a new coordinator must hear again.
-    pub processes: Vec<(Process, Sticky)>,
+    pub processes: Vec<(Process, LatestReports)>,
     /// The latest lines of the program's output, if node 0 runs here.
     pub output: Vec<(Instance, Vec<u8>)>,
 }
@@ -71,7 +71,7 @@ pub struct Presence {
 #[derive(Serialize, Deserialize)]
 pub enum Up {
     /// Every run of which the machine has anything, and all of its files.
-    Roll(Vec<(RunId, Presence)>, Vec<Blob>),
+    Inventory(Vec<(RunId, Presence)>, Vec<Blob>),
     /// The answer to [`Down::Recall`].
     Present(RunId, Presence),
     /// What has happened to a run's nodes.
@@ -103,7 +103,7 @@ pub enum Down {
     Delete(Vec<Blob>),
     /// A request, with a number for its [`Up::Answer`].
     Ask(u64, Ask),
-    /// Comes after the roll, and after each change.
+    /// Comes after the inventory, and after each change.
     Revoked(Revoked),
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_coordinator::{self as coordinator, Action, Instance, Process, Sticky};
+use ledgerline_coordinator::{self as coordinator, Action, Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_store::MemFs;
@@ -25,7 +25,7 @@ pub struct Folder {
 
 pub struct Child {
     process: Process,
-    sticky: Sticky,
+    latest: LatestReports,
     last_order: Micros,
 }
 
@@ -67,7 +67,7 @@ impl World {
             share: u32::from(index < self.conditions.machines),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
-            processes: machine.children.values().map(|child| (child.process.clone(), child.sticky.clone())).collect(),
+            processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }
     }
 
@@ -115,7 +115,7 @@ impl World {
             Process { instance, address: ([127, 0, 0, 1], pid as u16).into(), pid: pid as u32, dir: "".into() };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];
-        machine.children.insert(pid, Child { process, sticky: Sticky::default(), last_order: 0 });
+        machine.children.insert(pid, Child { process, latest: LatestReports::default(), last_order: 0 });
         let fs = machine.folders.entry(instance.node).or_default().fs.clone();
         fs.set_full(machine.full_until > self.clock.now);
         self.net.homes.push(index);
@@ -129,7 +129,7 @@ impl World {
 
     pub fn report(&mut self, machine: usize, pid: Pid, report: Report) {
         let Some(child) = self.machines[machine].children.get_mut(&pid) else { return };
-        child.sticky.note(&report);
+        child.latest.note(&report);
         let instance = child.process.instance;
         self.tell_leader(machine, coordinator::Event::Report(instance, report));
     }

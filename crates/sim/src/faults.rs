@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ledgerline_coordinator as coordinator;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_store::MemFs;
 
 use crate::agent::Folder;
@@ -361,7 +361,7 @@ impl World {
         let weights: Vec<f64> =
             (0..self.conditions.coordinator.nodes).map(|_| self.dice.pick(&[0.1, 0.5, 1.0])).collect();
         if let Some(leader) = &mut self.registry.leader {
-            leader.rebalance_to(Layout::weighted(&weights));
+            leader.rebalance_to(RunLayout::weighted(&weights));
             self.poll_soon();
         }
     }

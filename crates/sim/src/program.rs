@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::stamp::{self, scramble};
 use ledgerline_core::walk::{Group, Walk};
 use ledgerline_core::{Access, Digest, Mode, Name, NodeId, Position, TileId};
@@ -236,7 +236,7 @@ impl Program {
     }
 
     /// The same list, with the owners that it has in another layout.
-    pub fn in_layout(&self, layout: &Layout) -> Self {
+    pub fn in_layout(&self, layout: &RunLayout) -> Self {
         let mut program = Self { nodes: layout.nodes(), ..self.clone() };
         let walk = Walk::observer(layout.nodes()).in_layout(layout);
         let (mut homes, mut declared) = (BTreeMap::new(), 0);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use ledgerline_coordinator::{self as coordinator, Outcome};
 use ledgerline_core::Rules;
-use ledgerline_core::control::Layout;
+use ledgerline_core::control::RunLayout;
 use ledgerline_core::stamp::scramble;
 
 use crate::agent::Machine;
@@ -61,7 +61,7 @@ pub struct World {
     pub clock: Clock<Event>,
     /// The program as it is first laid out, and in each other layout that the run has had.
     pub program: Rc<Program>,
-    layouts: Vec<(Layout, Rc<Program>)>,
+    layouts: Vec<(RunLayout, Rc<Program>)>,
     pub script: Script,
     pub conditions: Conditions,
     pub rules: Rules,
@@ -184,8 +184,8 @@ impl World {
     }
 
     /// The program with the owners that it has in `layout`.
-    pub fn program_in(&mut self, layout: &Layout) -> Rc<Program> {
-        if *layout == Layout::equal(self.program.nodes) {
+    pub fn program_in(&mut self, layout: &RunLayout) -> Rc<Program> {
+        if *layout == RunLayout::equal(self.program.nodes) {
             return self.program.clone();
         }
         let known = self.layouts.iter().find(|(known, _)| known == layout).map(|(_, program)| program.clone());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
-use ledgerline_api::options::{Plan, random};
+use ledgerline_api::options::{RunOptions, random};
 use ledgerline_api::{Reply, Request, RunId, Submission};
 use ledgerline_blobs::Blob;
 use ledgerline_results::Folder;
@@ -113,7 +113,7 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
     let mut submission = Submission {
         token: token.into(),
         name: args.name.clone().unwrap_or_else(|| default_name(&args.words)),
-        plan: Plan { fit_to: args.options.nodes.is_none().then_some(packed.size), ..args.options.plan() },
+        options: RunOptions { fit_to: args.options.nodes.is_none().then_some(packed.size), ..args.options.resolved() },
         package: packed.package.clone(),
         sources: Vec::new(),
     };

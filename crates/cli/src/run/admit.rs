@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use ledgerline_api::options::{Plan, Size};
+use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
 use ledgerline_files::in_parallel;
 use ledgerline_host::{Exec, Pin};
@@ -17,7 +17,7 @@ use crate::job::{self, Job};
 /// A job whose files have been checked, pinned and hashed.
 pub(super) struct Checked {
     pub job: Job,
-    pub plan: Plan,
+    pub options: RunOptions,
     pub pins: Vec<Pin>,
     pub identity: Identity,
     pub start: Start,
@@ -43,7 +43,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
         false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
     let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
-    Ok(Checked { job, plan: Plan { nodes, ..args.options.plan() }, pins, identity, start })
+    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, identity, start })
 }
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.

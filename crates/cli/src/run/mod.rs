@@ -101,7 +101,8 @@ impl Launch {
         };
         let saves = (!args.sequential).then(|| admit::choose_saves(&args, &state, &checked)).transpose()?;
         folder.begin(checked.start.clone())?;
-        let report = Report { nodes: if args.sequential { 1 } else { checked.plan.nodes.into() }, ..Report::default() };
+        let report =
+            Report { nodes: if args.sequential { 1 } else { checked.options.nodes.into() }, ..Report::default() };
         Ok(Self { args, checked, began, stop, state, saves, folder: Some(folder), report })
     }
 
@@ -113,7 +114,7 @@ impl Launch {
     }
 
     async fn on_nodes(&mut self, saves: &Saves) -> Result<()> {
-        let Checked { job, plan, pins, identity, .. } = &self.checked;
+        let Checked { job, options, pins, identity, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
@@ -121,7 +122,7 @@ impl Launch {
         if self.state.begin(identity)? {
             log("the saves of another command, or of other inputs, stay here until a run is complete");
         }
-        if plan.nodes == 1 && plan.save_every != SaveEvery::Never {
+        if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
         if let Some(Err(error)) = job.built_in.is_none().then(|| reads::watch(&saves.reads(), job)) {
@@ -130,8 +131,8 @@ impl Launch {
         let request = Request {
             exec: Exec::of(&job.command()),
             pins: pins.clone(),
-            machines: self.args.machines.min(plan.nodes),
-            plan: plan.clone(),
+            machines: self.args.machines.min(options.nodes),
+            options: options.clone(),
             silence: self.args.silence,
             began: self.began,
         };

@@ -23,13 +23,13 @@ pub fn endless() -> List {
 }
 
 /// One node, and no other option.
-pub fn default_plan() -> ledgerline_api::options::Plan {
+pub fn default_options() -> ledgerline_api::options::RunOptions {
     #[derive(clap::Parser)]
     struct Defaults {
         #[command(flatten)]
         options: ledgerline_cli::options::Options,
     }
-    <Defaults as clap::Parser>::parse_from(["", "--nodes", "1"]).options.plan()
+    <Defaults as clap::Parser>::parse_from(["", "--nodes", "1"]).options.resolved()
 }
 
 pub fn client(scene: &Scene, cluster: &StandIn) -> Client {
@@ -244,7 +244,7 @@ async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
         let submission = Submission {
             token: "token".into(),
             name: "name".into(),
-            plan: default_plan(),
+            options: default_options(),
             package: Package {
                 files,
                 args: Vec::new(),

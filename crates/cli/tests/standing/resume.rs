@@ -7,7 +7,7 @@ use ledgerline_api::{Reply, Request, Submission};
 use ledgerline_blobs::Blob;
 use serde::Deserialize;
 
-use crate::commands::{client, default_plan};
+use crate::commands::{client, default_options};
 use crate::stand_in::StandIn;
 use crate::support::{List, Scene, Status, wait_for};
 
@@ -237,8 +237,13 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
         // A package that the first release stored has no provenance.
         let (folder, env, provenance) = (scene.path(""), Vec::new(), Default::default());
         let package = Package { files: files.clone(), args, folder, env, provenance };
-        let submission =
-            Submission { token: name.into(), name: name.into(), plan: default_plan(), package, sources: vec![agent] };
+        let submission = Submission {
+            token: name.into(),
+            name: name.into(),
+            options: default_options(),
+            package,
+            sources: vec![agent],
+        };
         assert!(matches!(client.call(&Request::Submit(submission.into())).await, Ok(Reply::Submitted(_))));
     }
     cluster.ask("ana", "wait 1 --out out").exact(&list);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::*;
 use ledgerline_core::SaveId;
-use ledgerline_core::control::{Layout, Mark, Order, Report, Status, WalkEnd};
+use ledgerline_core::control::{Mark, Order, Report, RunLayout, Status, WalkEnd};
 use ledgerline_core::manifest::Ack;
 
 use crate::stage::Stage;
@@ -202,7 +202,7 @@ fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
             save,
             node,
             disks,
-            layout: Some(Layout::equal(stage.config.nodes)),
+            layout: Some(RunLayout::equal(stage.config.nodes)),
             prefix: tasks,
             walked: tasks,
             tasks,
@@ -237,7 +237,7 @@ fn an_old_record_is_shown_up_by_the_nodes_or_else_by_their_disks() {
                 save,
                 node,
                 disks,
-                layout: Some(Layout::equal(stage.config.nodes)),
+                layout: Some(RunLayout::equal(stage.config.nodes)),
                 prefix: tasks,
                 walked: tasks,
                 tasks,

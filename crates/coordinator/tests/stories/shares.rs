@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Layout, Report};
+use ledgerline_core::control::{Report, RunLayout};
 
 use crate::stage::Stage;
 
@@ -76,7 +76,7 @@ fn a_slow_machine_gets_a_smaller_share_once_and_has_it_back_when_it_recovers() {
     let view = stage.view();
     assert_eq!((view.reshards, view.recoveries, view.roll_backs, view.state), (1, 0, 0, State::Running));
     compute(&mut stage, 15, 0.01, |_| (1.0, 1.0));
-    assert_eq!(stage.layout(), Layout::equal(12));
+    assert_eq!(stage.layout(), RunLayout::equal(12));
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn shares_stay_equal_unless_a_lasting_slowness_holds_up_a_run_that_has_far_to_go
     let stays = |why: &str, change: fn(&mut Config), story: &dyn Fn(&mut Stage)| {
         let mut stage = under_way(change);
         story(&mut stage);
-        assert_eq!((stage.layout(), stage.incarnations()), (Layout::equal(12), vec![0; 12]), "{why}");
+        assert_eq!((stage.layout(), stage.incarnations()), (RunLayout::equal(12), vec![0; 12]), "{why}");
     };
     stays("it is turned off", |config| config.balance = false, &|stage| compute(stage, 60, 0.01, one_slow));
     stays("the run is nearly over", |_| {}, &|stage| compute(stage, 60, 0.95, one_slow));
@@ -113,7 +113,7 @@ fn new_shares_that_cant_be_saved_are_given_up_and_the_run_goes_on() {
         _ => stage.acknowledge(stage.view().tasks_done / 12),
     });
     assert!(stage.actions.iter().any(|action| matches!(action, Action::Log(line) if line.contains("the old ones"))));
-    assert_eq!((stage.layout(), stage.view().state), (Layout::equal(12), State::Running));
+    assert_eq!((stage.layout(), stage.view().state), (RunLayout::equal(12), State::Running));
 }
 
 #[test]

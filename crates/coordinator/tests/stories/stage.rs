@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Counters, Layout, Order, Report, Role, Start, Status};
+use ledgerline_core::control::{Counters, Order, Report, Role, RunLayout, Start, Status};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, SaveId};
 
 pub struct Node {
     pub machine: MachineId,
     pub process: Process,
-    pub sticky: Sticky,
+    pub latest: LatestReports,
     pub status: Status,
     pub start: Option<Start>,
 }
@@ -60,7 +60,7 @@ impl Stage {
     pub fn connect(&mut self, machines: u64) {
         for id in 0..machines {
             let here = self.nodes.values().filter(|node| node.machine == id);
-            let processes = here.map(|node| (node.process.clone(), node.sticky.clone())).collect();
+            let processes = here.map(|node| (node.process.clone(), node.latest.clone())).collect();
             let machine = Machine { id, name: format!("m{id}"), share: 1, processes, ..Machine::default() };
             self.run.handle(self.now, Event::MachineUp(machine));
         }
@@ -69,7 +69,7 @@ impl Stage {
 
     pub fn note(&mut self, node: NodeId, report: Report) {
         let node = self.nodes.get_mut(&node).unwrap();
-        node.sticky.note(&report);
+        node.latest.note(&report);
         self.run.handle(self.now, Event::Report(node.process.instance, report));
     }
 
@@ -129,8 +129,8 @@ impl Stage {
                         let process =
                             Process { instance, address: ([127, 0, 0, 1], 1).into(), pid: 1, dir: "d".into() };
                         self.run.handle(self.now, Event::Spawned(machine, process.clone()));
-                        let (sticky, status) = Default::default();
-                        self.nodes.insert(instance.node, Node { machine, process, sticky, status, start: None });
+                        let (latest, status) = Default::default();
+                        self.nodes.insert(instance.node, Node { machine, process, latest, status, start: None });
                         self.note(instance.node, Report::Up(self.on_disks.clone()));
                     }
                     Action::Order(_, instance, order) => self.obey(instance.node, &order),
@@ -178,7 +178,7 @@ impl Stage {
     }
 
     /// The layout that the nodes save in.
-    pub fn layout(&self) -> Layout {
+    pub fn layout(&self) -> RunLayout {
         let start = self.nodes[&0].start.clone().unwrap();
         if let Role::Reshard { to, .. } = start.role { to } else { start.layout }
     }

@@ -9,13 +9,13 @@ use crate::stamp::{GOLDEN, scramble};
 ///
 /// A save can be restored only in the layout that made it. To change the layout, the save is resharded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
+pub struct RunLayout {
     nodes: NodeId,
     /// Empty if all are equal.
     shares: Vec<u8>,
 }
 
-impl Layout {
+impl RunLayout {
     /// `nodes` nodes with equal shares.
     pub fn equal(nodes: NodeId) -> Self {
         Self { nodes, shares: Vec::new() }
@@ -72,7 +72,7 @@ pub(crate) struct Spillover {
 }
 
 impl Spillover {
-    pub fn new(layout: &Layout) -> Self {
+    pub fn new(layout: &RunLayout) -> Self {
         let total: u64 = layout.shares.iter().map(|&share| u64::from(share)).sum();
         let scaled = layout.shares.iter().map(|&share| u64::from(share) * u64::from(layout.nodes));
         let running = |sum: &mut u64, share: u64| {
@@ -105,13 +105,13 @@ mod tests {
 
     #[test]
     fn equal_weights_make_the_equal_layout() {
-        assert_eq!(Layout::weighted(&[0.3, 0.3, 0.3001]), Layout::equal(3));
-        assert!(Layout::weighted(&[1.0, 0.0]).is_valid() && !Layout::default().is_valid());
+        assert_eq!(RunLayout::weighted(&[0.3, 0.3, 0.3001]), RunLayout::equal(3));
+        assert!(RunLayout::weighted(&[1.0, 0.0]).is_valid() && !RunLayout::default().is_valid());
     }
 
     #[test]
     fn groups_follow_the_shares_and_only_the_slow_nodes_give_any_up() {
-        let layout = Layout::weighted(&[1.0, 0.25, 1.0, 0.75]);
+        let layout = RunLayout::weighted(&[1.0, 0.25, 1.0, 0.75]);
         let (spillover, mut counts) = (Spillover::new(&layout), [0.0_f64; 4]);
         for id in 0..1200 {
             let (placed, node) = ((id % 4) as NodeId, spillover.node_of(id, (id % 4) as NodeId));

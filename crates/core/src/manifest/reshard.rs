@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use super::{Cut, Entry, Manifest};
-use crate::control::Layout;
+use crate::control::RunLayout;
 use crate::engine::place_in_log;
 use crate::walk::{Batch, Op, Reached, Walk};
 use crate::{Name, NodeId, Position, Rule, Rules, TileId};
@@ -48,7 +48,7 @@ pub struct Reshard {
     read_bytes: usize,
     /// A position past every saved task, and the list's hash there.
     check: (Position, u64),
-    layout: Layout,
+    layout: RunLayout,
     part: NewPart,
     /// Whether the walk has passed all that is saved. It may still have to go on to the check.
     is_cut: bool,
@@ -56,7 +56,7 @@ pub struct Reshard {
 
 impl Reshard {
     /// Begins from the parts of a committed save that have tasks, of which there must be one.
-    pub fn new(parts: &[Arc<Manifest>], layout: Layout, rules: Rules) -> Result<Self, ReshardError> {
+    pub fn new(parts: &[Arc<Manifest>], layout: RunLayout, rules: Rules) -> Result<Self, ReshardError> {
         let (mut newest, mut saved) = (HashMap::<TileId, u64>::default(), HashMap::default());
         for (node, entry) in parts.iter().flat_map(|part| part.versions().map(|entry| (part.node, *entry))) {
             let version = newest.entry(entry.name.tile).or_default();

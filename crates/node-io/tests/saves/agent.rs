@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use ledgerline_core::control::{Cores, Launch, Layout, Order, Peer, Report, Role, Settings, Start};
+use ledgerline_core::control::{Cores, Launch, Order, Peer, Report, Role, RunLayout, Settings, Start};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
@@ -74,7 +74,7 @@ pub fn silent_backup() -> (Peer, Receiver<Stream>) {
 }
 
 fn from_zero() -> Start {
-    let (layout, role) = (Layout::equal(3), Role::Compute);
+    let (layout, role) = (RunLayout::equal(3), Role::Compute);
     Start { save: None, holders: Vec::new(), walked: 0, tasks: 0, announced: 0, wait_for_go: false, layout, role }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_core::control::{Layout, Report, Role, Start};
+use ledgerline_core::control::{Report, Role, RunLayout, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_store::{Caller, StoreError};
@@ -35,7 +35,7 @@ fn restore(duties: &mut Duties, number: u64) {
         tasks: 1,
         announced: 0,
         wait_for_go: false,
-        layout: Layout::equal(3),
+        layout: RunLayout::equal(3),
         role: Role::Compute,
     };
     duties.restored(&start, Ok(manifest(id(number)))).unwrap();
