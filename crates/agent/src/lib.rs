@@ -113,7 +113,13 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
     let memory = disk::load(&dir.join(uplink::MEMORY_FILE)).inspect_err(|error| log(error)).unwrap_or_default();
     let (name, address, size) = (config.name.clone(), config.advertise, config.size);
     let agent = Arc::new(Agent {
-        profile: Profile { name, address, size, boot: u64::from_le_bytes(random()) },
+        profile: Profile {
+            name,
+            address,
+            size,
+            boot: u64::from_le_bytes(random()),
+            release: Some(ledgerline_results::RELEASE.into()),
+        },
         store: Store::open(dir.join("files"), address, dialer.clone())?,
         dialer,
         memory: watch::Sender::new(memory.unwrap_or_default()),

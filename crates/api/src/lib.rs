@@ -274,6 +274,8 @@ pub struct MachineView {
     pub name: String,
     /// Its agent's address.
     pub address: SocketAddr,
+    /// The release with which its agent last joined.
+    pub release: String,
     /// What is wanted of it.
     pub standing: Standing,
     /// Whether its agent is connected to the leader.

@@ -47,6 +47,9 @@ pub struct RunOptions {
     pub save_every: SaveEvery,
     /// See [`Config::stall_timeout`].
     pub stall_timeout: Duration,
+    /// See [`Config::time_limit`].
+    #[serde(default)]
+    pub time_limit: Option<Duration>,
     /// See [`Settings::audit`].
     pub audit: f64,
     /// See [`Settings::dump`].
@@ -101,6 +104,7 @@ impl RunOptions {
             ((2..=3).contains(&self.copies), "2 or 3 copies"),
             ((0.0..=1.0).contains(&self.audit), "an audit share from 0 to 1"),
             (!interval.is_zero() && interval.max(self.stall_timeout) <= LONGEST, "times above 0, of up to a year"),
+            (self.time_limit.is_none_or(|limit| !limit.is_zero() && limit <= LONGEST), "a time limit of up to a year"),
         ];
         rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(format!("a run has {rule}")))
     }
@@ -129,6 +133,7 @@ impl RunOptions {
             save_every: self.save_every,
             force_roll_back: self.roll_back,
             stall_timeout: self.stall_timeout,
+            time_limit: self.time_limit,
             ..Config::new(self.nodes, settings.replay_budget, u64::from_le_bytes(random()))
         }
     }

@@ -29,6 +29,9 @@ pub struct Package {
     pub folder: PathBuf,
     /// Additions to its environment, such as [`ledgerline_host::settled_environment`].
     pub env: Vec<(String, String)>,
+    /// The Python that runs a script, at this path on every machine, if not each agent's own.
+    #[serde(default)]
+    pub python: Option<PathBuf>,
     /// How the submitter's command described it, for the report.
     #[serde(default)]
     pub provenance: Provenance,
@@ -87,6 +90,12 @@ impl Package {
                 return Err(format!("{path:?} is given twice, or as both a file and a folder"));
             }
         }
+        if let Some(python) = &self.python {
+            check_path(python)?;
+            if !ledgerline_host::is_python(&self.files[0].path) {
+                return Err("--python is only for a program whose name ends in .py".into());
+            }
+        }
         if self.args.iter().any(|arg| matches!(arg, Arg::File(index) if *index as usize >= self.files.len())) {
             return Err("an argument names a file that the run doesn't have".into());
         }
@@ -142,7 +151,11 @@ impl Package {
             Arg::Text(text) => text.clone(),
             Arg::File(index) => mirror(&self.files[*index as usize].path).into(),
         };
-        let mut command = ledgerline_host::command(&mirror(&self.files[0].path));
+        if let Some(python) = self.python.as_ref().filter(|python| !python.is_file()) {
+            let why = "is not on every machine. --python must name a Python that they all have at that path";
+            return Err(Unready::Run(format!("{} {why}", python.display())));
+        }
+        let mut command = ledgerline_host::command_under(self.python.as_deref(), &mirror(&self.files[0].path));
         command.args(self.args.iter().map(argument)).envs(self.env.iter().cloned()).current_dir(mirror(&self.folder));
         Ok((Exec::of(&command), pins))
     }

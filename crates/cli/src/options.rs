@@ -44,6 +44,9 @@ pub struct Options {
     /// How long to wait for missing tiles before stopping with an error
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = seconds)]
     pub stall_timeout: Duration,
+    /// Stop the run with an error after this long, not counting its wait in a queue. Its saves are kept [default: none]
+    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds)]
+    pub time_limit: Option<Duration>,
     /// The share of kernel time spent rerunning tasks to check that they are deterministic, 0 to 1
     #[arg(long, value_name = "SHARE", default_value_t = ledgerline::DEFAULT_AUDIT, value_parser = share)]
     pub audit: f64,
@@ -93,6 +96,7 @@ impl Options {
             copies: self.copies,
             save_every: self.save_every,
             stall_timeout: self.stall_timeout,
+            time_limit: self.time_limit,
             audit: self.audit,
             dump: self.dump,
             trace: self.trace,
@@ -114,6 +118,10 @@ pub fn positive_bytes(text: &str) -> Result<u64, String> {
 pub fn seconds(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().filter(|seconds| (0.0..=LONGEST.as_secs_f64()).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or_else(|| "give seconds, such as 30 or 0.5, up to a year".into())
+}
+
+fn positive_seconds(text: &str) -> Result<Duration, String> {
+    Some(seconds(text)?).filter(|time| !time.is_zero()).ok_or_else(|| "give seconds above 0, such as 3600".into())
 }
 
 fn save_every(text: &str) -> Result<SaveEvery, String> {

@@ -30,6 +30,16 @@ fn a_signal_stops_the_nodes_and_leaves_a_report_and_a_run_to_resume() {
 }
 
 #[test]
+fn a_time_limit_stops_a_run_with_or_without_nodes() {
+    let scene = Scene::new();
+    let what = scene.braked(&List::ring(8, 64, 1000), 0);
+    for how in ["--nodes 2", "--sequential"] {
+        scene.run(&format!("{how} --time-limit 0.5"), &what).failed(1, &["--time-limit"]);
+    }
+    scene.run("--time-limit 0", &what).says(2, &["above 0"]);
+}
+
+#[test]
 fn a_second_launcher_is_refused_and_harms_nothing() {
     let (scene, list) = (Scene::new(), ring());
     let what = scene.braked(&list, FREE);

@@ -36,6 +36,8 @@ pub struct Config {
     pub force_roll_back: bool,
     /// How long to wait for missing tiles, or for a disk that takes no saves, before the run fails.
     pub stall_timeout: Duration,
+    /// How long the run may take before it fails. A new command that resumes it gets as long again.
+    pub time_limit: Option<Duration>,
     /// How long nodes may be unable to reach each other, or to save, before one is moved, and how long a machine
     /// may be slow before its share changes. A resumed coordinator waits twice this long for a machine that it has not heard of.
     pub patience: Duration,
@@ -59,6 +61,7 @@ impl Config {
             replay_budget,
             force_roll_back: false,
             stall_timeout: Duration::from_secs(300),
+            time_limit: None,
             patience: Duration::from_secs(5),
             restart_limit: 9,
             seed,

@@ -32,6 +32,8 @@ pub struct Coordinator {
     run: Run,
     /// When it gives up on the record's machines that it has not heard of.
     patient_until: Time,
+    /// When the time limit is up.
+    out_of_time: Option<Time>,
     recovery: Recovery,
     startup: Startup,
     relocation: Relocation,
@@ -56,11 +58,13 @@ impl Coordinator {
         let record = record.map(Record::with_layouts);
         let inherited = record.is_some();
         let record = record.unwrap_or_else(|| Record::new(config.nodes));
+        let ran_for = record.ran_for.unwrap_or_default();
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
         collection.start_timing(now);
         let mut this = Self {
             patient_until: now + run.config.patience * 2,
+            out_of_time: run.config.time_limit.map(|limit| now + limit.saturating_sub(ran_for)),
             recovery: Recovery::new(&run),
             startup: Startup::default(),
             relocation: Relocation::default(),
@@ -128,6 +132,11 @@ impl Coordinator {
     /// Decides what follows from the events so far and from the time, and returns what to do.
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.run.clock.begin_poll(now);
+        // A run whose tasks are all done may still gather its results.
+        if self.out_of_time.is_some_and(|time| self.run.clock.due(time)) && !self.run.all_computed() {
+            let seconds = self.run.config.time_limit.unwrap_or_default().as_secs_f64();
+            self.run.fail(format!("the run has reached its --time-limit of {seconds} s"));
+        }
         if !self.run.hosts.unheard().is_empty() && self.run.clock.due(self.patient_until) {
             self.run.hosts.unheard().clone().into_iter().for_each(|machine| self.machine_lost(machine));
             self.pass_on_changes();

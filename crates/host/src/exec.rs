@@ -31,8 +31,13 @@ pub fn settled_environment() -> Vec<(String, String)> {
 
 /// A command that runs `program`, an executable or a `.py` script, in the [`settled_environment`].
 pub fn command(program: &Path) -> Command {
+    command_under(None, program)
+}
+
+/// Like [`command`], but a script runs under the `chosen` Python, if there is one.
+pub fn command_under(chosen: Option<&Path>, program: &Path) -> Command {
     let is_python = is_python(program);
-    let mut command = Command::new(if is_python { python() } else { program.into() });
+    let mut command = Command::new(if is_python { chosen.map_or_else(python, Path::to_owned) } else { program.into() });
     command.args(is_python.then_some(program)).envs(settled_environment());
     command
 }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-pub use exec::{Exec, command, is_python, settled_environment};
+pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use pin::Pin;
 pub use process::{Machine, raise_descriptor_limit};
 pub use supervisor::{SUPERVISOR, Supervised, supervise};

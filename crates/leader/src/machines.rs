@@ -229,7 +229,7 @@ impl Leader {
         if standing != Standing::Active {
             live.runs.values().for_each(|run| run.tell(Input::Draining(id)));
         } else if !was_active {
-            // Runs take a machine back when they get its roll.
+            // Runs take a machine back when they get its inventory.
             live.members.get_mut(&id).map(Member::hang_up);
         }
         live.files.touch();
@@ -242,6 +242,7 @@ impl Leader {
             let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| MachineView {
                 name: machine.profile.name.clone(),
                 address: machine.profile.address,
+                release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
                 standing: machine.standing,
                 up: live.session(id).is_some(),
                 // A machine that is back on an empty or old disk has no vote until it has caught up.

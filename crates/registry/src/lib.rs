@@ -70,6 +70,9 @@ pub struct Profile {
     pub size: Size,
     /// Drawn at random whenever the agent starts.
     pub boot: u64,
+    /// Its agent's release. The first release stored none.
+    #[serde(default)]
+    pub release: Option<String>,
 }
 
 /// A machine that has joined the cluster.

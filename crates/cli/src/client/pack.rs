@@ -32,7 +32,13 @@ pub(super) struct Packed {
 }
 
 /// Checks and hashes what `words` name, with the further files and folders `inputs` and `shared`. It blocks.
-pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], scratch: &Path) -> Result<Packed> {
+pub(super) fn pack(
+    words: &[OsString],
+    inputs: &[PathBuf],
+    shared: &[PathBuf],
+    python: Option<&Path>,
+    scratch: &Path,
+) -> Result<Packed> {
     let job = job::prepare(words, scratch)?;
     let folder = std::env::current_dir()?;
     let shared = [files_in(shared)?, opened_by_absolute_path(words, &folder)?].concat();
@@ -69,7 +75,10 @@ pub(super) fn pack(words: &[OsString], inputs: &[PathBuf], shared: &[PathBuf], s
     if !mentioned.is_empty() {
         eprintln!("the program mentions these variables, so its nodes get your values: {}", mentioned.join(", "));
     }
-    let package = Package { files, args, folder, env: env.into_iter().collect(), provenance: start.provenance.clone() };
+    // Its links are not followed: an environment's Python is a link to the system's.
+    let python = python.map(normalized).transpose()?;
+    let (env, provenance) = (env.into_iter().collect(), start.provenance.clone());
+    let package = Package { files, args, folder, env, python, provenance };
     package.check().map_err(bad_input)?;
     Ok(Packed { package, files: local, start, size: job.size()? })
 }

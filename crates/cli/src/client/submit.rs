@@ -41,6 +41,10 @@ pub(crate) struct Args {
     /// An input file or folder that every machine can read at the same path. It is pinned by hash, and not shipped
     #[arg(long, value_name = "PATH")]
     shared: Vec<PathBuf>,
+    /// The Python that runs your script, such as an environment's bin/python. Every machine must have it at that path
+    /// [default: each agent's own]
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
     /// Your submissions with one token are one run, so a script can safely repeat this command [default: random]
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
@@ -98,7 +102,8 @@ pub(super) async fn run(args: Args) -> Result<()> {
 async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
     let (words, inputs, shared, scratch) =
         (args.words.clone(), args.input.clone(), args.shared.clone(), scratch.to_owned());
-    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, &scratch)).await?
+    let python = args.python.clone();
+    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, python.as_deref(), &scratch)).await?
 }
 
 fn default_name(words: &[OsString]) -> String {

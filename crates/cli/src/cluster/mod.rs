@@ -111,11 +111,12 @@ fn row(machine: &MachineView) -> Vec<String> {
     let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
     let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
     let disk = machine.disk_free.map_or("-".into(), |free| ByteSize(free).to_string());
-    vec![machine.name.clone(), machine.address.to_string(), state(machine).into(), role.into(), cores, memory, disk]
+    let (name, release) = (machine.name.clone(), machine.release.clone());
+    vec![name, machine.address.to_string(), release, state(machine).into(), role.into(), cores, memory, disk]
 }
 
 fn describe(view: &ClusterView) -> String {
-    let header = ["machine", "address", "state", "registry", "cores", "memory", "free disk"];
+    let header = ["machine", "address", "release", "state", "registry", "cores", "memory", "free disk"];
     let mut text = table(&header, view.machines.iter().map(row)) + "\n";
     if view.machines.iter().filter(|machine| machine.voter && machine.up).count() < 3 {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";

@@ -14,6 +14,7 @@ use bytesize::ByteSize;
 use futures_util::FutureExt;
 use ledgerline_api::options::Size;
 use ledgerline_coordinator::{Outcome, SaveEvery};
+use ledgerline_host::drive::until;
 use ledgerline_host::{Exec, Machine, Supervised};
 use ledgerline_local::{Notice, Request, Saves, State};
 use ledgerline_results::{Folder, Report, START_ENV, TILES_FILE};
@@ -175,6 +176,7 @@ impl Launch {
         let signal = tokio::select! {
             _ = child.wait() => None,
             signal = self.stop.heard() => Some(signal),
+            () = until(options.time_limit.map(|limit| tokio::time::Instant::now() + limit)) => Some("its --time-limit"),
         };
         child.kill();
         let status = child.wait().await?;

@@ -250,6 +250,7 @@ async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
                 args: Vec::new(),
                 folder: folder.into(),
                 env: Vec::new(),
+                python: None,
                 provenance: Default::default(),
             },
             sources: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod commands;
 mod copies;
+mod deploying;
 mod faults;
 mod full_disks;
 mod hosting;

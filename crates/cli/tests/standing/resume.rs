@@ -149,6 +149,21 @@ fn a_run_cancelled_before_its_first_save_gets_the_machines_of_a_new_run() {
 }
 
 #[test]
+fn a_run_stops_at_its_time_limit_even_if_it_never_began_and_goes_on_from_its_saves() {
+    let (scene, list) = (Scene::new(), List::ring(8, 64, 100));
+    let cluster = StandIn::up(&scene, "--machines 2");
+    cluster.ask("ana", "submit --nodes 2 --time-limit 0.5 --wait sleep 9999").says(1, &["--time-limit of 0.5 s"]);
+    scene.model("model", &list, 0, "");
+    let stopped = cluster.ask("ana", "submit --nodes 2 --time-limit 2 --save-every 0.1 --wait ./model");
+    stopped.says(1, &["--time-limit of 2 s", "ledgerline resume 2"]);
+    let saved = until(&cluster, 2, |_| true).tasks_saved;
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    // On a busy machine it may need several turns.
+    let resume = || Some(cluster.ask("ana", "resume 2 --out out")).filter(|it| !it.output.contains("--time-limit"));
+    assert!(wait_for("the run to end", resume).right(&list).count("tasks_executed") <= list.tasks() - saved);
+}
+
+#[test]
 fn a_run_that_failed_on_a_passing_error_goes_on() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 3");
@@ -236,7 +251,7 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
         let args = ["program", name, "--", "list.compiled"].map(|word| Arg::Text(word.into())).into();
         // A package that the first release stored has no provenance.
         let (folder, env, provenance) = (scene.path(""), Vec::new(), Default::default());
-        let package = Package { files: files.clone(), args, folder, env, provenance };
+        let package = Package { files: files.clone(), args, folder, env, python: None, provenance };
         let submission = Submission {
             token: name.into(),
             name: name.into(),
