@@ -10,15 +10,22 @@ use support::Scene;
 const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
                      infiltration_mm_h = 2\nsnapshots_s = [1000]\n\
                      [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n\
-                     [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n";
-const FILES: [&str; 8] = [
+                     [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n\
+                     [[section]]\nname = \"reach\"\nline = [[900, 0], [4000, 6000]]\n\
+                     [[weir]]\nline = [[1500, 0], [1400, 6000]]\ncrest_m = 134\n\
+                     breach = { time_s = 1200, duration_s = 600, x = 1450, y = 3000, width_m = 150 }\n";
+const FILES: [&str; 12] = [
     "depth.tif",
     "depth_001000s.tif",
     "max_depth.tif",
     "max_speed.tif",
     "arrival_s.tif",
     "max_depth.png",
+    "max_level.tif",
+    "max_hazard.tif",
     "gauges.csv",
+    "levels.csv",
+    "sections.csv",
     "volume.json",
 ];
 

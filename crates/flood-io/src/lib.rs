@@ -16,7 +16,10 @@ mod units;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};
-pub use output::{ByEdge, Map, Plane, Volume, gauges_csv, snapshot_file, write_maps};
+pub use output::{ByEdge, Map, Plane, Readings, Volume, snapshot_file, write_maps};
 pub use raster::{Field, Raster};
-pub use scenario::{Boundary, Edges, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Settings};
+pub use scenario::{
+    Boundary, Breach, Edges, Face, Gauge, Inflow, Initial, LevelBoundary, Placement, Rain, Scenario, Section, Settings,
+    Weir,
+};
 pub use series::Series;

@@ -12,7 +12,7 @@ use ledgerline_flood_io::{Field, Initial, Window};
 use crate::clock::Batch;
 use crate::dealer::Dealer;
 use crate::ground::{self, Ground};
-use crate::kernel::{self, Tiles, records};
+use crate::kernel::{self, Tiles, records, sections};
 use crate::survey::{self, Pending, Survey, Tree};
 use crate::tally::Tally;
 use crate::{Model, stock};
@@ -27,6 +27,8 @@ struct Companions {
     rain: Option<Tile<f32>>,
     /// The readings of its gauges, if it has any.
     readings: Option<Tile<f32>>,
+    /// Its parts of the sections' readings, if any crosses it.
+    discharges: Option<Tile<i64>>,
     /// Its part of the restart point. Without one it restarts from time 0, when it had no water if it woke later.
     kept: Option<Kept>,
 }
@@ -108,12 +110,14 @@ impl Basin {
             let others = |block: &Block| {
                 let tiles = self.companions[block.index].expect("a block in the grid is awake");
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
-                (inputs, tiles.records.update(), tiles.readings.map(Tile::update), tiles.tally.update())
+                let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
+                (inputs, tiles.records.update(), readings, tiles.tally.update())
             };
             self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let ((ground, rain), records, readings, tally) = others;
+                let ((ground, rain), records, (readings, discharges), tally) = others;
                 let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                kernel::advance(&model, block, Tiles { ground, rain, water, records, readings, tally }, batch, steps)
+                let tiles = Tiles { ground, rain, water, records, readings, discharges, tally };
+                kernel::advance(&model, block, tiles, batch, steps)
             });
         }
         self.time_s = batch.end_s;
@@ -199,6 +203,17 @@ impl Basin {
         all.into_values().collect()
     }
 
+    /// For each section, the tiles that hold its parts, with its place in each. A block that never woke has none.
+    pub fn sections(&self) -> Vec<Vec<(Tile<i64>, usize)>> {
+        let mut all = vec![Vec::new(); self.model.scenario.sections.len()];
+        for block in self.model.settings.layout.blocks() {
+            let Some(tile) = self.companions[block.index].and_then(|tiles| tiles.discharges) else { continue };
+            let crossing = sections::crossing(&self.model.scenario, &block);
+            crossing.enumerate().for_each(|(place, section)| all[section].push((tile, place)));
+        }
+        all
+    }
+
     fn wake_blocks(&mut self, flow: &mut Flow) {
         self.dealer.deal(flow, &self.water).into_iter().for_each(|(block, group)| self.wake(flow, block, group));
     }
@@ -213,6 +228,7 @@ impl Basin {
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
+        let discharges = sections::crossing(scenario, &block).count() * self.model.gauge_times_s.len();
         let tiles = Companions {
             ground: flow.tile_with(&name("ground"), Ground::tile_len(scenario, &block), group, read_ground),
             records: flow.tile_with(&name("records"), records::tile_len(&block), group, move |tile: &mut [f32]| {
@@ -221,6 +237,7 @@ impl Basin {
             tally: flow.tile(&name("tally"), 1, group),
             rain: gridded.then(|| flow.tile(&name("rain"), ground::window(&block).cells(), group)),
             readings: readings.map(|len| flow.tile(&name("readings"), len, group)),
+            discharges: (discharges > 0).then(|| flow.tile(&name("discharges"), discharges, group)),
             kept: None,
         };
         self.companions[index] = Some(tiles);

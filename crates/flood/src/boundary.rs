@@ -1,4 +1,4 @@
-//! The few cells of a block that need more than the equations: sources, gauges, and those on the terrain's outline.
+//! The few cells of a block that need more than the equations: sources, gauges, lines, and those on the terrain's outline.
 //!
 //! They follow from the scenario alone, so a process finds them once for each block that it computes, and they are
 //! never sent or saved. Rows and columns here are the tile's, halo included.
@@ -13,6 +13,7 @@ use crate::Model;
 use crate::edges::faces::{Face, Judge, Opening};
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
+use crate::kernel::{sections, weirs};
 
 /// Things of one kind, by row.
 pub struct ByRow<T> {
@@ -86,6 +87,8 @@ pub struct Boundary {
     /// The columns of the cells that have either, and whether it is a level.
     pub fed: ByRow<(usize, bool)>,
     pub gauges: ByRow<Gauged>,
+    pub sections: ByRow<sections::Metered>,
+    pub weirs: ByRow<weirs::Crest>,
     pub openings: ByRow<Opening>,
     pub closed: ByRow<Closed>,
 }
@@ -123,6 +126,8 @@ impl Boundary {
             inflows,
             levels,
             gauges: gauges.collect(),
+            sections: sections::faces(&model.scenario, block),
+            weirs: weirs::faces(model, block, ground),
             openings: ByRow::from_iter([]),
             closed: ByRow::from_iter([]),
         };

@@ -10,6 +10,7 @@ mod edges;
 mod effort;
 mod ground;
 mod kernel;
+mod readings;
 mod recorder;
 mod settings;
 mod stock;

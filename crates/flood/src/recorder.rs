@@ -1,16 +1,15 @@
-//! The results: gauges, snapshots, maps and the volume ledger.
+//! The results: readings, snapshots, maps and the volume ledger.
 
 use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, gauges_csv, snapshot_file, write_maps};
+use ledgerline_flood_io::{Map, Plane, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
-use crate::settings::MOST_READINGS;
 use crate::tally::Tally;
-use crate::{Model, edges, ground};
+use crate::{Model, edges, ground, readings};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
@@ -31,7 +30,7 @@ impl Recorder {
     /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
     pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
         if self.is_due(time_s) {
-            write_maps(flow, &self.model.scenario.terrain, &[self.depths(basin, snapshot_file(time_s))])?;
+            write_maps(flow, &self.model.scenario.terrain, &[self.depths(basin, snapshot_file(time_s), time_s)])?;
         }
         Ok(())
     }
@@ -46,46 +45,41 @@ impl Recorder {
         flow.write_file("volume.json", volume.to_json());
         flow.report("notes", edges::notes::of(&self.model, tally.walls));
         flow.report("cell_updates", tally.cell_updates);
-        self.write_gauges(flow, basin)?;
+        for (file, table) in readings::gather(flow, &self.model, basin)? {
+            flow.write_file(file, table.to_csv());
+        }
 
-        let record = |file: &str, line, absent, convert| {
+        let end_s = self.model.scenario.duration_s;
+        let record = |file: &str, unit, line, absent, convert| {
             let planes = self.planes(basin, |block, _| {
                 Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
             });
-            Map { file: file.to_owned(), planes, absent, convert, picture: None }
+            Map {
+                file: file.to_owned(),
+                planes,
+                absent,
+                convert,
+                on_terrain: false,
+                unit,
+                time_s: end_s,
+                picture: None,
+            }
         };
+        let deepest = |file, convert| record(file, "m", records::DEPTH, 0.0, convert);
         let maps = [
-            self.depths(basin, "depth.tif".to_owned()),
-            Map { picture: Some("max_depth.png".to_owned()), ..record("max_depth.tif", records::DEPTH, 0.0, |m| m) },
-            record("max_speed.tif", records::SPEED2, 0.0, f32::sqrt),
-            record("arrival_s.tif", records::ARRIVAL, f32::INFINITY, |s| if s.is_finite() { s } else { f32::NAN }),
+            self.depths(basin, "depth.tif".to_owned(), end_s),
+            Map { picture: Some("max_depth.png".to_owned()), ..deepest("max_depth.tif", |m| m) },
+            Map { on_terrain: true, ..deepest("max_level.tif", |m| if m > 0.0 { m } else { f32::NAN }) },
+            record("max_speed.tif", "m/s", records::SPEED2, 0.0, f32::sqrt),
+            record("max_hazard.tif", "m2/s", records::HAZARD2, 0.0, f32::sqrt),
+            record("arrival_s.tif", "s", records::ARRIVAL, f32::INFINITY, |s| if s.is_finite() { s } else { f32::NAN }),
         ];
         write_maps(flow, &self.model.scenario.terrain, &maps)
     }
 
-    /// Gathers the readings into as few tiles as can be read, since every read stops every node.
-    fn write_gauges(&self, flow: &mut Flow, basin: &Basin) -> Result<()> {
-        let (times_s, gauges) = (&self.model.gauge_times_s, basin.gauges());
-        let (times, mut depths) = (times_s.len(), Vec::new());
-        for (index, gauges) in gauges.chunks(MOST_READINGS / times).enumerate() {
-            let group = flow.group(gauges[0].0);
-            let all = flow.tile::<f32>(&format!("readings {index}"), gauges.len() * times, group);
-            let (each, places): (Vec<_>, Vec<_>) = gauges.iter().map(|(tile, place)| (tile.read(), *place)).unzip();
-            flow.task("gather readings", (each, all.fill()), move |(each, all)| {
-                for ((to, from), place) in all.chunks_mut(times).zip(each).zip(&places) {
-                    to.copy_from_slice(&from[place * times..][..times]);
-                }
-            });
-            depths.extend(flow.read(all)?);
-        }
-        let csv = gauges_csv(&self.model.scenario.gauges, times_s, |time, gauge| depths[gauge * times + time]);
-        flow.write_file("gauges.csv", csv);
-        Ok(())
-    }
-
-    fn depths(&self, basin: &Basin, file: String) -> Map {
+    fn depths(&self, basin: &Basin, file: String, time_s: f64) -> Map {
         let planes = self.planes(basin, |block, water| Some((water, block.at(DEPTH, 0, 0), block.pitch())));
-        Map { file, planes, absent: 0.0, convert: |depth| depth, picture: None }
+        Map { file, planes, absent: 0.0, convert: |depth| depth, on_terrain: false, unit: "m", time_s, picture: None }
     }
 
     /// A plane for each block that is awake. From a block and its water, `place` gives the tile, start and stride.

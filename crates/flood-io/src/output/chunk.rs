@@ -18,8 +18,8 @@ use crate::{Raster, Window};
 /// The most that a process keeps of the chunks that it has measured. The others are compressed a second time.
 const CACHE_BYTES_MAX: usize = 32 << 20;
 
-/// A map's `absent` and `convert`.
-pub(super) type Rule = (f32, fn(f32) -> f32);
+/// A map's `absent`, `convert` and `on_terrain`.
+pub(super) type Rule = (f32, fn(f32) -> f32, bool);
 
 /// Saves work within one process. No result depends on what it has.
 #[derive(Default)]
@@ -103,7 +103,7 @@ impl Chunk {
 
     /// One map's values, padded to a whole chunk.
     fn values(&self, map: usize, inputs: &[&[f32]], heights: &[f64]) -> Vec<f32> {
-        let ((absent, convert), cells) = (self.rules[map], self.cells());
+        let ((absent, convert, on_terrain), cells) = (self.rules[map], self.cells());
         // Adding zero turns -0 into 0, which a dry block that was skipped would have.
         let convert = |stored| Some(convert(stored) + 0.0).filter(|value| !value.is_nan()).unwrap_or(NODATA);
         let (mut values, absent) = (vec![NODATA; self.level.chunk.0 * self.stride()], convert(absent));
@@ -118,6 +118,10 @@ impl Chunk {
             row.iter_mut()
                 .zip(heights)
                 .for_each(|(value, height)| *value = if height.is_nan() { NODATA } else { *value });
+            if on_terrain {
+                let valid = row.iter_mut().zip(heights).filter(|(value, _)| **value != NODATA);
+                valid.for_each(|(value, height)| *value += *height as f32);
+            }
         }
         values
     }
@@ -166,7 +170,7 @@ mod tests {
     fn a_chunk_is_the_same_in_a_process_that_did_not_measure_it() {
         let terrain = Raster::from_fn(Grid::new(40, 50, 1.0), |cell| if cell.row == cell.col { f64::NAN } else { 0.0 });
         let level = Layout::new(terrain.grid(), &Crs::default()).levels[0];
-        let rules: [Rule; 2] = [(4.0, f32::sqrt), (f32::NAN, f32::sqrt)];
+        let rules: [Rule; 2] = [(4.0, f32::sqrt, true), (f32::NAN, f32::sqrt, false)];
         let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
         let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::default() };
         let mut lengths = [0; 2];

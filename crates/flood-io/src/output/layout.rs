@@ -11,7 +11,7 @@ use ledgerline::Result;
 use tiff_reader::{ByteOrder, Tag, TagValue, constants as tiff};
 use tiff_writer::encoder;
 
-use crate::raster::Crs;
+use crate::raster::{Crs, TAG_GDAL_METADATA};
 use crate::{Grid, Window};
 
 /// Not the terrain's own marker, which may be 0 or another depth.
@@ -122,6 +122,14 @@ impl Layout {
         ];
         place.extend_from_slice(&crs.tags);
         Layout { levels: std::iter::successors(Some(full), Level::next).collect(), place }
+    }
+
+    /// The layout of a map that tells GDAL its unit and its time.
+    pub fn labelled(&self, unit: &str, time_s: f64) -> Layout {
+        let unit = format!(r#"<Item name="UNITTYPE" sample="0" role="unittype">{unit}</Item>"#);
+        let notes = format!(r#"<GDALMetadata><Item name="time_s">{time_s}</Item>{unit}</GDALMetadata>"#);
+        let place = self.place.iter().cloned().chain([Tag::new(TAG_GDAL_METADATA, TagValue::Ascii(notes))]);
+        Layout { levels: self.levels.clone(), place: place.collect() }
     }
 
     /// Lays out a file whose chunks have these lengths, with their leaders and trailers.

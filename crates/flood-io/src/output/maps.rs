@@ -38,6 +38,12 @@ pub struct Map {
     pub absent: f32,
     /// Turns a stored value into the one to write. NaN is written as nodata.
     pub convert: fn(f32) -> f32,
+    /// Whether the terrain's height is added to each value, which turns a depth into a level.
+    pub on_terrain: bool,
+    /// The unit of the values, such as `m/s`.
+    pub unit: &'static str,
+    /// The time of the values, or the end of the period that they cover.
+    pub time_s: f64,
     /// The name of a PNG that shows the values as water depths over the shaded terrain.
     pub picture: Option<String>,
 }
@@ -65,7 +71,8 @@ pub fn write_maps(flow: &mut Flow, terrain: &Raster, maps: &[Map]) -> Result<()>
 
     let mut offsets = Vec::new();
     for (index, map) in maps.iter().enumerate() {
-        let placed = layout.place(&Vec::from_iter(lengths.iter().copied().skip(index).step_by(maps.len())))?;
+        let lengths = Vec::from_iter(lengths.iter().copied().skip(index).step_by(maps.len()));
+        let placed = layout.labelled(map.unit, map.time_s).place(&lengths)?;
         flow.write_file(&map.file, placed.header);
         offsets.push(placed.offsets);
     }
@@ -103,7 +110,8 @@ fn measure(
     pictures: &mut [Option<Picture>],
 ) -> Vec<Measured> {
     let (mut measured, cache, name) = (Vec::new(), Arc::default(), &maps[0].file);
-    let (mut terrain, mut rules) = (Some(terrain), Arc::from_iter(maps.iter().map(|map| (map.absent, map.convert))));
+    let (mut terrain, mut rules) =
+        (Some(terrain), Arc::from_iter(maps.iter().map(|map| (map.absent, map.convert, map.on_terrain))));
     let planes = maps.iter().enumerate().flat_map(|(index, map)| map.planes.iter().map(move |plane| (index, *plane)));
     let mut planes = Vec::from_iter(planes);
     for &level in &layout.levels {
@@ -132,7 +140,7 @@ fn measure(
                 chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).map(measures))
             });
         }
-        let unchanged: Rule = (NODATA, |mean| mean);
+        let unchanged: Rule = (NODATA, |mean| mean, false);
         (terrain, rules) = (None, vec![unchanged; maps.len()].into());
     }
     measured

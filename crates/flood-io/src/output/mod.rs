@@ -10,4 +10,4 @@ mod render;
 mod tables;
 
 pub use maps::{Map, Plane, snapshot_file, write_maps};
-pub use tables::{ByEdge, Volume, gauges_csv};
+pub use tables::{ByEdge, Readings, Volume};

@@ -1,6 +1,4 @@
-//! The small result files: `gauges.csv` and `volume.json`.
-
-use crate::Gauge;
+//! The small result files: tables of readings, and `volume.json`.
 
 /// The ledger of a run's water, in cubic metres.
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -45,17 +43,30 @@ impl Volume {
     }
 }
 
-/// The bytes of `gauges.csv`. `depth_m(time, gauge)` gives a reading by its places in `times_s` and `gauges`.
-pub fn gauges_csv(gauges: &[Gauge], times_s: &[f64], depth_m: impl Fn(usize, usize) -> f32) -> Vec<u8> {
-    const IN_MEMORY: &str = "writing to memory can't fail";
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    let names = gauges.iter().map(|gauge| as_text(&gauge.name));
-    csv.write_record(["time_s".to_owned()].into_iter().chain(names)).expect(IN_MEMORY);
-    for (time, time_s) in times_s.iter().enumerate() {
-        let depths = (0..gauges.len()).map(|gauge| depth_m(time, gauge).to_string());
-        csv.write_record([time_s.to_string()].into_iter().chain(depths)).expect(IN_MEMORY);
+/// A table such as `gauges.csv`.
+#[derive(Debug, Clone)]
+pub struct Readings {
+    /// The columns' headings.
+    pub names: Vec<String>,
+    /// The rows' times.
+    pub times_s: Vec<f64>,
+    /// All the times of one column after another.
+    pub values: Vec<f32>,
+}
+
+impl Readings {
+    /// The bytes of its file.
+    pub fn to_csv(&self) -> Vec<u8> {
+        const IN_MEMORY: &str = "writing to memory can't fail";
+        let mut csv = csv::Writer::from_writer(Vec::new());
+        let names = self.names.iter().map(|name| as_text(name));
+        csv.write_record(["time_s".to_owned()].into_iter().chain(names)).expect(IN_MEMORY);
+        for (time, time_s) in self.times_s.iter().enumerate() {
+            let values = self.values.iter().skip(time).step_by(self.times_s.len()).map(f32::to_string);
+            csv.write_record([time_s.to_string()].into_iter().chain(values)).expect(IN_MEMORY);
+        }
+        csv.into_inner().expect(IN_MEMORY)
     }
-    csv.into_inner().expect(IN_MEMORY)
 }
 
 /// Spreadsheets run a cell that starts like a formula, even in quotes. A leading apostrophe marks it as text.

@@ -12,7 +12,7 @@ use super::notes::{self, Notes};
 use super::{Crs, Source};
 use crate::{Error, Result, Window};
 
-const TAG_GDAL_METADATA: u16 = 42112;
+pub(crate) const TAG_GDAL_METADATA: u16 = 42112;
 const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 /// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.

@@ -12,6 +12,7 @@ mod source;
 use std::sync::Arc;
 
 pub(crate) use crs::{Crs, Distortion, Remedy};
+pub(crate) use geotiff::TAG_GDAL_METADATA;
 pub(crate) use source::Source;
 
 use crate::{Cell, Grid, Result, Window};

@@ -1,6 +1,6 @@
 //! The scenario file's keys as they are written, each with its place for messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -42,6 +42,10 @@ pub(super) struct Keys {
     pub level: Vec<LevelKeys>,
     #[serde(default)]
     pub gauge: Vec<GaugeKeys>,
+    #[serde(default)]
+    pub section: Vec<SectionKeys>,
+    #[serde(default)]
+    pub weir: Vec<WeirKeys>,
     pub solver: Option<Spanned<Settings>>,
 }
 
@@ -103,6 +107,50 @@ pub(super) struct GaugeKeys {
     pub name: Spanned<String>,
     pub x: Number,
     pub y: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SectionKeys {
+    pub name: Spanned<String>,
+    pub line: Line,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct WeirKeys {
+    pub name: Option<String>,
+    pub line: Line,
+    pub crest_m: Number,
+    pub breach: Option<Spanned<BreachKeys>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BreachKeys {
+    pub time_s: f64,
+    #[serde(default)]
+    pub duration_s: f64,
+    pub x: Option<f64>,
+    pub y: Option<f64>,
+    pub width_m: Option<f64>,
+    pub crest_m: Option<f64>,
+}
+
+/// The names that head a table's columns.
+#[derive(Default)]
+pub(super) struct Headings(HashSet<String>);
+
+impl Headings {
+    /// The name of a gauge or a section, if it is free.
+    pub fn take(&mut self, document: &Document, kind: &str, written: &Spanned<String>) -> Result<String> {
+        let name = written.get_ref();
+        if name.trim().is_empty() || name == "time_s" || !self.0.insert(name.clone()) {
+            let what = format!("the {kind}'s name {name:?} is empty or taken. Each needs its own, to head its column");
+            return Err(document.error(written, what));
+        }
+        Ok(name.clone())
+    }
 }
 
 /// A scenario file's text, which turns places into messages and relative paths into usable ones.

@@ -46,15 +46,20 @@ pub(super) fn stretch(
     Ok(cells)
 }
 
-/// The cells that a line crosses, in its order, each with the metres of the line that lie in it.
-pub(super) fn crossed(document: &Document, grid: &Grid, what: &str, line: &Line) -> Result<Vec<(Cell, f64)>> {
+/// A line's points, which must be on the grid.
+pub(super) fn points(document: &Document, grid: &Grid, what: &str, line: &Line) -> Result<Vec<[f64; 2]>> {
     let points = line.get_ref().iter().map(|point| match point[..] {
         [x, y] if grid.cell_at(x, y).is_some() => Ok([x, y]),
         [x, y] => Err(document.error(line, outside(grid, what, x, y))),
         _ => Err(document.error(line, format_args!("{what} has the point {point:?}. Write each as [x, y]"))),
     });
+    points.collect()
+}
+
+/// The cells that a line crosses, in its order, each with the metres of the line that lie in it.
+pub(super) fn crossed(document: &Document, grid: &Grid, what: &str, line: &Line) -> Result<Vec<(Cell, f64)>> {
     let mut cells = Vec::new();
-    for &[[x0, y0], [x1, y1]] in points.collect::<Result<Vec<_>>>()?.array_windows() {
+    for &[[x0, y0], [x1, y1]] in points(document, grid, what, line)?.array_windows() {
         let across = cuts((x0 - grid.west) / grid.cell_width, (x1 - grid.west) / grid.cell_width);
         let down = cuts((grid.north - y0) / grid.cell_height, (grid.north - y1) / grid.cell_height);
         let mut shares: Vec<f64> = across.chain(down).chain([0.0, 1.0]).collect();

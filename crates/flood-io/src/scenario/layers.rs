@@ -41,7 +41,7 @@ impl Inputs<'_> {
         let field = self.field(value, value.get_ref(), &MANNING, terrain)?;
         if let Field::Raster(raster) = &field {
             let error = self.document.error(value, format_args!("`manning` is 1 or more in every cell. {IF_CLASSES}"));
-            self.requirements.push(Requirement { raster: raster.clone(), of_a_cell: |n| n < 1.0, error });
+            self.requirements.push(Requirement::of_any_cell(raster, |n| n < 1.0, error));
         }
         Ok(field)
     }

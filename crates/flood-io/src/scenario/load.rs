@@ -1,11 +1,10 @@
 //! From a scenario file to a [`Scenario`]: defaults, limits, and points resolved to cells.
 
-use std::collections::HashSet;
 use std::path::Path;
 
 use toml::Spanned;
 
-use super::document::{Document, Keys, LevelKeys, Number};
+use super::document::{Document, Headings, Keys, LevelKeys, Number};
 use super::inputs::Inputs;
 use super::layers::MM_H;
 use super::{Gauge, Inflow, Initial, LevelBoundary, Requirement, Scenario, Settings, edges};
@@ -37,25 +36,27 @@ impl Scenario {
         scenario.read_points(&document, &keys, &mut inputs)?;
         scenario.read_levels(&document, &keys.level, &mut inputs)?;
         scenario.read_boundaries(&document, &keys.boundary)?;
+        scenario.requirements = std::mem::take(&mut inputs.requirements);
+        scenario.read_lines(&document, &keys)?;
         scenario.read_outputs(&document, &keys)?;
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(&document, solver)?;
         }
-        (scenario.inputs, scenario.requirements) = (inputs.paths, inputs.requirements);
+        scenario.inputs = inputs.paths;
         Ok(scenario)
     }
 
     /// Reads the cells of the gauges and inflows, and small rasters whole, so that a fault in them refuses a run before
     /// it starts. For the launcher to call once.
     pub fn check(&self) -> Result<()> {
+        for Requirement { is_met, error } in &self.requirements {
+            if !is_met()? {
+                return Err(error.clone());
+            }
+        }
         if self.inputs.len() <= 1 {
             // The terrain is generated, and there is no other raster.
             return Ok(());
-        }
-        for Requirement { raster, of_a_cell, error } in &self.requirements {
-            if !raster.any(usize::MAX, of_a_cell)? {
-                return Err(error.clone());
-            }
         }
         for cell in
             self.inflows.iter().map(|inflow| inflow.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell))
@@ -118,15 +119,10 @@ impl Scenario {
             };
             self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
         }
-        let mut headings = HashSet::from(["time_s"]);
+        let mut headings = Headings::default();
         for gauge in &keys.gauge {
-            let name = gauge.name.get_ref();
-            if name.trim().is_empty() || !headings.insert(name) {
-                let what =
-                    format!("the gauge's name {name:?} is empty or taken. Each needs its own, to head its column");
-                return Err(document.error(&gauge.name, what));
-            }
-            self.gauges.push(Gauge { name: name.clone(), cell: locate(format!("gauge {name:?}"), &gauge.x, gauge.y)? });
+            let name = headings.take(document, "gauge", &gauge.name)?;
+            self.gauges.push(Gauge { cell: locate(format!("gauge {name:?}"), &gauge.x, gauge.y)?, name });
         }
         self.terrain = self.terrain.clone().then(move |window, heights| {
             let on_nodata = |cell: Cell| window.index_of(cell).is_some_and(|at| heights[at].is_nan());
@@ -146,7 +142,7 @@ impl Scenario {
     }
 
     fn read_outputs(&mut self, document: &Document, keys: &Keys) -> Result<()> {
-        let shortest_s = self.duration_s * (self.gauges.len() + 1) as f64 / READINGS_MAX;
+        let shortest_s = self.duration_s * (self.gauges.len() + self.sections.len() + 1) as f64 / READINGS_MAX;
         let every_s = document.optional("output_every_s", &keys.output_every_s, shortest_s..=DURATION_MAX_S)?;
         self.output_every_s = every_s.unwrap_or(self.output_every_s.max(shortest_s));
         let arrival_m = document.optional("arrival_depth_m", &keys.arrival_depth_m, 0.001..=100.0)?;

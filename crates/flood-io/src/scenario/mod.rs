@@ -4,12 +4,16 @@ mod document;
 mod edges;
 mod inputs;
 mod layers;
+mod lines;
 mod load;
 mod terrain;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use crate::{Cell, Edge, Error, Field, Raster, Series, Window};
+pub use lines::{Breach, Face, Section, Weir};
+
+use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -36,6 +40,10 @@ pub struct Scenario {
     pub levels: Vec<LevelBoundary>,
     /// Cells whose depth is recorded.
     pub gauges: Vec<Gauge>,
+    /// Lines through which the discharge is recorded, at the gauges' times.
+    pub sections: Vec<Section>,
+    /// Levees and weirs.
+    pub weirs: Vec<Weir>,
     /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
     pub output_every_s: f64,
     /// When to write a map of depth: increasing, and from 0 to the duration.
@@ -48,12 +56,18 @@ pub struct Scenario {
     requirements: Vec<Requirement>,
 }
 
-/// What at least one cell of a raster must be, which no single window can tell.
+/// What at least one cell of a raster, or along a line, must be, which no single window can tell.
 #[derive(Clone)]
 struct Requirement {
-    raster: Raster,
-    of_a_cell: fn(f64) -> bool,
+    is_met: Arc<dyn Fn() -> Result<bool> + Send + Sync>,
     error: Error,
+}
+
+impl Requirement {
+    fn of_any_cell(raster: &Raster, test: fn(f64) -> bool, error: Error) -> Requirement {
+        let raster = raster.clone();
+        Requirement { is_met: Arc::new(move || raster.any(usize::MAX, test)), error }
+    }
 }
 
 /// What water does at the edges of the grid and of nodata.
@@ -168,6 +182,8 @@ impl Scenario {
             inflows: Vec::new(),
             levels: Vec::new(),
             gauges: Vec::new(),
+            sections: Vec::new(),
+            weirs: Vec::new(),
             output_every_s: 600.0,
             snapshots_s: Vec::new(),
             arrival_depth_m: 0.05,

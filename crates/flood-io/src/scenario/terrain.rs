@@ -30,11 +30,7 @@ impl Inputs<'_> {
         self.ground = Some(source.clone());
         let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source };
         let terrain = raster.then(move |window, values| heights.convert(window, values));
-        self.requirements.push(Requirement {
-            raster: terrain.clone(),
-            of_a_cell: |height| !height.is_nan(),
-            error: empty,
-        });
+        self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty));
         Ok(terrain)
     }
 

@@ -1,5 +1,5 @@
 use ledgerline::{Flow, Group};
-use ledgerline_flood_io::{Cell, Gauge, Grid, Map, Plane, Raster, Window, gauges_csv, snapshot_file, write_maps};
+use ledgerline_flood_io::{Cell, Grid, Map, Plane, Raster, Readings, Window, snapshot_file, write_maps};
 
 use crate::{Folder, assert_refused, fixture, known};
 
@@ -28,7 +28,16 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
             planes.push(Plane { tile, group, cells, start: all.cols + 1, stride: all.cols });
         }
     }
-    let map = Map { file: "d.tif".into(), planes, absent: 0.0, convert: f32::sqrt, picture: Some("d.png".into()) };
+    let map = Map {
+        file: "d.tif".into(),
+        planes,
+        absent: 0.0,
+        convert: f32::sqrt,
+        on_terrain: false,
+        unit: "m",
+        time_s: 90.5,
+        picture: Some("d.png".into()),
+    };
     let written = write_maps(&mut flow, terrain, &[map]);
     flow.close(written).unwrap();
     folder
@@ -70,7 +79,8 @@ fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
             "{python} -m osgeo_utils.samples.validate_cloud_optimized_geotiff --full-check=yes out/d.tif"
         ));
         assert!(verdict.contains("is a valid cloud optimized GeoTIFF") && !verdict.contains("warning"), "{verdict}");
-        assert!(run.run("gdalinfo out/d.tif").contains("LAYOUT=COG"));
+        let info = run.run("gdalinfo out/d.tif");
+        assert!(["LAYOUT=COG", "Unit Type: m\n", "time_s=90.5\n"].iter().all(|line| info.contains(line)), "{info}");
 
         let depth = |row, col| {
             Some(stored(row as isize, col as isize).sqrt()).filter(|it| !it.is_nan() && !hole(Cell { row, col }))
@@ -98,7 +108,7 @@ fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
 #[test]
 fn a_maps_bytes_are_the_same_on_every_cpu() {
     let bytes = std::fs::read(write(&slope_with_a_hole(300, 530), (256, 256)).path("out/d.tif")).unwrap();
-    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (20_995, 4_123_693_712));
+    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (21_125, 286_643_973));
 }
 
 #[test]
@@ -129,8 +139,8 @@ fn a_large_grid_is_shrunk_into_a_picture_of_water_on_land() {
 
 #[test]
 fn gauge_names_stay_text() {
-    let gauges = ["a, \"b\"", "=1+1", "Brücke"].map(|name| Gauge { name: name.into(), cell: Cell { row: 0, col: 0 } });
-    let csv = gauges_csv(&gauges, &[0.0, 0.5], |time, gauge| (time * gauge) as f32 * 0.1);
+    let names = ["a, \"b\"", "=1+1", "Brücke"].map(String::from).into();
+    let csv = Readings { names, times_s: vec![0.0, 0.5], values: vec![0.0, 0.0, 0.0, 0.1, 0.0, 0.2] }.to_csv();
     assert_eq!(String::from_utf8(csv).unwrap(), "time_s,\"a, \"\"b\"\"\",'=1+1,Brücke\n0,0,0,0\n0.5,0,0.1,0.2\n");
 }
 

@@ -127,3 +127,29 @@ fn opening_reads_no_cell_but_a_gauge_on_nodata_still_fails_its_window() {
     assert_eq!(terrain.read(Window::new(0, 0, 1, 3)).unwrap(), [1.0, 2.0, 3.0]);
     assert_refused(terrain.read(ALL), "gauge \"g\"");
 }
+
+#[test]
+fn bad_sections_and_weirs_are_refused_by_name() {
+    let holed =
+        "ncols 3\nnrows 2\nxllcorner 100\nyllcorner 200\ncellsize 10\nNODATA_value -9999\n1 2 3\n4 -9999 -9999\n";
+    let folder = Folder::new().with("t.asc", holed);
+    let section = |line: &str| format!("[[section]]\nname = 'bridge'\nline = {line}\n");
+    let weir = |keys: &str| format!("[[weir]]\nname = 'dike'\nline = [[109, 200], [109, 220]]\n{keys}");
+    let breach = |keys: &str| weir(&format!("crest_m = 5\nbreach = {{ time_s = 60, {keys} }}"));
+    for (keys, words) in [
+        (section("[[110, 200], [110, 900]]"), r#"line 5: section "bridge", at x = 110, y = 900, is outside"#),
+        (section("[[110, 200]]"), r#"section "bridge" has a `line` too short"#),
+        (section("[[110, 200], [111, 202]]"), r#"section "bridge" has a `line` too short"#),
+        (section("[[120, 200], [120, 210]]"), r#"section "bridge" has only nodata"#),
+        (section("[[110, 200], [110, 220]]").repeat(2), r#"the section's name "bridge" is empty or taken"#),
+        (weir("crest_m = 0.5"), r#"weir "dike" is nowhere above the ground"#),
+        (breach("x = 130, y = 200, width_m = 5"), r#"the breach of weir "dike", at x = 130, y = 200, is 21 m from"#),
+        (breach("width_m = 5"), r#"the breach of weir "dike" has only part of its place"#),
+        (breach("crest_m = 6"), "`crest_m` is 6, and must be from"),
+    ] {
+        assert_refused(folder.scenario(&keys), words);
+    }
+    let read = folder.scenario(&breach("duration_s = 30, x = 110, y = 212, width_m = 4")).unwrap();
+    let breach = read.weirs[0].breach.clone().unwrap();
+    assert_eq!((breach.along_m, breach.during_s, breach.crest_m), (10.0..14.0, 60.0..90.0, None));
+}

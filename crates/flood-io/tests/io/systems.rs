@@ -127,6 +127,7 @@ fn maps_are_where_the_terrain_is_and_have_no_vertical_system() {
         let case = folder.run(&format!("gdalsrsinfo -o proj4 {name}"));
         assert_near(&corner(&run, "out/d.tif"), &corner(&folder, name), 1e-7, &case);
         let info = run.run("gdalinfo out/d.tif");
-        assert!(!["VERTCRS", "NAVD88", "Unit Type"].iter().any(|word| info.contains(word)), "{info}");
+        assert!(!["VERTCRS", "NAVD88"].iter().any(|word| info.contains(word)), "{info}");
+        assert!(info.contains("Unit Type: m\n"), "{info}");
     }
 }

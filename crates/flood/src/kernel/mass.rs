@@ -91,12 +91,13 @@ pub fn update<S: Simd>(
         let own = load(simd, recording.own, at).simd_gt(0.0);
         let signal = signal(simd, load_all(simd, velocities, at), larger::<S>(old, new));
         store::<S>(larger::<S>(load(simd, recording.signal, at), signal), recording.signal, at);
-        let Row { carry, speed2, .. } = &mut recording.records;
+        let Row { carry, speed2, hazard2, .. } = &mut recording.records;
         let carried = load(simd, carry, at);
         store::<S>(own.select(carried + (change - (new - old)), carried), carry, at);
         let per_speed = old * constants.spread;
         let now2 = (own & old.simd_ge(SPEED_DEPTH_M)).select(outflow2(simd, fluxes) / (per_speed * per_speed), zero);
         store::<S>(larger::<S>(load(simd, speed2, at), now2), speed2, at);
+        store::<S>(larger::<S>(load(simd, hazard2, at), now2 * (old * old)), hazard2, at);
         note_depth(simd, constants, &mut recording.records, [old, own.select(new, zero)], recording.time_s, at);
     }
 }

@@ -9,10 +9,12 @@ mod gauges;
 mod mass;
 mod momentum;
 pub mod records;
+pub mod sections;
 mod sources;
 mod spans;
 mod vector;
 mod wavefront;
+pub mod weirs;
 
 use std::ops::Range;
 
@@ -92,6 +94,8 @@ pub struct Tiles<'a> {
     pub records: &'a mut [f32],
     /// The readings of its gauges, if it has any.
     pub readings: Option<&'a mut [f32]>,
+    /// Its parts of the sections' readings, if any crosses it.
+    pub discharges: Option<&'a mut [i64]>,
     /// Its figures.
     pub tally: &'a mut Tally,
 }
@@ -135,6 +139,9 @@ fn advance_with<S: Simd>(
     count_work(block, &spans, steps.len(), tiles.tally);
     let work = Work { block: *block, boundary, spans: &spans, batch, steps, uniform_rain_m_s };
     let mut traces = Traces::new(&work, tiles.water);
+    if let Some(discharges) = &mut tiles.discharges {
+        sections::clear(model, &work, discharges);
+    }
     if spans.iter().any(|span| !span.is_empty()) {
         Wavefront::new(simd, model, &work, &mut tiles).run(|step, row, depths| traces.note(step, row, depths));
     }

@@ -174,14 +174,15 @@ impl Momentum {
         Self { driven: line(), sideways: line(), depth: line(), most2: line(), drag: line() }
     }
 
-    /// Writes the new flows through some faces, given the depths at the end of the step.
+    /// Writes the new flows through some faces, given the depths at the end of the step. `limits` has columns, each
+    /// with the squares of its greatest fluxes backward and forward.
     #[inline(always)]
     pub fn step<S: Simd>(
         &mut self,
         simd: S,
         constants: Constants,
         (around, cells): (Around<'_>, Cells<'_>),
-        fed: impl Iterator<Item = FedFace> + Clone,
+        (fed, limits): (impl Iterator<Item = FedFace> + Clone, impl Iterator<Item = (usize, [f32; 2])>),
         new: &mut Faces,
         cols: &Range<usize>,
     ) {
@@ -207,6 +208,9 @@ impl Momentum {
                     self.depth[col] + if is_held { 0.0 } else { behind * behind * (0.5 / GRAVITY) as f32 + fall };
                 self.most2[col] = self.most2[col].min(constants.weir * energy * energy * energy);
             }
+        }
+        for (col, most2) in limits.filter(|(col, _)| cols.contains(col)) {
+            self.most2[col] = self.most2[col].min(most2[usize::from(self.driven[col] > 0.0)]);
         }
         self.weigh(simd, constants, &cells, cols);
         self.resist(simd, constants, new, cols);

@@ -1,4 +1,4 @@
-//! What a block keeps for its own cells alone: the greatest depth and speed, the arrival time, and the carry.
+//! What a block keeps for its own cells alone: the greatest depth, speed and hazard, the arrival time, and the carry.
 //!
 //! The tile has the block's own rows, and the water tile's columns, so that their vectors line up.
 
@@ -12,8 +12,10 @@ pub const DEPTH: usize = 0;
 pub const SPEED2: usize = 1;
 /// The line that holds the water that the depths have had no bits for.
 pub const CARRY: usize = 2;
+/// The line that holds the squares of the greatest products of depth and speed.
+pub const HAZARD2: usize = 3;
 /// The line that holds the arrival times, which are infinite until the flood comes.
-pub const ARRIVAL: usize = 3;
+pub const ARRIVAL: usize = 4;
 
 /// Part of each line of one row.
 #[allow(missing_docs, reason = "they are the lines above")]
@@ -21,12 +23,13 @@ pub struct Row<'a> {
     pub depth: &'a mut [f32],
     pub speed2: &'a mut [f32],
     pub carry: &'a mut [f32],
+    pub hazard2: &'a mut [f32],
     pub arrival: &'a mut [f32],
 }
 
 /// The length of a row.
 pub fn pitch(block: &Block) -> usize {
-    4 * block.stride
+    5 * block.stride
 }
 
 /// The length of a block's tile.
@@ -49,7 +52,14 @@ pub fn clear(block: &Block, tile: &mut [f32]) {
 pub fn row<'a>(block: &Block, tile: &'a mut [f32], row: usize, cols: &Range<usize>) -> Row<'a> {
     let (depth, rest) = tile[at(block, DEPTH, row, cols.start)..].split_at_mut(block.stride);
     let (speed2, rest) = rest.split_at_mut(block.stride);
-    let (carry, arrival) = rest.split_at_mut(block.stride);
+    let (carry, rest) = rest.split_at_mut(block.stride);
+    let (hazard2, arrival) = rest.split_at_mut(block.stride);
     let len = cols.len();
-    Row { depth: &mut depth[..len], speed2: &mut speed2[..len], carry: &mut carry[..len], arrival: &mut arrival[..len] }
+    Row {
+        depth: &mut depth[..len],
+        speed2: &mut speed2[..len],
+        carry: &mut carry[..len],
+        hazard2: &mut hazard2[..len],
+        arrival: &mut arrival[..len],
+    }
 }

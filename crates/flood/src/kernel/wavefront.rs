@@ -15,7 +15,7 @@ use super::momentum::{self, Around, FedFace, Momentum};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, records};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, records, sections, weirs};
 use crate::Model;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
@@ -142,7 +142,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         match which.checked_sub(LAYERS) {
             None => prefetch(&self.tiles.water[line(block, which, row)..][span]),
             Some(0) => prefetch(&self.tiles.ground.bed[row * block.stride..][span]),
-            Some(record @ 1..=3) if ground::own_rows(block).contains(&row) => {
+            Some(record @ 1..=4) if ground::own_rows(block).contains(&row) => {
                 prefetch(&self.tiles.records[records::at(block, record - 1, row, 0)..][span]);
             }
             Some(_) => {}
@@ -152,7 +152,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     fn update_depths(&mut self, stage: usize, row: usize) {
         let (block, span, step) = (&self.work.block, &self.work.spans[row], self.work.steps.start + stage - 1);
-        let Tiles { ground, rain, water, records, tally, .. } = self.tiles;
+        let Tiles { ground, rain, water, records, discharges, tally, .. } = self.tiles;
         let flows = [self.ring.row(stage - 1, row - 1), self.ring.row(stage - 1, row)];
         let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
 
@@ -188,6 +188,9 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             let sums = &mut self.soaked_m[span.clone()];
             sums.iter_mut().zip(self.soaked.part(span)).for_each(|(sum, &depth)| *sum += f64::from(depth));
         }
+        if let Some(discharges) = discharges.as_mut().filter(|_| !self.work.boundary.sections.row(row).is_empty()) {
+            sections::add(self.model, self.work, step, row, flows, discharges);
+        }
         for opening in self.work.boundary.openings.row(row).iter().filter(|face| self.own[face.col] > 0.0) {
             let (its_row, col) = opening.face(row);
             let flux = flows[its_row + 1 - row].faces[opening.layer()].flux[col];
@@ -212,7 +215,10 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             } else {
                 let around = if layer == U { Around::east(old, span) } else { Around::south(old, span) };
                 let fed = fed_faces(self.work.boundary, layer, row);
-                self.momentum.step(simd, constants, (around, cells), fed, &mut new.faces[layer], span);
+                let time_s = self.work.batch.time_s(self.work.steps.start + stage);
+                let step = weirs::Step { block, water, flows: old, time_s, spread: constants.spread };
+                let limits = weirs::limits(self.work.boundary.weirs.row(row), layer, row, step);
+                self.momentum.step(simd, constants, (around, cells), (fed, limits), &mut new.faces[layer], span);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The solver, run sequentially and judged by the files that it leaves.
 
+mod calibration;
 mod edges;
 mod known_answers;
 mod ledger;
@@ -9,16 +10,18 @@ mod shipped_faults;
 mod structures;
 mod time_steps;
 mod turned;
+mod weirs;
 
 use std::path::PathBuf;
 
 use ledgerline::{Flow, Result};
-use ledgerline_flood::io::{Cell, Edges, Field, Gauge, Grid, Inflow, Rain, Raster, Scenario, Series};
+use ledgerline_flood::io::{Cell, Edges, Field, Gauge, Grid, Inflow, Rain, Raster, Scenario, Section, Series};
 use ledgerline_flood::{Model, solve};
 use tempfile::TempDir;
 
 const GRAVITY: f64 = 9.81;
-const MAPS: [&str; 4] = ["depth.tif", "max_depth.tif", "max_speed.tif", "arrival_s.tif"];
+const MAPS: [&str; 6] =
+    ["max_level.tif", "max_hazard.tif", "depth.tif", "max_depth.tif", "max_speed.tif", "arrival_s.tif"];
 
 /// A finished run's folder.
 #[derive(Debug)]
@@ -34,7 +37,7 @@ impl Run {
         let mut flow = Flow::sequential(Some(run.0.path()));
         let outcome = solve(&mut flow, model);
         let closed = flow.close(outcome);
-        assert_eq!(MAPS.map(|map| run.path(map).exists()), [closed.is_ok(); 4]);
+        assert_eq!(MAPS.map(|map| run.path(map).exists()), [closed.is_ok(); 6]);
         closed.map(|()| run)
     }
 
@@ -71,7 +74,11 @@ impl Run {
 
     /// The rows of `gauges.csv`.
     fn readings(&self) -> Vec<Vec<f64>> {
-        let text = String::from_utf8(self.bytes("gauges.csv")).unwrap();
+        self.rows("gauges.csv")
+    }
+
+    fn rows(&self, file: &str) -> Vec<Vec<f64>> {
+        let text = String::from_utf8(self.bytes(file)).unwrap();
         text.lines().skip(1).map(|line| line.split(',').map(|field| field.parse().unwrap()).collect()).collect()
     }
 
@@ -114,6 +121,10 @@ fn inflow(row: usize, col: usize, points: &[(f64, f64)]) -> Inflow {
 
 fn gauge(cell: Cell) -> Gauge {
     Gauge { name: format!("at {} {}", cell.row, cell.col), cell }
+}
+
+fn section(grid: &Grid, line: &[[f64; 2]]) -> Section {
+    Section { name: format!("{line:?}"), faces: grid.faces_along(line) }
 }
 
 fn rmse(errors: impl ExactSizeIterator<Item = f64>) -> f64 {

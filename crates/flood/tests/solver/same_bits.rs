@@ -1,12 +1,12 @@
 //! Results don't depend on the CPU, the block size, the steps in a task, or which dry cells are skipped.
 
 use ledgerline_flood::Level;
-use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Window};
+use ledgerline_flood::io::{Breach, Edge, Initial, LevelBoundary, Weir, Window};
 
 use crate::*;
 
 /// Uses every feature at once.
-fn storm() -> Scenario {
+pub fn storm() -> Scenario {
     let grid = Grid::new(70, 90, 10.0);
     let mut scenario = scenario(grid, 500.0, valley);
     let shower = Raster::from_fn(grid, |cell| if cell.row < 40 { 1e-4 * noise(cell) } else { 0.0 });
@@ -18,11 +18,14 @@ fn storm() -> Scenario {
     scenario.levels = vec![LevelBoundary { edge: Edge::East, cells: Window::new(25, 89, 12, 1), level_m }];
     (scenario.edges, scenario.infiltration_m_s, scenario.output_every_s) = (Edges::Free, 1e-5, 70.0);
     scenario.gauges = vec![gauge(Cell { row: 32, col: 48 + 16 })];
+    let faces = grid.faces_along(&[[150.0, 100.0], [320.0, 380.0], [320.0, 700.0]]);
+    let breach = Breach { along_m: 300.0..345.0, during_s: 150.0..250.0, crest_m: None };
+    scenario.weirs = vec![Weir { faces, crest_m: 1999.5, breach: Some(breach) }];
     scenario
 }
 
 /// A river that runs into a grid of which most stays dry, and leaves by a free edge.
-fn river() -> Scenario {
+pub fn river() -> Scenario {
     let bed =
         |cell: Cell| 0.3 * (cell.row as f64 - 0.5 * cell.col as f64 - 20.0).abs() - 0.2 * cell.col as f64 + noise(cell);
     let mut scenario = scenario(Grid::new(330, 250, 10.0), 1500.0, bed);
@@ -57,8 +60,17 @@ pub fn surprise() -> Scenario {
     scenario
 }
 
-fn assert_same(one: &Run, other: &Run, files: &[&str], case: &str) {
-    for file in MAPS.iter().chain(&["gauges.csv"]).chain(files) {
+/// Adds sections along the outline and across the grid.
+pub fn metered(mut scenario: Scenario) -> Scenario {
+    let grid = *scenario.terrain.grid();
+    let (east, north) = (grid.east(), grid.north);
+    let outline = [[0.0, 0.0], [east, 0.0], [east, north], [0.0, north], [0.0, 0.0]];
+    scenario.sections = vec![section(&grid, &outline), section(&grid, &[[0.1 * east, 0.0], [0.6 * east, north]])];
+    scenario
+}
+
+pub fn assert_same(one: &Run, other: &Run, files: &[&str], case: &str) {
+    for file in MAPS.iter().chain(&["gauges.csv", "levels.csv", "sections.csv"]).chain(files) {
         assert!(one.bytes(file) == other.bytes(file), "{file} differs with {case}");
     }
 }
@@ -68,7 +80,7 @@ fn every_vector_width_gives_the_scalar_bits() {
     let mut levels = vec![Level::baseline(), Level::new()];
     #[cfg(target_arch = "x86_64")]
     levels.extend(Level::new().as_avx2().map(Level::Avx2));
-    for mut scenario in [storm(), release(), surprise()] {
+    for mut scenario in [storm(), release(), surprise()].map(metered) {
         scenario.solver.block = Some(48);
         let run = |level| Run::try_model(Model::new(scenario.clone()).unwrap().with_level(level)).unwrap();
         let scalar = run(Level::fallback());
@@ -80,7 +92,7 @@ fn every_vector_width_gives_the_scalar_bits() {
 
 #[test]
 fn every_cut_gives_the_same_maps() {
-    for mut scenario in [storm(), river(), release(), surprise()] {
+    for mut scenario in [storm(), river(), release(), surprise()].map(metered) {
         scenario.solver.block = Some(400);
         let whole = Run::of(&scenario);
         whole.assert_balanced();
@@ -96,7 +108,7 @@ fn every_cut_gives_the_same_maps() {
 
 #[test]
 fn skipping_dry_cells_changes_nothing_but_the_work() {
-    let mut scenario = river();
+    let mut scenario = metered(river());
     let pond = |cell: Cell| if cell.row.abs_diff(100) < 9 && cell.col.abs_diff(190) < 9 { 1.0 } else { 0.0 };
     scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pond));
     let skipping = Run::of(&scenario);

@@ -1,6 +1,6 @@
 //! A terrain that is described once, and solved with its x running from each of the four edges.
 
-use ledgerline_flood::io::{Boundary, Edge, LevelBoundary, Window};
+use ledgerline_flood::io::{Boundary, Edge, Face, LevelBoundary, Window};
 
 use crate::*;
 
@@ -37,6 +37,18 @@ impl Turned {
     pub fn cell(self, x: f64, y: f64) -> Cell {
         let (along, across) = (self.mirrored((x / self.cell_m) as usize), (y / self.cell_m) as usize);
         if self.side == Edge::West { Cell { row: along, col: across } } else { Cell { row: across, col: along } }
+    }
+
+    /// The faces along a line.
+    pub fn faces(self, line: &[[f64; 2]]) -> Vec<Face> {
+        let grid = self.grid();
+        let on_map = |&[x, y]: &[f64; 2]| match self.start {
+            Edge::West => [x, grid.north - y],
+            Edge::East => [grid.east() - x, grid.north - y],
+            Edge::North => [y, grid.north - x],
+            Edge::South => [y, x],
+        };
+        grid.faces_along(&Vec::from_iter(line.iter().map(on_map)))
     }
 
     pub fn raster(self, value: impl Fn(f64, f64) -> f64 + Send + Sync + 'static) -> Raster {

@@ -1,0 +1,77 @@
+//! Measuring the discharge through a block's parts of the sections.
+//!
+//! A reading is the discharge of the step that holds its time. Faces are summed as integers, so the sum has the same
+//! bits however blocks cut the section.
+
+use std::ops::Range;
+
+use ledgerline::grid::Block;
+use ledgerline_flood_io::{Face, Scenario};
+
+use super::flows::Flows;
+use super::wavefront::Work;
+use super::{U, V};
+use crate::Model;
+use crate::boundary::ByRow;
+use crate::ground;
+
+/// A reading counts in these.
+pub const UNIT_M3_S: f64 = 1.0 / (1_u64 << 32) as f64;
+
+/// A face of one of the block's own cells that is part of a section.
+pub struct Metered {
+    col: usize,
+    layer: usize,
+    /// Whether it is the cell's north face, which the row above has.
+    is_north: bool,
+    is_rightward: bool,
+    /// The section's place among those that cross the block.
+    place: usize,
+}
+
+/// The places in the scenario of the sections that cross a block.
+pub fn crossing<'a>(scenario: &'a Scenario, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
+    let own = ground::own_window(block);
+    let is_own = move |face: &Face| own.index_of(face.cell()).is_some();
+    (0..scenario.sections.len()).filter(move |&section| scenario.sections[section].faces.iter().any(is_own))
+}
+
+/// A block's faces of those sections.
+pub fn faces(scenario: &Scenario, block: &Block) -> ByRow<Metered> {
+    let (own, window) = (ground::own_window(block), ground::window(block));
+    let of_section = |(place, section): (usize, usize)| {
+        scenario.sections[section].faces.iter().filter(|face| own.index_of(face.cell()).is_some()).map(move |face| {
+            let &Face { row, col, is_south, is_rightward, .. } = face;
+            let (col, layer) = ((col - window.col) as usize, if is_south { V } else { U });
+            ((row.max(0) - window.row) as usize, Metered { col, layer, is_north: row < 0, is_rightward, place })
+        })
+    };
+    crossing(scenario, block).enumerate().flat_map(of_section).collect()
+}
+
+/// Clears the readings that fall within a task's steps, which an earlier, broken batch may have written. `readings`
+/// has all the times of one section after another.
+pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
+    let times = due(model, work, work.steps.clone());
+    readings.chunks_mut(model.gauge_times_s.len()).for_each(|readings| readings[times.clone()].fill(0));
+}
+
+/// Adds what a step moves through a row's faces to the readings that fall within that step.
+pub fn add(model: &Model, work: &Work<'_>, step: usize, row: usize, flows: [&Flows; 2], readings: &mut [i64]) {
+    let units_a_metre = model.cell_m2() / work.batch.dt_s() / UNIT_M3_S;
+    for time in due(model, work, step..step + 1) {
+        for face in work.boundary.sections.row(row) {
+            let flux = flows[usize::from(!face.is_north)].faces[face.layer].flux[face.col];
+            let units = (f64::from(if face.is_rightward { flux } else { -flux }) * units_a_metre).round() as i64;
+            // A broken batch may hold any nonsense.
+            let reading = &mut readings[face.place * model.gauge_times_s.len() + time];
+            *reading = reading.wrapping_add(units);
+        }
+    }
+}
+
+/// The readings after the start of some steps, up to their end.
+fn due(model: &Model, work: &Work<'_>, steps: Range<usize>) -> Range<usize> {
+    let taken_by = |step| model.gauge_times_s.partition_point(|&time_s| time_s <= work.batch.time_s(step));
+    taken_by(steps.start)..taken_by(steps.end)
+}
