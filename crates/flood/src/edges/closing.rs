@@ -1,4 +1,5 @@
 //! The stretches of a free edge that no modeler means to be free: where a river enters, and the sides of a sea.
+//! And the one that must be free whatever its bed does: the terrain's outlet.
 
 use std::ops::Range;
 
@@ -62,7 +63,7 @@ fn falls_inward<'a>(feet: impl Iterator<Item = &'a Foot>) -> bool {
     feet.map(|foot| foot.slope + RIVER_SLOPE).sum::<f64>() < 0.0
 }
 
-/// The width of a river's valley, along the edge by which it enters.
+/// The width of a river's valley, along the edge by which it enters or leaves.
 #[derive(Serialize, Deserialize)]
 pub struct River {
     edge: usize,
@@ -76,41 +77,71 @@ impl River {
         ALL[self.edge]
     }
 
-    /// Whether it closes a cell on a side of the terrain.
-    pub fn closes(&self, side: Edge, cell: Cell) -> bool {
+    /// Whether it has a cell on a side of the terrain.
+    pub fn has(&self, side: Edge, cell: Cell) -> bool {
         side == self.edge() && self.places.contains(&place(side, cell))
     }
 }
 
-/// The valleys by which the inflows enter.
-pub fn rivers(scenario: &Scenario, inflows: &[Vec<Inlet>]) -> Result<Vec<River>> {
-    let (grid, mut rivers) = (scenario.terrain.grid(), Vec::<River>::new());
-    if inflows.is_empty() {
-        return Ok(rivers);
-    }
-    let feet = ALL.iter().map(|&edge| profile::feet(&scenario.terrain, edge, 0..extents(grid, edge).0));
-    // No river stands higher over its bed than this. One flow is often given as many inflows, so all count.
-    let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.max(0.0, scenario.duration_s)).sum();
-    let outline = Outline { grid, feet: feet.collect::<Result<_>>()?, stage_m: 2.0 + 0.5 * libm::pow(m3_s, 0.4) };
-    for edge in ALL {
-        for inlets in inflows {
-            let Some((start, bed_m)) = outline.entry(edge, inlets) else { continue };
-            if !rivers.iter().any(|river| river.edge() == edge && river.places.contains(&start)) {
-                rivers.extend(outline.valley(edge, start, bed_m).map(|places| River { edge: edge as usize, places }));
-            }
-        }
-    }
-    Ok(rivers)
+/// Where the terrain drains. A bed that rises there is a sill or the end of a pool, and no hillside.
+#[derive(Serialize, Deserialize)]
+pub struct Outlet {
+    /// Its stretch of the edge.
+    pub valley: River,
+    /// The fall to it from the lowest place on the opposite edge, over their distance.
+    pub slope: f64,
 }
 
 /// The terrain as it is seen from all four edges.
-struct Outline<'a> {
+pub struct Outline<'a> {
     grid: &'a Grid,
     feet: Vec<Vec<Option<Foot>>>,
     stage_m: f64,
 }
 
-impl Outline<'_> {
+impl<'a> Outline<'a> {
+    /// Reads the terrain.
+    pub fn of(scenario: &'a Scenario) -> Result<Self> {
+        let grid = scenario.terrain.grid();
+        let feet = ALL.iter().map(|&edge| profile::feet(&scenario.terrain, edge, 0..extents(grid, edge).0));
+        // No river stands higher over its bed than this. One flow is often given as many inflows, so all count.
+        let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.max(0.0, scenario.duration_s)).sum();
+        Ok(Self { grid, feet: feet.collect::<Result<_>>()?, stage_m: 2.0 + 0.5 * libm::pow(m3_s, 0.4) })
+    }
+
+    /// The valleys by which the inflows enter.
+    pub fn rivers(&self, inflows: &[Vec<Inlet>]) -> Vec<River> {
+        let mut rivers = Vec::<River>::new();
+        for edge in ALL {
+            for inlets in inflows {
+                let Some((start, bed_m)) = self.entry(edge, inlets) else { continue };
+                if !rivers.iter().any(|river| river.edge() == edge && river.places.contains(&start)) {
+                    rivers.extend(self.valley(edge, start, bed_m).map(|places| River { edge: edge as usize, places }));
+                }
+            }
+        }
+        rivers
+    }
+
+    /// The outline's lowest valleys, if the terrain as a whole falls towards them.
+    pub fn outlets(&self) -> Vec<Outlet> {
+        let crest_m = |foot: &Foot| foot.bed_m.max(foot.floor_m);
+        let lowest =
+            |edge: Edge| self.feet[edge as usize].iter().flatten().min_by(|a, b| crest_m(a).total_cmp(&crest_m(b)));
+        let least_m = ALL.into_iter().filter_map(lowest).map(crest_m).fold(f64::INFINITY, f64::min);
+        let outlet = |edge: Edge| {
+            let (rows, cols) = outward(edge);
+            let (foot, across) = (lowest(edge)?, lowest(ALL.into_iter().find(|&it| outward(it) == (-rows, -cols))?)?);
+            let apart = |of: fn(Cell) -> usize| of(foot.cell).abs_diff(of(across.cell)) as f64;
+            let length_m = libm::hypot(apart(|cell| cell.row), apart(|cell| cell.col)).max(1.0) * self.grid.cell_m();
+            (crest_m(foot) < least_m + RIDGE_M && crest_m(foot) < across.floor_m - LEVEL_M).then(|| Outlet {
+                valley: River { edge: edge as usize, places: self.reach(edge, place(edge, foot.cell), foot.floor_m) },
+                slope: (across.floor_m - foot.floor_m) / length_m,
+            })
+        };
+        ALL.into_iter().filter_map(outlet).collect()
+    }
+
     fn floor_m(&self, edge: Edge, place: usize) -> f64 {
         self.feet[edge as usize][place].map_or(f64::INFINITY, |foot| foot.floor_m)
     }
@@ -136,11 +167,16 @@ impl Outline<'_> {
         (!runs_there).then_some((start, lowest.bed_m.max(self.floor_m(edge, start))))
     }
 
-    /// The places around `start` that a river on a bed can reach, without the terrain's outlet.
-    fn valley(&self, edge: Edge, start: usize, bed_m: f64) -> Option<Range<usize>> {
+    /// The places around `start` that a river on a bed can reach.
+    fn reach(&self, edge: Edge, start: usize, bed_m: f64) -> Range<usize> {
         let is_bank = |&place: &usize| self.floor_m(edge, place) > bed_m + self.stage_m;
         let len = extents(self.grid, edge).0;
-        let places = (0..start).rfind(is_bank).map_or(0, |bank| bank + 1)..(start..len).find(is_bank).unwrap_or(len);
+        (0..start).rfind(is_bank).map_or(0, |bank| bank + 1)..(start..len).find(is_bank).unwrap_or(len)
+    }
+
+    /// The same, without the terrain's outlet.
+    fn valley(&self, edge: Edge, start: usize, bed_m: f64) -> Option<Range<usize>> {
+        let places = self.reach(edge, start, bed_m);
         let lowest = self.lowest(edge, places.clone())?;
         if self.has_other_outlet(edge, &places, self.floor_m(edge, lowest)) {
             return Some(places);

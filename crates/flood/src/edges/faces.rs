@@ -5,12 +5,14 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
 
 use super::nodata::Search;
 use super::notes::Reason;
-use super::{ALL, FLAT_SLOPE, along, fitted_slope, is_row, outward, place};
+use super::{ALL, FLAT_SLOPE, along, fitted_slope, is_row, outward, place, slope_error};
 use crate::kernel::{U, V};
 use crate::{GRAVITY, Model};
 
 /// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
 const SLOPE_CELLS: usize = 16;
+/// At the terrain's outlet, a bed must fall by this many standard errors of that fit for its own slope to count.
+const SURE_ERRORS: f64 = 3.0;
 /// How far around a cell the nodata decides which side of the terrain it is on.
 const SIDE_CELLS: isize = 4;
 /// No water leaves while that behind it is slower than this.
@@ -171,6 +173,9 @@ impl<'a> Judge<'a> {
         {
             return Ok(Face::Wall(Some(Reason::Hole)));
         }
+        let is_in_doubt = slope < SURE_ERRORS * slope_error(&beds, slope, self.model.cell_m()) - FLAT_SLOPE;
+        let outlet = self.model.edges.outlets.iter().find(|outlet| is_in_doubt && outlet.valley.has(side, cell));
+        let slope = outlet.filter(|_| facing == side).map_or(slope, |outlet| outlet.slope);
         Ok(match given.map_or_else(|| self.reason_to_close(cell, side, slope), |_| None) {
             Some(reason) => Face::Wall(Some(reason)),
             None if slope > FLAT_SLOPE => Face::Open(Law::Outlet(slope as f32)),
@@ -183,7 +188,7 @@ impl<'a> Judge<'a> {
 
     fn reason_to_close(&self, cell: Cell, side: Edge, slope: f64) -> Option<Reason> {
         let (Model { scenario, edges, .. }, bed_m) = (self.model, self.bed(cell, (0, 0)));
-        if edges.rivers.iter().any(|river| river.closes(side, cell)) {
+        if edges.rivers.iter().any(|river| river.has(side, cell)) {
             Some(Reason::River)
         } else if edges.seas.iter().any(|sea| sea.closes(side, bed_m)) {
             Some(Reason::Sea)

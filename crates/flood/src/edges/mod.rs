@@ -17,7 +17,7 @@ use ledgerline_flood_io::{Cell, Edge, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::MOST_READ_BYTES;
-use closing::{River, Sea};
+use closing::{Outlet, Outline, River, Sea};
 pub use inlets::{Inlet, Spread};
 
 /// The four edges, in the order of their numbers.
@@ -33,6 +33,7 @@ pub struct Edges {
     /// The rows and columns of the cells that each level boundary holds.
     pub levels: Vec<Vec<(usize, usize)>>,
     rivers: Vec<River>,
+    outlets: Vec<Outlet>,
     seas: Vec<Sea>,
 }
 
@@ -41,8 +42,9 @@ impl Edges {
     pub fn find(flow: &mut Flow, scenario: &Scenario, fingerprint: u64) -> Result<Self> {
         let inflow_cells = scenario.inflows.iter().map(|inflow| inflow.cells.len());
         let level_cells = scenario.levels.iter().map(|level| level.cells.cells());
-        // No cell takes more than 32 bytes, and no source has more than four stretches closed.
-        let most_bytes: usize = inflow_cells.chain(level_cells).map(|cells| 32 * cells + 64).sum();
+        // No cell takes more than 32 bytes, and no source has more than four stretches closed, nor the outline more outlets.
+        let outlets = (scenario.edges == ledgerline_flood_io::Edges::Free).then_some(0);
+        let most_bytes: usize = inflow_cells.chain(level_cells).chain(outlets).map(|cells| 32 * cells + 96).sum();
         if most_bytes == 0 {
             return Ok(Self::default());
         }
@@ -71,7 +73,8 @@ impl Edges {
             edges.seas.extend(Sea::of(level, &feet, scenario));
         }
         if scenario.edges == ledgerline_flood_io::Edges::Free {
-            edges.rivers = closing::rivers(scenario, &edges.inflows)?;
+            let outline = Outline::of(scenario)?;
+            (edges.rivers, edges.outlets) = (outline.rivers(&edges.inflows), outline.outlets());
         }
         Ok(edges)
     }
@@ -125,4 +128,13 @@ fn fitted_slope(beds: &[f64], cell_m: f64) -> f64 {
     let offsets = || (0..beds.len()).map(|index| index as f64 - (beds.len() - 1) as f64 / 2.0);
     let moment: f64 = offsets().zip(beds).map(|(offset, bed)| offset * (bed - beds[0])).sum();
     if beds.len() < 2 { 0.0 } else { moment / offsets().map(|offset| offset * offset).sum::<f64>() / cell_m }
+}
+
+/// The standard error of that slope.
+fn slope_error(beds: &[f64], slope: f64, cell_m: f64) -> f64 {
+    let count = beds.len() as f64;
+    let rests = || beds.iter().enumerate().map(|(index, bed)| bed - beds[0] - slope * cell_m * index as f64);
+    let mean = rests().sum::<f64>() / count;
+    let variance = rests().map(|rest| (rest - mean) * (rest - mean)).sum::<f64>() / (count - 2.0).max(1.0);
+    (12.0 * variance / (count * (count * count - 1.0))).sqrt() / cell_m
 }

@@ -51,6 +51,33 @@ fn a_sill_a_scour_hole_or_noise_changes_no_outlet_or_inlet() {
 }
 
 #[test]
+fn a_pool_or_a_rise_before_the_outlet_does_not_dam_it() {
+    for turned in reaches() {
+        let pool = |x: f64, _| if (840.0..940.0).contains(&x) { -0.6 } else { 0.0 };
+        assert_flows_through(turned, &reach(turned, pool), 0.05);
+        // A rise backs the water up by less than its own height.
+        assert_flows_through(turned, &reach(turned, |x, _| 0.00125 * (x - 800.0).max(0.0)), 0.25 / NORMAL_M);
+        // This one cancels the fitted slope.
+        assert_flows_through(turned, &reach(turned, |x, _| if x > 990.0 { 0.44 } else { 0.0 }), 0.2);
+
+        let mut storm = reach(turned, pool);
+        (storm.inflows, storm.rain) = (Vec::new(), vec![rain(0.0, 200.0)]);
+        let run = Run::of(&storm);
+        assert!(left_m3(&run, turned.end) > 0.5 * run.m3("rain"));
+    }
+}
+
+#[test]
+fn the_rim_of_a_bowl_is_a_wall() {
+    for turned in Turned::each(40, 40, 10.0) {
+        let mut scenario = turned.scenario(1800.0, 0.035, |x, y| 0.002 * (x - 200.0).hypot(y - 200.0));
+        scenario.inflows = vec![turned.point(200.0, 200.0, 100.0)];
+        let run = Run::of(&scenario);
+        assert!(run.m3("outflow") == 0.0 && run.notes().contains("rises outward"));
+    }
+}
+
+#[test]
 fn a_hole_of_nodata_is_a_wall_and_a_margin_is_an_edge() {
     for turned in reaches() {
         let is_out = |x: f64, y: f64| x > 900.0 + 0.3 * y || (x - 310.0).abs() < 10.0 && (y - 60.0).abs() < 10.0;
