@@ -18,6 +18,8 @@ Each row is the finished solver with one rule switched off.
 
 Noise that is large beside the fall over 16 cells still lowers a reach: by 11% with 10 cm on that slope.
 
+A later check found that a pool or a rise near the outlet still walled it. [The outlet now has its own rule](promise-check.md#a-check-of-the-defaults).
+
 ## The flat bed
 
 I tried three laws, on 1 m²/s in a flat channel 1 km long at n = 0.035.

@@ -153,3 +153,69 @@ manifests, 143,000 lists, 170,000 compiled lists and 56,000 parts.
 
 The first two checks had no separate machines: five requests for them were refused. [The docs](../docs/promises.md#on-separate-machines)
 have what the third saw there. The rings there are those of `250b4bd`.
+
+## A check of the defaults
+
+A language model that had written none of the code made this check, from the user docs and with default options. It is not a
+human review. It ran 48 Python scripts, about 110 input files and 20 floods of its own making.
+
+### Found and fixed
+
+| case | before | after | right |
+| --- | --- | --- | --- |
+| a pool 0.6 m deep, 60 to 160 m before a reach's outlet | 14.3 m deep | 1.05 m | about 1.06 m |
+| the reach's last 200 m rise by 0.25 m | 14.4 m | 1.21 m | 1.06 m and its backwater |
+| its last 300 m are flat, with 2 cm of noise | 3.03 m | 1.26 m | the same |
+| a sill of 0.44 m, which cancels the fitted slope | 3.0 m, with the first try below | 1.24 m | the same |
+| a day's discharges by the quarter hour, headed `time,flow` | 675 m³ | refused | 36,000 m³ |
+| three hourly rates of rain in a run of ten hours | 1,000 m³ | refused | 300 m³ |
+| `# Datum: MLLW` or `Chart Datum` above a tide; `second-feet` above a flow; `Hm0 (m)` as a level | read as they stood | refused | |
+| an `init` function that stores a masked array | -9999 in the tile | refused | |
+| a grid's `boundary` that differs between nodes | completed | refused | |
+| a kernel fills a list through a helper, and the script counts it through another | 4 on four nodes, and 16 alone, where the audit ran each task twice | refused | 8 |
+
+The outlet took two tries. Any bed that rose towards an edge was a wall, and real rivers have pools.
+
+1. I left the outline's lowest valley open, with the flat bed's law. That mended the rises. It missed the pool, whose floor,
+   seen from the side edge, passed for the lowest. Sills of 0.3, 0.4 and 0.44 m gave 1.4, 2.0 and 3.0 m, as their fit went to 0.
+2. Now the lowest place counts with its edge cell, and a fit that is under three standard errors gives way to the terrain's
+   overall slope. On a slope of 0.0002 with 5 and 10 cm of noise, a reach of 1.72 m went from 1.62 and 1.53 m to 1.82 and 1.88 m.
+   The published floods and the other known answers did not change.
+
+The price is that floods with only rain now read the outline too, in one task. I did not time that.
+
+### What held
+
+- A task list, a flood, a Python script with reads, `init` and moves, and a C program were each stopped by SIGHUP on 6 nodes and
+  by SIGKILL on 3, and finished on 11. The list matched an independent oracle, and the others the sequential run's bytes.
+- On a standing cluster, Missoula lost a machine, was cancelled, lost another and resumed on 3 nodes in place of 5, with the
+  same maps. `verify` then noticed one changed byte.
+- Four refused and two failed commands left the earlier results whole. Daemons died with their nodes. 900 reads and 900 nested
+  arguments of 1 MiB took 54 MiB.
+- Sixteen projections were each accepted or refused as their scale deserved.
+
+### Tests that their authors had changed
+
+| test | verdict |
+| --- | --- |
+| the judge skips `provenance` and the checksum of `tiles.jsonl` | As strict: both fields are new, and that file is still compared line by line |
+| it allows `complete` to become `lost` | Sound: a new rule, with a doctored record, refuses `lost` once the faults have ended |
+| a fetch with every copy damaged; the registry on full disks | As strict. The first also checks the message, and the second removes the reserve to reach its fault |
+| the simulator's stop may name no tile | Weaker, and so is the promise: only when the values needed to learn the names are lost too. The old check passed because its stand-in knew every name |
+| its faults skip idle steps | No weaker: more faults land in work |
+| its search for a seed that fails without a rule | Up to 30,000 seeds in place of 3,000. Each rule must still fail |
+| the saves' tests, now on a whole node | One step had gone: rot between a restore and the load. It is back, and passes |
+| the registry's recovery rules | As strict: each old kind of case that waited still waits |
+| the slow disk | Smaller than first written, since a save of over 120 s is abandoned once. That costs time and no saved work |
+| series, known answers, refusals, another node count | As strict. No tolerance widened, and a refusal must now leave no report |
+
+### Left as it is
+
+- A kernel that reads an outer variable which differs between nodes, such as an unseeded random field, or which another kernel
+  has set, completes with a wrong result. Only `verify --recompute` finds it.
+- A file with no sign of its units, whose rows are 60 or more apart, is read as seconds, as release 0.1.0 promised.
+- Undeclared nodata of 0 around a terrain is land at 0 m. It can't be told from a flat bed between walls. A level of -88.8 passes.
+- Ground under `initial_level_m` is a wall at the outlet too, so a reach that starts wet in that way fills up. The summary says so.
+- Nodata that joins the border is an edge, so water leaves by a building that is cut out there.
+- A stopped run's lost copy is not made again, so two losses before `resume` can cost its saves.
+- A save that takes over 120 s is abandoned even if it is getting on, and the next gets twice as long.
