@@ -8,15 +8,30 @@ use crate::pool::Block;
 
 /// A version's bytes, aligned to 64, with the stamp that travels with them.
 pub struct Buffer {
-    block: Block,
+    bytes: Bytes,
     stamp: u64,
     digest: OnceLock<Digest>,
+}
+
+enum Bytes {
+    Own(Block),
+    Borrowed(Box<dyn AsRef<[u8]> + Send + Sync>),
 }
 
 impl Buffer {
     /// A buffer whose bytes are left over from earlier use. The caller overwrites them all.
     pub fn scratch(bytes: usize, stamp: u64) -> Self {
-        Self { block: Block::new(bytes), stamp, digest: OnceLock::new() }
+        Self { bytes: Bytes::Own(Block::new(bytes)), stamp, digest: OnceLock::new() }
+    }
+
+    /// A buffer for aligned bytes that are another's. They are copied if they are to be changed.
+    pub fn borrowed(bytes: impl AsRef<[u8]> + Send + Sync + 'static, stamp: u64) -> Self {
+        Self { bytes: Bytes::Borrowed(Box::new(bytes)), stamp, digest: OnceLock::new() }
+    }
+
+    /// Whether it was made by [`Buffer::borrowed`], and has not been changed.
+    pub fn is_borrowed(&self) -> bool {
+        matches!(self.bytes, Bytes::Borrowed(_))
     }
 
     /// A buffer of zeros.
@@ -36,14 +51,21 @@ impl Buffer {
     /// The bytes.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
-        self.block.bytes()
+        match &self.bytes {
+            Bytes::Own(block) => block.bytes(),
+            Bytes::Borrowed(bytes) => (**bytes).as_ref(),
+        }
     }
 
     /// The bytes, to change.
     #[inline]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         self.digest.take();
-        self.block.bytes_mut()
+        if self.is_borrowed() {
+            *self = self.clone();
+        }
+        let Bytes::Own(block) = &mut self.bytes else { unreachable!("a clone has its own bytes") };
+        block.bytes_mut()
     }
 
     /// The stamp.

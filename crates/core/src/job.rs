@@ -98,6 +98,9 @@ impl Operand {
         match self {
             Operand::Read(buffer) => View::Input(buffer.bytes()),
             Operand::Reuse(mode, buffer) => {
+                if !mode.reads() && (Arc::strong_count(buffer) > 1 || buffer.is_borrowed()) {
+                    *buffer = Arc::new(Buffer::scratch(buffer.bytes().len(), buffer.stamp()));
+                }
                 let bytes = Arc::make_mut(buffer).bytes_mut();
                 if *mode == Mode::Write {
                     bytes.fill(0);

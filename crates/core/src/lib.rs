@@ -8,7 +8,7 @@ pub mod engine;
 pub mod job;
 pub mod manifest;
 pub mod names;
-mod pool;
+pub mod pool;
 pub mod rules;
 pub mod stamp;
 pub mod walk;

@@ -8,12 +8,15 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
 use std::ptr::{self, NonNull};
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 
 const ALIGN: usize = 64;
-const PAGE: usize = 4 << 10;
-const HUGE_PAGE: usize = 2 << 20;
+/// The size of a small page.
+pub const PAGE: usize = 4 << 10;
+/// The size of a huge page.
+pub const HUGE_PAGE: usize = 2 << 20;
 /// Address space is taken in pieces of this size. Only what is touched is memory.
 const REGION: usize = 64 << 20;
 /// The pool's first bytes stay on small pages, so that a node with a few small tiles stays small.
@@ -41,6 +44,27 @@ static FREE: [Padded; CLASSES] = [const { Padded(Mutex::new(Class { warm: Vec::n
 
 /// The addresses that are still unused in the newest region.
 static UNUSED: Mutex<Range<usize>> = Mutex::new(0..0);
+
+static SOURCE: OnceLock<&'static dyn Source> = OnceLock::new();
+
+/// Other memory than the process's private pages, for blocks of whole pages.
+///
+/// # Safety
+///
+/// [`Source::cut`] must give page-aligned, initialised memory that nothing else uses, and that lasts for ever.
+pub unsafe trait Source: Sync {
+    /// The address of a new block, unless it had better be private.
+    fn cut(&self, size: usize) -> Option<usize>;
+    /// A block with no pages in memory is about to be used. It may not be this source's.
+    fn prepare(&self, block: Range<usize>);
+    /// Gives a free block's pages back to the system, and says whether they were this source's.
+    fn release(&self, block: Range<usize>) -> bool;
+}
+
+/// Asks `source` first for every new block of whole pages. Only the first call counts.
+pub fn take_from(source: &'static dyn Source) {
+    SOURCE.get_or_init(|| source);
+}
 
 /// The class of blocks that hold `len` bytes.
 fn class_of(len: usize) -> usize {
@@ -98,7 +122,9 @@ fn fresh(class: usize) -> usize {
     if size >= WHOLE_PAGES {
         give_back(size);
     }
-    if let Some(address) = FREE[class].0.lock().cold.pop() {
+    let (cold, source) = (FREE[class].0.lock().cold.pop(), SOURCE.get().filter(|_| size >= WHOLE_PAGES));
+    if let Some(address) = cold.or_else(|| source?.cut(size)) {
+        source.into_iter().for_each(|source| source.prepare(address..address + size));
         return address;
     }
     // Large blocks are not aligned to huge pages: a small block between two of them would take a whole one.
@@ -134,10 +160,12 @@ fn give_back(bytes: usize) {
     for (size, class) in classes() {
         while excess > 0 {
             let Some(address) = class.lock().warm.pop() else { break };
-            // SAFETY: the block is free, and these pages of a private mapping lie inside it. They then read as zeros.
-            unsafe {
-                let pages = pages_within(address..address + size, libc::sysconf(libc::_SC_PAGESIZE) as usize);
-                libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
+            if !SOURCE.get().is_some_and(|source| source.release(address..address + size)) {
+                // SAFETY: the block is free, and these pages of a private mapping lie inside it. They then read as zeros.
+                unsafe {
+                    let pages = pages_within(address..address + size, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+                    libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
+                }
             }
             class.lock().cold.push(address);
             excess = excess.saturating_sub(size);

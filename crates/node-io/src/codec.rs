@@ -14,6 +14,8 @@ use ledgerline_core::stamp::fold_bytes;
 use ledgerline_core::{Buffer, Digest, Name, NodeId};
 use smallvec::SmallVec;
 
+use crate::sharing::Loan;
+
 const _: () = assert!(cfg!(target_endian = "little"), "headers and tiles are little-endian");
 
 /// Payloads up to this size are copied next to their header, which frees their version at once.
@@ -29,6 +31,18 @@ const PROGRESS: u16 = 2;
 const GONE: u16 = 3;
 const ASK: u16 = 4;
 const HANDOVER: u16 = 5;
+const LENT: u16 = 6;
+const RETURNED: u16 = 7;
+
+/// What a connection carries.
+#[derive(Debug)]
+pub enum Frame {
+    Message(Message),
+    /// A [`Message::Have`] with this stamp, whose bytes are in the sender's memory.
+    Lent(Name, u64, Loan),
+    /// The sender has finished with the loan of this number.
+    Returned(u32),
+}
 
 /// The routes, by their number on the wire.
 fn routes(offset: u64) -> [Route; 6] {
@@ -49,7 +63,7 @@ struct Header {
     number: u64,
     /// A stamp, a save's number, or an offset in the log of reads.
     extra: u64,
-    /// The payload's digest, or a handover's position and save number.
+    /// The payload's digest, a loan, or a handover's position and save number.
     digest: [u8; 16],
 }
 
@@ -88,24 +102,28 @@ impl Outbox {
     }
 
     /// Adds a message. A pin goes to `done` once its buffer is no longer needed.
-    pub fn push(&mut self, message: Message, pin: Option<Pin>, done: &mut Vec<Pin>) {
-        let (mut header, payload) = match message {
-            Message::Have(name, buffer) => {
+    pub fn push(&mut self, frame: Frame, pin: Option<Pin>, done: &mut Vec<Pin>) {
+        let (mut header, payload) = match frame {
+            Frame::Lent(name, stamp, loan) => {
+                (Header { extra: stamp, digest: bytemuck::cast(loan), ..Header::about(LENT, name) }, None)
+            }
+            Frame::Returned(loan) => (Header { kind: RETURNED, number: loan.into(), ..Header::default() }, None),
+            Frame::Message(Message::Have(name, buffer)) => {
                 (Header { extra: buffer.stamp(), ..Header::about(HAVE, name) }, Some(buffer))
             }
-            Message::Want(route, names) => {
+            Frame::Message(Message::Want(route, names)) => {
                 let words: Vec<[u64; 2]> = names.iter().map(|name| [name.version, name.tile.into()]).collect();
                 let extra = if let Route::Log(offset) = route { offset } else { 0 };
                 let detail = routes(extra).iter().position(|&known| known == route).expect("all are listed") as u16;
                 let header = Header { kind: WANT, detail, extra, ..Header::default() };
                 (header, Some(Arc::new(Buffer::copy_of(bytemuck::cast_slice(&words), 0))))
             }
-            Message::Progress { prefix, save } => {
+            Frame::Message(Message::Progress { prefix, save }) => {
                 (Header { kind: PROGRESS, number: prefix, extra: save, ..Header::default() }, None)
             }
-            Message::Gone(name) => (Header::about(GONE, name), None),
-            Message::Ask(name, relay) => (Header { detail: relay, ..Header::about(ASK, name) }, None),
-            Message::Handover(Handover { name, stamp, written_at, save }) => {
+            Frame::Message(Message::Gone(name)) => (Header::about(GONE, name), None),
+            Frame::Message(Message::Ask(name, relay)) => (Header { detail: relay, ..Header::about(ASK, name) }, None),
+            Frame::Message(Message::Handover(Handover { name, stamp, written_at, save })) => {
                 let digest = bytemuck::cast([written_at, save]);
                 (Header { extra: stamp, digest, ..Header::about(HANDOVER, name) }, None)
             }
@@ -178,7 +196,7 @@ impl Inbox {
         &mut self,
         stream: &mut impl Read,
         scratch: &mut [u8],
-        mut deliver: impl FnMut(Message),
+        mut deliver: impl FnMut(Frame) -> io::Result<()>,
     ) -> io::Result<bool> {
         let rest = self.payload.as_mut().map(|payload| &mut payload.bytes_mut()[self.filled..]);
         let direct = rest.filter(|rest| rest.len() >= READ_DIRECT_FROM);
@@ -196,12 +214,12 @@ impl Inbox {
                 return Ok(count == offered);
             }
             self.filled = 0;
-            self.finish_part()?.map(&mut deliver);
+            self.finish_part()?.map_or(Ok(()), &mut deliver)?;
         }
     }
 
     /// A header or a payload is whole. Returns the message, unless its payload is still to come.
-    fn finish_part(&mut self) -> io::Result<Option<Message>> {
+    fn finish_part(&mut self) -> io::Result<Option<Frame>> {
         let Header { check, kind, detail, payload: size, tile, number, extra, digest } = self.header;
         let payload = self.payload.take();
         if payload.is_none() && (check != self.header.checksum() || size as usize > MAX_TILE_BYTES) {
@@ -212,7 +230,9 @@ impl Inbox {
             return Ok(None);
         }
         let name = Name { version: number, tile };
-        Ok(Some(match (kind, payload) {
+        Ok(Some(Frame::Message(match (kind, payload) {
+            (LENT, None) => return Ok(Some(Frame::Lent(name, extra, bytemuck::cast(digest)))),
+            (RETURNED, None) => return Ok(Some(Frame::Returned(number as u32))),
             (_, Some(payload)) if payload.digest() != Digest(digest) => return Err(damaged()),
             (HAVE, Some(payload)) => Message::Have(name, Arc::new(payload)),
             (WANT, Some(payload)) => {
@@ -228,7 +248,7 @@ impl Inbox {
                 Message::Handover(Handover { name, stamp: extra, written_at, save })
             }
             _ => return Err(damaged()),
-        }))
+        })))
     }
 }
 
@@ -280,7 +300,7 @@ mod tests {
 
     fn encode(messages: &[Message], step: usize) -> Vec<u8> {
         let (mut outbox, mut wire) = (Outbox::default(), Trickle(Vec::new(), step));
-        messages.iter().for_each(|message| outbox.push(message.clone(), None, &mut Vec::new()));
+        messages.iter().for_each(|message| outbox.push(Frame::Message(message.clone()), None, &mut Vec::new()));
         outbox.write_to(&mut wire, &mut Vec::new()).unwrap();
         wire.0
     }
@@ -288,7 +308,11 @@ mod tests {
     fn decode(bytes: &[u8], step: usize) -> (Vec<String>, ErrorKind) {
         let (mut inbox, mut wire, mut seen) = (Inbox::default(), Trickle(bytes, step), Vec::new());
         loop {
-            if let Err(error) = inbox.read_from(&mut wire, &mut [0; 4096], |message| seen.push(describe(&message))) {
+            let deliver = |frame| {
+                seen.push(if let Frame::Message(message) = frame { describe(&message) } else { format!("{frame:?}") });
+                Ok(())
+            };
+            if let Err(error) = inbox.read_from(&mut wire, &mut [0; 4096], deliver) {
                 return (seen, error.kind());
             }
         }

@@ -18,6 +18,7 @@ mod process;
 mod program;
 mod pump;
 mod saves;
+mod sharing;
 mod sockets;
 mod start;
 mod trace;

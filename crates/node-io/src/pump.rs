@@ -22,6 +22,7 @@ use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
 use crate::process::{PLENTY_READY, Process, SMALL_STACK, UNKNOWN_TASK_TIME};
+use crate::sharing::{self, Arena, Loans};
 use crate::sockets::Sockets;
 
 /// While threads put off sending, the pump's thread looks this often, in case one is held up.
@@ -33,7 +34,7 @@ const LONGEST_LEASE: Duration = Duration::from_millis(4);
 /// Messages gather for about this long while a thread has short things to do.
 pub const GATHER: Duration = Duration::from_micros(50);
 
-const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_secs(1);
+const LOOK_AROUND_EVERY: Duration = Duration::from_secs(1);
 
 const WAKER: u64 = u64::MAX;
 
@@ -43,7 +44,9 @@ const TICKING: u8 = 2;
 
 pub struct Pump {
     epoll: BorrowedFd<'static>,
-    waker: OwnedFd,
+    waker: BorrowedFd<'static>,
+    /// Where this node's large tiles are, if other nodes of its machine can map them.
+    arena: Option<&'static Arena>,
     thread: OnceLock<Thread>,
     traffic: Mutex<Traffic>,
     /// Set by a thread that found the sockets locked, for the holder to see.
@@ -61,20 +64,27 @@ pub struct Pump {
 struct Traffic {
     sockets: Sockets,
     actions: Vec<LinkAction>,
-    /// When the sockets were last looked at for loss, in nanoseconds after the node's birth.
+    /// When the sockets were last looked over, in nanoseconds after the node's birth.
     looked_at: u64,
 }
 
 impl Pump {
-    pub fn new() -> io::Result<Self> {
+    /// The node may lend `loan_budget` bytes of `arena` at once.
+    pub fn new(arena: Option<&'static Arena>, loan_budget: u64) -> io::Result<Self> {
         let epoll: &'static OwnedFd = Box::leak(Box::new(epoll::create(epoll::CreateFlags::CLOEXEC)?));
-        let waker = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        epoll::add(epoll, &waker, EventData::new_u64(WAKER), EventFlags::IN | EventFlags::ET)?;
+        let waker: &'static OwnedFd = Box::leak(Box::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?));
+        let loans = Loans::new(arena, loan_budget, || _ = rustix::io::write(&*waker, &1u64.to_ne_bytes()));
+        epoll::add(epoll, waker, EventData::new_u64(WAKER), EventFlags::IN | EventFlags::ET)?;
         Ok(Self {
             epoll: epoll.as_fd(),
-            waker,
+            waker: waker.as_fd(),
+            arena,
             thread: OnceLock::new(),
-            traffic: Mutex::new(Traffic { sockets: Sockets::new(epoll.as_fd()), actions: Vec::new(), looked_at: 0 }),
+            traffic: Mutex::new(Traffic {
+                sockets: Sockets::new(epoll.as_fd(), loans),
+                actions: Vec::new(),
+                looked_at: 0,
+            }),
             again: AtomicBool::new(false),
             poller: Mutex::new(()),
             ticking: AtomicU8::new(NOT_TICKING),
@@ -86,7 +96,7 @@ impl Pump {
 
     /// Has the pump's thread send what is due.
     pub fn wake(&self) {
-        _ = rustix::io::write(&self.waker, &1u64.to_ne_bytes());
+        _ = rustix::io::write(self.waker, &1u64.to_ne_bytes());
         self.end_lease();
     }
 
@@ -121,9 +131,11 @@ impl Process {
         for socket in listener.incoming() {
             let greet = move |socket| match wire::accept(&Identity::from(&self.launch), socket) {
                 Ok((hello, stream)) if hello.purpose == Purpose::Saves => self.serve(hello, stream),
-                Ok((Hello { node, incarnation, .. }, stream)) => self.change_sockets(|sockets| {
-                    sockets.add(node, stream, |token| LinkEvent::Accepted(node, incarnation, token));
-                }),
+                Ok((Hello { node, incarnation, .. }, stream)) => {
+                    let Ok(opened) = sharing::negotiate(self.pump.arena, stream) else { return };
+                    let accepted = |token| LinkEvent::Accepted(node, incarnation, token);
+                    self.change_sockets(|sockets| sockets.add(node, opened, accepted));
+                }
                 Err(_) => {}
             };
             // A stranger must not be able to end the node by using up its threads, so a failure only drops the socket.
@@ -245,7 +257,10 @@ impl Process {
             state.node.poll_links(actions);
             self.dispatch(&mut state);
             drop(state);
-            if !actions.is_empty() {
+            sockets.return_loans();
+            if actions.is_empty() {
+                sockets.write_queued();
+            } else {
                 for action in actions.drain(..) {
                     match action {
                         LinkAction::Send(token, message, pin) => sockets.queue(token, message, pin),
@@ -256,9 +271,9 @@ impl Process {
                 sockets.write_queued();
                 let now = self.clock(Instant::now());
                 self.pump.last_flush.store(now, Relaxed);
-                if Duration::from_nanos(now.saturating_sub(*looked_at)) >= LOOK_FOR_LOSS_EVERY {
+                if Duration::from_nanos(now.saturating_sub(*looked_at)) >= LOOK_AROUND_EVERY {
                     *looked_at = now;
-                    sockets.look_for_loss();
+                    sockets.look_around();
                 }
             }
             if sockets.done.is_empty() && sockets.events.is_empty() {
@@ -276,8 +291,9 @@ impl Process {
     fn dial(&'static self, dial: Dial) {
         thread::sleep(dial.after);
         let outcome = wire::dial(&Identity::from(&self.launch), dial.peer, Purpose::Tiles);
+        let outcome = outcome.and_then(|stream| sharing::negotiate(self.pump.arena, stream));
         self.change_sockets(|sockets| match outcome {
-            Ok(stream) => sockets.add(dial.peer.node, stream, |token| LinkEvent::Dialled(dial, Some(token))),
+            Ok(opened) => sockets.add(dial.peer.node, opened, |token| LinkEvent::Dialled(dial, Some(token))),
             Err(_) => sockets.events.push(LinkEvent::Dialled(dial, None)),
         });
     }

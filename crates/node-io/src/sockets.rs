@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::engine::{Message, Pin};
@@ -11,8 +12,9 @@ use ledgerline_wire::node::Stream;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
 
-use crate::codec::{Inbox, Outbox};
+use crate::codec::{Frame, Inbox, Outbox};
 use crate::loss::LossMeter;
+use crate::sharing::{Address, Loans};
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the node hears of what has arrived.
@@ -31,6 +33,7 @@ struct Connection {
 pub struct Sockets {
     epoll: BorrowedFd<'static>,
     connections: Slab<Connection>,
+    loans: Loans,
     scratch: Vec<u8>,
     /// Connections whose outboxes have gained something since they were last written.
     unwritten: Vec<Token>,
@@ -41,13 +44,18 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn new(epoll: BorrowedFd<'static>) -> Self {
+    pub fn new(epoll: BorrowedFd<'static>, loans: Loans) -> Self {
         let (connections, unwritten, events, done) = Default::default();
-        Self { epoll, connections, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
+        Self { epoll, connections, loans, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
     }
 
-    /// Takes on a connection to `peer`. `opened` makes the event that tells the node of it.
-    pub fn add(&mut self, peer: NodeId, stream: Stream, opened: impl FnOnce(Token) -> LinkEvent) {
+    /// Takes on a connection to `peer`, with its arena if they share memory. `opened` makes the event that tells the node of it.
+    pub fn add(
+        &mut self,
+        peer: NodeId,
+        (stream, arena): (Stream, Option<Address>),
+        opened: impl FnOnce(Token) -> LinkEvent,
+    ) {
         let (inbox, outbox) = Default::default();
         let token = self.connections.insert(Connection {
             peer,
@@ -57,6 +65,7 @@ impl Sockets {
             backed_up: false,
             loss: LossMeter::default(),
         });
+        arena.into_iter().for_each(|arena| self.loans.open(token, arena));
         self.events.push(opened(token));
         let socket = self.connections[token].stream.socket();
         let watch = || Ok(epoll::add(self.epoll, socket, EventData::new_u64(token as u64), EventFlags::IN)?);
@@ -69,11 +78,28 @@ impl Sockets {
 
     /// Queues a message. [`Sockets::write_queued`] sends it.
     pub fn queue(&mut self, token: Token, message: Message, pin: Option<Pin>) {
+        let lent = match &message {
+            Message::Have(name, buffer) => {
+                self.loans.lend(token, buffer).map(|loan| Frame::Lent(*name, buffer.stamp(), loan))
+            }
+            _ => None,
+        };
+        self.push(token, lent.unwrap_or(Frame::Message(message)), pin);
+    }
+
+    /// Queues the return of the loans that this node has finished with.
+    pub fn return_loans(&mut self) {
+        for (token, number) in self.loans.take_finished() {
+            self.push(token, Frame::Returned(number), None);
+        }
+    }
+
+    fn push(&mut self, token: Token, frame: Frame, pin: Option<Pin>) {
         let outbox = &mut self.connections[token].outbox;
         if outbox.is_empty() {
             self.unwritten.push(token);
         }
-        outbox.push(message, pin, &mut self.done);
+        outbox.push(frame, pin, &mut self.done);
     }
 
     pub fn write_queued(&mut self) {
@@ -95,8 +121,9 @@ impl Sockets {
         }
     }
 
-    /// Looks for connections that lose packets.
-    pub fn look_for_loss(&mut self) {
+    /// Looks for connections that lose packets, and for loans to processes that have ended.
+    pub fn look_around(&mut self) {
+        self.loans.collect_orphans();
         for (token, Connection { peer, stream, loss, .. }) in &mut self.connections {
             self.events.extend(loss.look(stream.socket()).map(|is_lossy| LinkEvent::Lossy(*peer, token, is_lossy)));
         }
@@ -108,11 +135,20 @@ impl Sockets {
         _ = epoll::delete(self.epoll, stream.socket());
         _ = stream.socket().shutdown(Shutdown::Both);
         outbox.clear(&mut self.done);
+        self.loans.close(token);
     }
 
     fn read(&mut self, token: Token) -> io::Result<()> {
         let Connection { peer, stream, inbox, .. } = &mut self.connections[token];
-        let mut deliver = |message| self.events.push(LinkEvent::Received(*peer, token, message));
+        let mut deliver = |frame| {
+            let message = match frame {
+                Frame::Message(message) => message,
+                Frame::Lent(name, stamp, loan) => Message::Have(name, Arc::new(self.loans.borrow(token, loan, stamp)?)),
+                Frame::Returned(number) => return self.loans.returned(token, number),
+            };
+            self.events.push(LinkEvent::Received(*peer, token, message));
+            Ok(())
+        };
         // Epoll will name a plain socket again while it has more. What TLS has buffered must be drained now.
         let encrypted = stream.is_encrypted();
         let mut reads = 1;

@@ -17,10 +17,13 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::control::{Agent, ORDER_LIMIT, exit};
 use crate::process::{Process, SMALL_STACK, State};
+use crate::sharing::Arena;
 use crate::{Program, crash, disk, pump, trace, worker};
 
 /// Within a node's folder, the folder of saves.
 const SAVES_FOLDER: &str = "saves";
+/// A node lends at most this part of its memory to its neighbours, and copies the rest.
+const LENT_ONE_IN: u64 = 4;
 
 /// Joins the run whose agent started this process, if one did.
 pub fn join() -> Option<(Walk, Program)> {
@@ -72,7 +75,13 @@ fn inherit(descriptor: i32) -> OwnedFd {
 
 impl Process {
     fn new(launch: Launch, agent: &'static Agent) -> io::Result<Self> {
-        let (config, gauges) = (Config::from(&launch), Arc::<Gauges>::default());
+        let (mut config, gauges) = (Config::from(&launch), Arc::<Gauges>::default());
+        let arena = (launch.nodes > 1).then(|| Arena::for_process(launch.settings.memory)).flatten();
+        // Nodes that share a folder are all on this machine. A relay would copy what its owner can lend.
+        if let Some(arena) = arena.filter(|_| launch.staging.is_some()) {
+            arena.activate();
+            config.engine.relay_bytes = u32::MAX;
+        }
         let saves = Arc::new(RealFs::new(launch.dir.join(SAVES_FOLDER)));
         let store = Arc::new(Store::open(saves, config.me, config.engine.rules)?);
         let node = Node::new(config, store.clone(), gauges.clone());
@@ -81,7 +90,7 @@ impl Process {
             agent,
             disk: Disk { store, spill: Spill::create(Arc::new(RealFs::new(launch.dir.clone()))) },
             lanes: disk::Lanes::default(),
-            pump: pump::Pump::new()?,
+            pump: pump::Pump::new(arena, launch.settings.memory / LENT_ONE_IN)?,
             gauges,
             found: Mutex::default(),
             wake_workers: (0..node.workers()).map(|_| Condvar::new()).collect(),

@@ -1,0 +1,178 @@
+//! A node's memory for large tiles: an unnamed file in memory, which other processes of its user can map.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::ptr;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_core::pool::{self, HUGE_PAGE, PAGE};
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
+
+/// A smaller version is copied through a socket as fast as it is mapped.
+const SMALLEST: usize = 64 << 10;
+/// An arena's bound in address space. Only what is touched is memory.
+const LARGEST: u64 = 1 << 42;
+const MADV_COLLAPSE: i32 = 25;
+/// Making a huge page fails for a moment if another thread is touching its first small ones.
+const COLLAPSE_TRIES: usize = 3;
+
+static ARENA: OnceLock<Option<Arena>> = OnceLock::new();
+
+/// How another process finds an arena.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Address {
+    process: u32,
+    descriptor: i32,
+    /// Part of the file's name. In another container, the same process number is another process.
+    nonce: u64,
+}
+
+impl Address {
+    pub fn process(&self) -> u32 {
+        self.process
+    }
+
+    pub fn open(&self) -> io::Result<File> {
+        let path = format!("/proc/{}/fd/{}", self.process, self.descriptor);
+        if !std::fs::read_link(&path)?.to_string_lossy().contains(&file_name(self.nonce)) {
+            return Err(ErrorKind::NotFound.into());
+        }
+        File::open(path)
+    }
+}
+
+fn file_name(nonce: u64) -> String {
+    format!("ledgerline-tiles-{nonce:016x}")
+}
+
+pub struct Arena {
+    file: OwnedFd,
+    nonce: u64,
+    /// Where it is mapped.
+    whole: Range<usize>,
+    /// Blocks of whole huge pages are cut from the end, where they stay aligned and map fastest. Others from the start.
+    unused: Mutex<Range<usize>>,
+    /// Its pages cost more to make than private ones, so it is used only once there is a neighbour.
+    is_active: AtomicBool,
+    /// Before Linux 6.1 it can't have huge pages, and small ones cost more than the copies would.
+    lacks_huge_pages: AtomicBool,
+}
+
+impl Arena {
+    /// The process's arena, for a node with this bound on its `memory`, unless the system allows none.
+    pub fn for_process(memory: u64) -> Option<&'static Self> {
+        let arena = ARENA.get_or_init(|| Self::new((memory.saturating_mul(2)).clamp(1 << 30, LARGEST) as usize));
+        arena.as_ref().inspect(|&arena| pool::take_from(arena))
+    }
+
+    fn new(bytes: usize) -> Option<Self> {
+        // Passing a limit on files' sizes raises a signal, and the program may need the address space that is left.
+        let is_limited = |resource| getrlimit(resource).current.is_some();
+        if is_limited(Resource::Fsize) || is_limited(Resource::As) || rustix::param::page_size() != PAGE {
+            return None;
+        }
+        let (bytes, nonce) = (bytes.next_multiple_of(HUGE_PAGE), getrandom::u64().ok()?);
+        let file = memfd_create(file_name(nonce), MemfdFlags::CLOEXEC).ok()?;
+        ftruncate(&file, bytes as u64).ok()?;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // SAFETY: a new anonymous mapping touches nothing else.
+        let room = unsafe { libc::mmap(ptr::null_mut(), bytes + HUGE_PAGE, libc::PROT_NONE, flags, -1, 0) };
+        let start = (room != libc::MAP_FAILED).then(|| room.expose_provenance().next_multiple_of(HUGE_PAGE))?;
+        let (whole, (is_active, lacks_huge_pages)) = (start..start + bytes, Default::default());
+        let arena = Self { file, nonce, unused: Mutex::new(whole.clone()), whole, is_active, lacks_huge_pages };
+        // SAFETY: the handler only makes system calls.
+        let is_ready =
+            arena.map(libc::MAP_SHARED) && unsafe { libc::pthread_atfork(None, None, Some(after_fork)) } == 0;
+        is_ready.then_some(arena)
+    }
+
+    fn map(&self, sharing: i32) -> bool {
+        let (start, access) = (ptr::with_exposed_provenance_mut(self.whole.start), libc::PROT_READ | libc::PROT_WRITE);
+        let flags = sharing | libc::MAP_FIXED | libc::MAP_NORESERVE;
+        // SAFETY: these addresses are the arena's, and hold either nothing or this very file.
+        let mapped = unsafe { libc::mmap(start, self.whole.len(), access, flags, self.file.as_raw_fd(), 0) };
+        // A core dump would make every page of it.
+        mapped != libc::MAP_FAILED && advise(self.whole.clone(), libc::MADV_DONTDUMP).is_ok()
+    }
+
+    pub fn address(&self) -> Address {
+        Address { process: std::process::id(), descriptor: self.file.as_raw_fd(), nonce: self.nonce }
+    }
+
+    /// Large tiles are made in it from now on.
+    pub fn activate(&self) {
+        self.is_active.store(true, Relaxed);
+    }
+
+    /// Where `bytes` are in the file, if they are in it.
+    pub fn offset_of(&self, bytes: &[u8]) -> Option<u64> {
+        let address = bytes.as_ptr().addr();
+        self.whole.contains(&address).then(|| (address - self.whole.start) as u64)
+    }
+
+    /// Backs the huge pages that begin in `range` with memory. Most systems give such a file none unless asked this way.
+    fn make_huge(&self, range: Range<usize>) {
+        for page in (range.start.next_multiple_of(HUGE_PAGE)..range.end).step_by(HUGE_PAGE) {
+            // There must be something to collapse.
+            _ = advise(page..page + PAGE, libc::MADV_POPULATE_READ);
+            for _ in 0..COLLAPSE_TRIES {
+                match advise(page..page + HUGE_PAGE, MADV_COLLAPSE).map_err(|error| error.raw_os_error()) {
+                    Err(Some(libc::EAGAIN)) => continue,
+                    Err(Some(libc::EINVAL)) => self.lacks_huge_pages.store(true, Relaxed),
+                    _ => {}
+                }
+                break;
+            }
+        }
+    }
+}
+
+// SAFETY: blocks are cut once from a mapping that is never removed, at multiples of a page.
+unsafe impl pool::Source for Arena {
+    fn cut(&self, size: usize) -> Option<usize> {
+        if size < SMALLEST || !self.is_active.load(Relaxed) || self.lacks_huge_pages.load(Relaxed) {
+            return None;
+        }
+        let mut unused = self.unused.lock();
+        if unused.len() < size {
+            None
+        } else if size.is_multiple_of(HUGE_PAGE) {
+            unused.end -= size;
+            Some(unused.end)
+        } else {
+            unused.start += size;
+            Some(unused.start - size)
+        }
+    }
+
+    fn prepare(&self, block: Range<usize>) {
+        if self.whole.contains(&block.start) {
+            self.make_huge(block);
+        }
+    }
+
+    fn release(&self, block: Range<usize>) -> bool {
+        self.whole.contains(&block.start) && advise(block, libc::MADV_REMOVE).is_ok()
+    }
+}
+
+/// For pages of the arena. `MADV_REMOVE` is only for those of a free block.
+fn advise(pages: Range<usize>, advice: i32) -> io::Result<()> {
+    // SAFETY: the pages are mapped, and no other advice that is given here changes their bytes.
+    let outcome = unsafe { libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), advice) };
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// What a forked child writes must stay its own, as it does in any other memory.
+extern "C" fn after_fork() {
+    if let Some(Some(arena)) = ARENA.get() {
+        arena.map(libc::MAP_PRIVATE);
+    }
+}
