@@ -184,6 +184,17 @@ def ensemble(out: ListWriter, members: int = 64, blocks: int = 4, steps: int = 2
 
 
 @shape
+def exchange(out: ListWriter, members: int = 16, cycles: int = 40, size: int = 2 * MIB) -> None:
+    """An ensemble filter: each member takes a step, and is then corrected from the forecasts of all the others."""
+    states, forecasts = ([out.tile(f"{side}{m}", size, m) for m in range(members)] for side in ("state", "forecast"))
+    for _ in range(cycles):
+        for state, forecast in zip(states, forecasts, strict=True):
+            out.task(read=[state], write=[forecast])
+        for state in states:
+            out.task(read=forecasts, update=[state])
+
+
+@shape
 def pipeline(out: ListWriter, stages: int = 16, items: int = 5000, size: int = 32 * KIB) -> None:
     """Items pass one way through stages, each of which has one output tile that it overwrites for every item."""
     slots = [out.tile(f"slot{s}", size, s) for s in range(stages)]
