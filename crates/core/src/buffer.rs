@@ -24,6 +24,17 @@ impl Buffer {
         Self { bytes: Bytes::Own(Block::new(bytes)), stamp, digest: OnceLock::new() }
     }
 
+    /// Like [`Buffer::scratch`], in memory that other nodes of this machine can read in place, if that is worth having.
+    #[inline]
+    pub fn lendable(bytes: usize, stamp: u64) -> Option<Self> {
+        Some(Self { bytes: Bytes::Own(Block::lendable(bytes)?), stamp, digest: OnceLock::new() })
+    }
+
+    /// Whether it was made by [`Buffer::lendable`].
+    pub fn is_lendable(&self) -> bool {
+        matches!(&self.bytes, Bytes::Own(block) if block.is_lendable)
+    }
+
     /// A buffer for aligned bytes that are another's. They are copied if they are to be changed.
     pub fn borrowed(bytes: impl AsRef<[u8]> + Send + Sync + 'static, stamp: u64) -> Self {
         Self { bytes: Bytes::Borrowed(Box::new(bytes)), stamp, digest: OnceLock::new() }

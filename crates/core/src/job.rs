@@ -81,6 +81,8 @@ pub struct Job {
     pub writer: Writer,
     /// One for each access.
     pub operands: SmallVec<[Operand; 6]>,
+    /// A bit for each of the first 64 operands: whether it is an output that another node is known to read.
+    pub for_others: u64,
 }
 
 impl Operand {
@@ -88,6 +90,20 @@ impl Operand {
         match self {
             Operand::Read(buffer) | Operand::Reuse(_, buffer) => buffer.stamp(),
             Operand::Fresh { stamp, .. } => *stamp,
+        }
+    }
+
+    /// Moves an output to memory that other nodes can read in place, where its later versions stay.
+    fn make_lendable(&mut self) {
+        let (mode, bytes, old) = match &*self {
+            Operand::Reuse(_, old) if old.is_lendable() && Arc::strong_count(old) == 1 => return,
+            Operand::Reuse(mode, old) => (*mode, old.bytes().len(), mode.reads().then_some(old)),
+            Operand::Fresh { mode, bytes, .. } => (*mode, *bytes, None),
+            Operand::Read(_) => return,
+        };
+        if let Some(mut buffer) = Buffer::lendable(bytes, self.stamp()) {
+            old.into_iter().for_each(|old| buffer.bytes_mut().copy_from_slice(old.bytes()));
+            *self = Operand::Reuse(mode, Arc::new(buffer));
         }
     }
 
@@ -116,7 +132,7 @@ impl Job {
     /// The job that makes a tile's version 0, starting from zeros.
     pub fn recipe(tile: TileId, bytes: usize) -> Self {
         let operands = [Operand::Fresh { mode: Mode::Write, bytes, stamp: 0 }].into_iter().collect();
-        Self { writer: Writer::Recipe(tile), operands }
+        Self { writer: Writer::Recipe(tile), operands, for_others: 0 }
     }
 
     /// Runs no kernel, which leaves a recipe's output as zeros.
@@ -137,6 +153,7 @@ impl Job {
 
     /// Runs `kernel`, and stamps the outputs from the very buffers that it was handed.
     pub fn run<E>(mut self, kernel: impl FnOnce(&mut [View]) -> Result<(), E>) -> Result<Outputs, E> {
+        self.make_lendable();
         let outcome = kernel(&mut self.operands.iter_mut().map(Operand::view).collect::<SmallVec<[View; 8]>>());
         if let Err(error) = outcome {
             // A Python traceback, or a view that the kernel has kept, may still point into these buffers. The run is
@@ -180,7 +197,16 @@ impl Job {
         Ok(first.iter().zip(&second).all(|(a, b)| a.bytes() == b.bytes()).then_some(second))
     }
 
+    #[inline]
+    fn make_lendable(&mut self) {
+        while self.for_others != 0 {
+            self.operands[self.for_others.trailing_zeros() as usize].make_lendable();
+            self.for_others &= self.for_others - 1;
+        }
+    }
+
     fn poison(&mut self, byte: u8) {
+        self.make_lendable();
         for operand in &mut self.operands {
             let fills = matches!(operand, Operand::Reuse(Mode::Fill, _) | Operand::Fresh { mode: Mode::Fill, .. });
             if fills && let View::Output(bytes) = operand.view() {

@@ -23,6 +23,8 @@ const REGION: usize = 64 << 20;
 const SMALL_START: usize = 512 << 10;
 /// From this size, blocks are whole pages, and so can be given back.
 const WHOLE_PAGES: usize = 32 << 10;
+/// A smaller block is copied through a socket about as fast as it is mapped.
+const LENDABLE_FROM: usize = 128 << 10;
 /// This much idle memory is never given back, so that two sizes don't keep taking it from each other.
 const SLACK: usize = 16 << 20;
 
@@ -40,29 +42,35 @@ struct Class {
 #[repr(align(64))]
 struct Padded(Mutex<Class>);
 
-static FREE: [Padded; CLASSES] = [const { Padded(Mutex::new(Class { warm: Vec::new(), cold: Vec::new() })) }; CLASSES];
+/// The private blocks of each class, and then the lendable ones.
+static FREE: [[Padded; CLASSES]; 2] =
+    [const { [const { Padded(Mutex::new(Class { warm: Vec::new(), cold: Vec::new() })) }; CLASSES] }; 2];
+
+fn free(is_lendable: bool, class: usize) -> &'static Mutex<Class> {
+    &FREE[usize::from(is_lendable)][class].0
+}
 
 /// The addresses that are still unused in the newest region.
 static UNUSED: Mutex<Range<usize>> = Mutex::new(0..0);
 
 static SOURCE: OnceLock<&'static dyn Source> = OnceLock::new();
 
-/// Other memory than the process's private pages, for blocks of whole pages.
+/// Memory that other nodes of the machine can read in place.
 ///
 /// # Safety
 ///
 /// [`Source::cut`] must give page-aligned, initialised memory that nothing else uses, and that lasts for ever.
 pub unsafe trait Source: Sync {
-    /// The address of a new block, unless it had better be private.
+    /// The address of a new block, if there is room and anyone to read it.
     fn cut(&self, size: usize) -> Option<usize>;
-    /// A block with no pages in memory is about to be used. It may not be this source's.
-    fn prepare(&self, block: Range<usize>);
-    /// Gives a free block's pages back to the system, and says whether they were this source's.
-    fn release(&self, block: Range<usize>) -> bool;
+    /// Gives a free block's pages back to the system.
+    fn release(&self, block: Range<usize>);
+    /// A block that was released is about to be used again.
+    fn reclaim(&self, block: Range<usize>);
 }
 
-/// Asks `source` first for every new block of whole pages. Only the first call counts.
-pub fn take_from(source: &'static dyn Source) {
+/// Takes lendable blocks from `source`. Only the first call counts.
+pub fn lend_from(source: &'static dyn Source) {
     SOURCE.get_or_init(|| source);
 }
 
@@ -81,7 +89,8 @@ fn size_of_class(class: usize) -> usize {
 /// An owned run of initialised bytes, aligned to 64. They are zeros, or left over from an earlier block.
 pub(crate) struct Block {
     start: NonNull<u8>,
-    len: usize,
+    len: u32,
+    pub(crate) is_lendable: bool,
 }
 
 // SAFETY: a block owns its bytes, as a `Box<[u8]>` does.
@@ -92,27 +101,40 @@ unsafe impl Sync for Block {}
 impl Block {
     pub(crate) fn new(len: usize) -> Self {
         let class = class_of(len);
-        let warm = FREE[class].0.lock().warm.pop();
-        let address = warm.unwrap_or_else(|| fresh(class));
-        Self { start: NonNull::new(ptr::with_exposed_provenance_mut(address)).expect("nothing is mapped at 0"), len }
+        let warm = free(false, class).lock().warm.pop();
+        Self::at(warm.unwrap_or_else(|| fresh(class)), len, false)
+    }
+
+    /// A block from the [`Source`], if it is worth lending and can be had.
+    #[inline]
+    pub(crate) fn lendable(len: usize) -> Option<Self> {
+        let source = SOURCE.get().filter(|_| len >= LENDABLE_FROM)?;
+        let class = class_of(len);
+        let warm = free(true, class).lock().warm.pop();
+        Some(Self::at(warm.or_else(|| fresh_from(*source, class))?, len, true))
+    }
+
+    fn at(address: usize, len: usize, is_lendable: bool) -> Self {
+        let start = NonNull::new(ptr::with_exposed_provenance_mut(address)).expect("nothing is mapped at 0");
+        Self { start, len: len.try_into().expect("the largest class is 2 GiB"), is_lendable }
     }
 
     #[inline]
     pub(crate) fn bytes(&self) -> &[u8] {
         // SAFETY: the block owns `len` initialised bytes.
-        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len as usize) }
     }
 
     #[inline]
     pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
         // SAFETY: the block owns `len` initialised bytes.
-        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len as usize) }
     }
 }
 
 impl Drop for Block {
     fn drop(&mut self) {
-        FREE[class_of(self.len)].0.lock().warm.push(self.start.addr().get());
+        free(self.is_lendable, class_of(self.len as usize)).lock().warm.push(self.start.addr().get());
     }
 }
 
@@ -122,9 +144,7 @@ fn fresh(class: usize) -> usize {
     if size >= WHOLE_PAGES {
         give_back(size);
     }
-    let (cold, source) = (FREE[class].0.lock().cold.pop(), SOURCE.get().filter(|_| size >= WHOLE_PAGES));
-    if let Some(address) = cold.or_else(|| source?.cut(size)) {
-        source.into_iter().for_each(|source| source.prepare(address..address + size));
+    if let Some(address) = free(false, class).lock().cold.pop() {
         return address;
     }
     // Large blocks are not aligned to huge pages: a small block between two of them would take a whole one.
@@ -135,6 +155,13 @@ fn fresh(class: usize) -> usize {
     }
     unused.start = unused.start.next_multiple_of(align) + size;
     unused.start - size
+}
+
+fn fresh_from(source: &dyn Source, class: usize) -> Option<usize> {
+    let (size, cold) = (size_of_class(class), free(true, class).lock().cold.pop());
+    let address = cold.inspect(|&address| source.reclaim(address..address + size)).or_else(|| source.cut(size))?;
+    give_back(size);
+    Some(address)
 }
 
 /// Maps a region of at least `size` bytes, with huge pages from a huge page's boundary on.
@@ -154,18 +181,25 @@ fn map(size: usize, first: bool) -> Range<usize> {
 
 /// Gives about `bytes` of idle blocks back to the system, if more than the slack is idle.
 fn give_back(bytes: usize) {
-    let classes = || (class_of(WHOLE_PAGES)..CLASSES).rev().map(|class| (size_of_class(class), &FREE[class].0));
-    let idle: usize = classes().map(|(size, class)| size * class.lock().warm.len()).sum();
+    let of_kind = |is_lendable| {
+        (class_of(WHOLE_PAGES)..CLASSES)
+            .rev()
+            .map(move |class| (is_lendable, size_of_class(class), free(is_lendable, class)))
+    };
+    // Lendable pages cost more to get again, so they go last.
+    let classes = || of_kind(false).chain(of_kind(true));
+    let idle: usize = classes().map(|(_, size, class)| size * class.lock().warm.len()).sum();
     let mut excess = idle.saturating_sub(SLACK).min(bytes);
-    for (size, class) in classes() {
+    for (is_lendable, size, class) in classes() {
         while excess > 0 {
             let Some(address) = class.lock().warm.pop() else { break };
-            if !SOURCE.get().is_some_and(|source| source.release(address..address + size)) {
+            match SOURCE.get().filter(|_| is_lendable) {
+                Some(source) => source.release(address..address + size),
                 // SAFETY: the block is free, and these pages of a private mapping lie inside it. They then read as zeros.
-                unsafe {
+                None => unsafe {
                     let pages = pages_within(address..address + size, libc::sysconf(libc::_SC_PAGESIZE) as usize);
                     libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
-                }
+                },
             }
             class.lock().cold.push(address);
             excess = excess.saturating_sub(size);

@@ -164,8 +164,11 @@ impl Backend for Sequential {
                     Mode::Read => Operand::Read(value(tiles, walk, tile).clone()),
                     _ => Operand::Reuse(mode, value(tiles, walk, tile).clone()),
                 };
-                let job =
-                    Job { writer: Writer::Task(walk.tasks()), operands: step.accesses.iter().map(operand).collect() };
+                let job = Job {
+                    writer: Writer::Task(walk.tasks()),
+                    operands: step.accesses.iter().map(operand).collect(),
+                    for_others: 0,
+                };
                 // Letting go of the old versions allows the job to change them in place.
                 outputs.clone().for_each(|tile| tiles[tile] = None);
                 outputs.zip(run(runner, &kernel(), job)?).for_each(|(tile, new)| tiles[tile] = Some(new));

@@ -45,7 +45,7 @@ const TICKING: u8 = 2;
 pub struct Pump {
     epoll: BorrowedFd<'static>,
     waker: BorrowedFd<'static>,
-    /// Where this node's large tiles are, if other nodes of its machine can map them.
+    /// What other nodes of this machine can map.
     arena: Option<&'static Arena>,
     thread: OnceLock<Thread>,
     traffic: Mutex<Traffic>,

@@ -1,6 +1,6 @@
 //! Large versions go to another node of the same machine without a copy.
 //!
-//! Each node keeps its large tiles in an [`Arena`], which its neighbours can map. In place of a version's bytes it sends
+//! Each node writes the large versions that others read into an [`Arena`], which its neighbours can map. In place of a version's bytes it sends
 //! their place there, as a [`Loan`], and holds a reference to the buffer until the reader returns the loan. A buffer with
 //! a second reference is never changed or reused, so the bytes stay what their name says. To the engines this is an
 //! ordinary transfer, and the reader counts the mapping as its copy.

@@ -219,11 +219,16 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.start(key);
             return;
         }
-        let awaited = |slot: &Slot| slot.new.is_some_and(|new| !self.versions[new].readers.is_empty());
-        let awaited = !matches!(task.kind, Kind::Kernel { .. }) || task.slots.iter().any(awaited);
+        let awaited =
+            !matches!(task.kind, Kind::Kernel { .. }) || task.slots.iter().any(|slot| self.is_for_others(slot));
         let urgency = if awaited { Urgency::Awaited } else { urgency };
         self.schedule.ready[task.kind.lane() as usize]
             .push(Reverse(((urgency as Position) << 62 | task.position, key)));
+    }
+
+    /// Whether it is an output that another node is known to read.
+    fn is_for_others(&self, slot: &Slot) -> bool {
+        slot.new.is_some_and(|new| !self.versions[new].readers.is_empty())
     }
 
     pub(super) fn unblock(&mut self, task: TaskKey) {
@@ -366,10 +371,12 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.tasks.start(task);
         if let Kind::Kernel { number, kernel, .. } = &mut self.tasks[task].kind {
             let (writer, kernel) = (Writer::Task(*number), kernel.take());
+            let slots = self.tasks[task].slots.iter().zip(0..u64::BITS);
+            let for_others = slots.map(|(slot, bit)| u64::from(self.is_for_others(slot)) << bit).sum();
             let operands = self.take_operands(task);
             self.schedule.running.push(task);
             self.schedule.started += 1;
-            return Some(Work::Run(Ticket(Started::Task(task)), kernel, Job { writer, operands }));
+            return Some(Work::Run(Ticket(Started::Task(task)), kernel, Job { writer, operands, for_others }));
         }
         let task = self.tasks.remove(task);
         let key = task.slots[0].old;

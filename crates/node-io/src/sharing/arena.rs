@@ -1,4 +1,4 @@
-//! A node's memory for large tiles: an unnamed file in memory, which other processes of its user can map.
+//! A node's memory for the large versions that others read: an unnamed file in memory, which other processes of its user can map.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -15,13 +15,12 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
-/// A smaller version is copied through a socket as fast as it is mapped.
-const SMALLEST: usize = 64 << 10;
+/// Asking for huge pages makes a call on every core, which takes milliseconds if they are busy. So they are made
+/// ahead: a quarter as many as are in use, up to this much.
+const MOST_AHEAD: usize = 32 << 20;
 /// An arena's bound in address space. Only what is touched is memory.
 const LARGEST: u64 = 1 << 42;
 const MADV_COLLAPSE: i32 = 25;
-/// Making a huge page fails for a moment if another thread is touching its first small ones.
-const COLLAPSE_TRIES: usize = 3;
 
 static ARENA: OnceLock<Option<Arena>> = OnceLock::new();
 
@@ -57,8 +56,8 @@ pub struct Arena {
     nonce: u64,
     /// Where it is mapped.
     whole: Range<usize>,
-    /// Blocks of whole huge pages are cut from the end, where they stay aligned and map fastest. Others from the start.
-    unused: Mutex<Range<usize>>,
+    /// What is backed by memory and has not been cut. Nothing after it has been touched.
+    ready: Mutex<Range<usize>>,
     /// Its pages cost more to make than private ones, so it is used only once there is a neighbour.
     is_active: AtomicBool,
     /// Before Linux 6.1 it can't have huge pages, and small ones cost more than the copies would.
@@ -69,7 +68,7 @@ impl Arena {
     /// The process's arena, for a node with this bound on its `memory`, unless the system allows none.
     pub fn for_process(memory: u64) -> Option<&'static Self> {
         let arena = ARENA.get_or_init(|| Self::new((memory.saturating_mul(2)).clamp(1 << 30, LARGEST) as usize));
-        arena.as_ref().inspect(|&arena| pool::take_from(arena))
+        arena.as_ref().inspect(|&arena| pool::lend_from(arena))
     }
 
     fn new(bytes: usize) -> Option<Self> {
@@ -86,7 +85,7 @@ impl Arena {
         let room = unsafe { libc::mmap(ptr::null_mut(), bytes + HUGE_PAGE, libc::PROT_NONE, flags, -1, 0) };
         let start = (room != libc::MAP_FAILED).then(|| room.expose_provenance().next_multiple_of(HUGE_PAGE))?;
         let (whole, (is_active, lacks_huge_pages)) = (start..start + bytes, Default::default());
-        let arena = Self { file, nonce, unused: Mutex::new(whole.clone()), whole, is_active, lacks_huge_pages };
+        let arena = Self { file, nonce, ready: Mutex::new(start..start), whole, is_active, lacks_huge_pages };
         // SAFETY: the handler only makes system calls.
         let is_ready =
             arena.map(libc::MAP_SHARED) && unsafe { libc::pthread_atfork(None, None, Some(after_fork)) } == 0;
@@ -106,7 +105,7 @@ impl Arena {
         Address { process: std::process::id(), descriptor: self.file.as_raw_fd(), nonce: self.nonce }
     }
 
-    /// Large tiles are made in it from now on.
+    /// It is used from now on.
     pub fn activate(&self) {
         self.is_active.store(true, Relaxed);
     }
@@ -117,49 +116,43 @@ impl Arena {
         self.whole.contains(&address).then(|| (address - self.whole.start) as u64)
     }
 
-    /// Backs the huge pages that begin in `range` with memory. Most systems give such a file none unless asked this way.
+    /// Backs the huge pages that lie inside `range` with memory. Most systems give such a file none unless asked this way.
     fn make_huge(&self, range: Range<usize>) {
-        for page in (range.start.next_multiple_of(HUGE_PAGE)..range.end).step_by(HUGE_PAGE) {
-            // There must be something to collapse.
-            _ = advise(page..page + PAGE, libc::MADV_POPULATE_READ);
-            for _ in 0..COLLAPSE_TRIES {
-                match advise(page..page + HUGE_PAGE, MADV_COLLAPSE).map_err(|error| error.raw_os_error()) {
-                    Err(Some(libc::EAGAIN)) => continue,
-                    Err(Some(libc::EINVAL)) => self.lacks_huge_pages.store(true, Relaxed),
-                    _ => {}
-                }
-                break;
-            }
+        let pages = range.start.next_multiple_of(HUGE_PAGE)..range.end / HUGE_PAGE * HUGE_PAGE;
+        if pages.is_empty() {
+            return;
+        }
+        // There must be something to collapse.
+        pages.clone().step_by(HUGE_PAGE).for_each(|page| _ = advise(page..page + PAGE, libc::MADV_POPULATE_READ));
+        if advise(pages, MADV_COLLAPSE).is_err_and(|error| error.kind() == ErrorKind::InvalidInput) {
+            self.lacks_huge_pages.store(true, Relaxed);
         }
     }
 }
 
-// SAFETY: blocks are cut once from a mapping that is never removed, at multiples of a page.
+// SAFETY: blocks are cut once from a mapping that is never removed, and their sizes are whole pages.
 unsafe impl pool::Source for Arena {
     fn cut(&self, size: usize) -> Option<usize> {
-        if size < SMALLEST || !self.is_active.load(Relaxed) || self.lacks_huge_pages.load(Relaxed) {
+        if !self.is_active.load(Relaxed) || self.lacks_huge_pages.load(Relaxed) {
             return None;
         }
-        let mut unused = self.unused.lock();
-        if unused.len() < size {
-            None
-        } else if size.is_multiple_of(HUGE_PAGE) {
-            unused.end -= size;
-            Some(unused.end)
-        } else {
-            unused.start += size;
-            Some(unused.start - size)
+        let mut ready = self.ready.lock();
+        if ready.len() < size {
+            let ahead = ((ready.start - self.whole.start) / 4).min(MOST_AHEAD);
+            let end =
+                Some((ready.start + size + ahead).next_multiple_of(HUGE_PAGE)).filter(|&end| end <= self.whole.end)?;
+            self.make_huge(std::mem::replace(&mut ready.end, end)..end);
         }
+        ready.start += size;
+        Some(ready.start - size)
     }
 
-    fn prepare(&self, block: Range<usize>) {
-        if self.whole.contains(&block.start) {
-            self.make_huge(block);
-        }
+    fn release(&self, block: Range<usize>) {
+        _ = advise(block, libc::MADV_REMOVE);
     }
 
-    fn release(&self, block: Range<usize>) -> bool {
-        self.whole.contains(&block.start) && advise(block, libc::MADV_REMOVE).is_ok()
+    fn reclaim(&self, block: Range<usize>) {
+        self.make_huge(block);
     }
 }
 

@@ -14,7 +14,9 @@ fn loans(budget: usize) -> Loans {
 }
 
 fn tile(byte: u8) -> Arc<Buffer> {
-    Arc::new(Buffer::copy_of(&vec![byte; 3 * MIB], 0))
+    let mut buffer = Buffer::lendable(3 * MIB, 0).expect("Linux 6.1 or later has huge pages for it");
+    buffer.bytes_mut().fill(byte);
+    Arc::new(buffer)
 }
 
 fn is_all(buffer: &Buffer, byte: u8) -> bool {
@@ -29,13 +31,14 @@ fn a_loan_keeps_its_bytes_whatever_either_end_does() {
     let mut lend = |owner: &mut Loans, version: &Arc<Buffer>| {
         owner.lend(TOKEN, version).map(|loan| reader.borrow(TOKEN, loan, 9).unwrap())
     };
-    assert!(lend(&mut owner, &Arc::new(Buffer::zeros(1000, 0))).is_none());
+    assert!(lend(&mut owner, &Arc::new(Buffer::zeros(MIB, 0))).is_none());
     let (kept, mut changed) = (lend(&mut owner, &version).unwrap(), lend(&mut owner, &version).unwrap());
     assert!(lend(&mut owner, &version).is_none(), "it is past the budget");
 
     changed.bytes_mut().fill(2);
     assert!(is_all(&version, 1) && changed.stamp() == 9);
     Arc::make_mut(&mut version).bytes_mut().fill(3);
+    let version = tile(3);
     let returned = reader.take_finished();
     assert_eq!(returned, [(TOKEN, 1)]);
     owner.returned(TOKEN, 1).unwrap();
