@@ -13,7 +13,7 @@ which epoch) comes before TLS, so that junk is refused for the price of one hash
 whole run. A relay could then have joined one connection's greeting to another's TLS session, so the key is derived
 from the greeting and both nonces.
 
-Measured with `crates/wire/examples/streams.rs`, in the dev profile, on a 32-core machine shared with other builds (load
+Measured with `crates/wire/examples/streams.rs` (since deleted), in the dev profile, on a 32-core machine shared with other builds (load
 average 4 to 120, so the rates are rough):
 
 | | a handshake | one stream of 2 MiB writes |

@@ -5,7 +5,7 @@
 //! ```text
 //! dialer   -> greeting (who I am, whom I want, a nonce), MAC(greeting)
 //! acceptor -> a nonce, MAC(greeting, nonce)
-//! dialer   -> another MAC(greeting, nonce)              on loopback, and plain TCP follows
+//! dialer   -> another MAC(greeting, nonce)              within a machine, and plain TCP follows
 //! both        a TLS 1.3 handshake                       elsewhere, with a key derived from the same transcript
 //! ```
 //!
@@ -86,13 +86,14 @@ struct Greeting {
 /// Connects to `peer`. The stream is blocking, with no time-outs set.
 pub fn dial(identity: &Identity, peer: Peer, purpose: Purpose) -> io::Result<Stream> {
     let socket = socket::connect(peer.address, CONNECT_TIMEOUT)?;
-    greet(identity, socket, peer, purpose, !is_loopback(peer.address))
+    let encrypt = !stays_on_machine(socket.local_addr()?, socket.peer_addr()?);
+    greet(identity, socket, peer, purpose, encrypt)
 }
 
 /// Answers a connection. It blocks for up to [`HANDSHAKE_TIMEOUT`], so a listener calls it on another thread.
 pub fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Hello, Stream)> {
-    let loopback = is_loopback(socket.local_addr()?) && is_loopback(socket.peer_addr()?);
-    answer(identity, socket, loopback, HANDSHAKE_TIMEOUT)
+    let is_local = stays_on_machine(socket.local_addr()?, socket.peer_addr()?);
+    answer(identity, socket, is_local, HANDSHAKE_TIMEOUT)
 }
 
 fn greet(identity: &Identity, socket: TcpStream, peer: Peer, purpose: Purpose, encrypt: bool) -> io::Result<Stream> {
@@ -115,7 +116,7 @@ fn greet(identity: &Identity, socket: TcpStream, peer: Peer, purpose: Purpose, e
     Stream::new(socket, tls)
 }
 
-fn answer(identity: &Identity, socket: TcpStream, loopback: bool, timeout: Duration) -> io::Result<(Hello, Stream)> {
+fn answer(identity: &Identity, socket: TcpStream, is_local: bool, timeout: Duration) -> io::Result<(Hello, Stream)> {
     let mut timed = Timed::start(&socket, timeout)?;
     let (greeting, tag): (Greeting, Tag) = frame::read(&mut timed, HANDSHAKE_FRAME_LIMIT)?;
     check(mac(identity, "greeting", &greeting)?, tag)?;
@@ -125,8 +126,8 @@ fn answer(identity: &Identity, socket: TcpStream, loopback: bool, timeout: Durat
     if greeting.target != (identity.node, identity.incarnation) {
         return Err(refusal("the peer wants another node, or another incarnation of this one"));
     }
-    if !greeting.encrypt && !loopback {
-        return Err(refusal("off loopback a connection must be encrypted"));
+    if !greeting.encrypt && !is_local {
+        return Err(refusal("a connection between machines must be encrypted"));
     }
     let transcript = (&greeting, nonce()?);
     frame::write(&mut timed, &(transcript.1, mac(identity, "acceptor", &transcript)?.as_bytes()))?;
@@ -139,8 +140,10 @@ fn answer(identity: &Identity, socket: TcpStream, loopback: bool, timeout: Durat
     Ok((greeting.hello, Stream::new(socket, tls)?))
 }
 
-fn is_loopback(address: SocketAddr) -> bool {
-    address.ip().to_canonical().is_loopback()
+/// The kernel routes a connection to one of its own addresses over loopback, and from that same address.
+fn stays_on_machine(local: SocketAddr, remote: SocketAddr) -> bool {
+    let [local, remote] = [local, remote].map(|address| address.ip().to_canonical());
+    local == remote || (local.is_loopback() && remote.is_loopback())
 }
 
 fn nonce() -> io::Result<Tag> {

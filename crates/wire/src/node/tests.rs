@@ -13,9 +13,9 @@ fn sockets() -> (TcpStream, TcpStream, Peer) {
     (dialled, listener.accept().unwrap().0, Peer { node: ACCEPTOR.node, incarnation: ACCEPTOR.incarnation, address })
 }
 
-fn shake(acceptor: Identity, encrypt: bool, loopback: bool) -> (io::Result<Stream>, io::Result<(Hello, Stream)>) {
+fn shake(acceptor: Identity, encrypt: bool, is_local: bool) -> (io::Result<Stream>, io::Result<(Hello, Stream)>) {
     let (dialled, accepted, peer) = sockets();
-    let answering = thread::spawn(move || answer(&acceptor, accepted, loopback, HANDSHAKE_TIMEOUT));
+    let answering = thread::spawn(move || answer(&acceptor, accepted, is_local, HANDSHAKE_TIMEOUT));
     (greet(&DIALER, dialled, peer, Purpose::Saves, encrypt), answering.join().unwrap())
 }
 
@@ -76,6 +76,9 @@ fn a_wrong_secret_epoch_node_or_incarnation_is_refused() {
 
 #[test]
 fn plain_text_is_refused_off_loopback() {
+    let stays = |local: &str, remote: &str| stays_on_machine(local.parse().unwrap(), remote.parse().unwrap());
+    assert!(stays("10.0.0.1:1", "[::ffff:10.0.0.1]:2") && stays("127.0.0.1:1", "127.0.0.2:2"));
+    assert!(!stays("10.0.0.1:1", "10.0.0.2:1") && !stays("127.0.0.1:1", "10.0.0.2:2"));
     assert_eq!(shake(ACCEPTOR, false, false).1.err().unwrap().kind(), ErrorKind::PermissionDenied);
     assert!(shake(ACCEPTOR, true, false).1.is_ok());
 }
