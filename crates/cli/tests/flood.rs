@@ -29,19 +29,20 @@ const FILES: [&str; 12] = [
     "volume.json",
 ];
 
-#[test]
-fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
-    let scene = Scene::new();
-    fs::write(scene.path("river.toml"), RIVER).unwrap();
-    let files = || FILES.map(|file| fs::read(scene.path("out").join(file)).unwrap());
-    let reference = scene.run("--sequential", "flood river.toml").complete();
-    let expected = files();
+fn files(scene: &Scene) -> [Vec<u8>; FILES.len()] {
+    FILES.map(|file| fs::read(scene.path("out").join(file)).unwrap())
+}
+
+/// Solves a scenario sequentially, and then on three nodes of which one is lost, with the same results.
+fn assert_outlasts_a_loss(scene: &Scene, scenario: &str) {
+    let reference = scene.run("--sequential", &format!("flood {scenario}")).complete();
+    let expected = files(scene);
     for recovery in ["replay", "roll-back"] {
         _ = fs::remove_dir_all(scene.path("state"));
         // The loss most often comes at full speed. However late it is, the brake keeps it within the solve.
         fs::create_dir(scene.path("brake")).unwrap();
         let options = format!("--nodes 3 --save-every 0.1 --recovery {recovery}");
-        let mut run = scene.start(&options, "./program braked-flood river.toml");
+        let mut run = scene.start(&options, &format!("./program braked-flood {scenario}"));
         let before = run.until_saved(reference.count("tasks") / 10);
         run.destroy(&[&before.nodes[1]]);
         assert!(run.until("a status", |_| true).tasks_done < reference.count("tasks"));
@@ -50,6 +51,29 @@ fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
         assert_eq!(ended.count("recoveries"), 1);
         assert_eq!(ended.values(), reference.values());
         assert_eq!(ended.count("cell_updates"), reference.count("cell_updates"));
-        assert!(files() == expected, "a file differs after {recovery}");
+        assert!(files(scene) == expected, "a file differs after {recovery}");
     }
+}
+
+#[test]
+fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
+    let scene = Scene::new();
+    fs::write(scene.path("river.toml"), RIVER).unwrap();
+    assert_outlasts_a_loss(&scene, "river.toml");
+}
+
+#[test]
+fn a_flood_that_is_continued_on_other_nodes_through_a_loss_has_the_bytes_of_one_run() {
+    let scene = Scene::new();
+    let write = |file: &str, text: String| fs::write(scene.path(file), text).unwrap();
+    write("whole.toml", RIVER.into());
+    write("first.toml", format!("keep_state = true\n{}", RIVER.replace("duration_s = 10000", "duration_s = 1000")));
+    write("rest.toml", format!("keep_state = true\ncontinue_from = 'yesterday'\n{RIVER}"));
+    scene.run("--sequential", "flood whole.toml").complete();
+    let expected = files(&scene);
+    scene.run("--nodes 2", "flood first.toml").complete();
+    fs::rename(scene.path("out"), scene.path("yesterday")).unwrap();
+    _ = fs::remove_dir_all(scene.path("state"));
+    assert_outlasts_a_loss(&scene, "rest.toml");
+    assert!(files(&scene) == expected);
 }

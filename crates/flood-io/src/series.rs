@@ -46,6 +46,11 @@ impl Series {
         self.between(from_s, to_s).iter().map(|point| point.1).fold(self.at(from_s).max(self.at(to_s)), f64::max)
     }
 
+    /// The largest value from time 0 on, which is the same for runs of any length.
+    pub fn peak(&self) -> f64 {
+        self.max(0.0, f64::INFINITY)
+    }
+
     fn first_after(&self, time_s: f64) -> usize {
         self.0.partition_point(|point| point.0 <= time_s)
     }

@@ -29,7 +29,7 @@ struct Companions {
     readings: Option<Tile<f32>>,
     /// Its parts of the sections' readings, if any crosses it.
     discharges: Option<Tile<i64>>,
-    /// Its part of the restart point. Without one it restarts from time 0, when it had no water if it woke later.
+    /// Its part of the restart point. Without one it restarts from the start, when it had no water if it woke later.
     kept: Option<Kept>,
 }
 
@@ -71,13 +71,15 @@ impl Basin {
             dealer: Dealer::new(model),
             tree: Tree::new("survey"),
             spell: None,
-            time_s: 0.0,
-            kept_s: 0.0,
+            time_s: model.start_s(),
+            kept_s: model.start_s(),
             gauged: BTreeMap::new(),
         };
         let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         gauged.clone().enumerate().for_each(|(gauge, index)| basin.gauged.entry(index).or_default().push(gauge));
-        if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
+        if let Some(resumed) = &model.resumed {
+            resumed.awake.iter().for_each(|(&index, &load)| basin.dealer.expect(index, load));
+        } else if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
             basin.dealer.observe(&probe(flow, model)?);
         }
         let sources = model.edges.source_cells().map(|cell| Window::around([cell]));
@@ -161,7 +163,7 @@ impl Basin {
             water.fill(0.0);
             records.fill(0.0);
             tally.fill(bytemuck::Zeroable::zeroed());
-            stock::pour(&model.scenario, block, water)?;
+            stock::pour(&model, block, water)?;
             records::clear(block, records);
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
@@ -173,14 +175,22 @@ impl Basin {
         self.tree.gather(flow, &self.model, &self.tallies, self.time_s)
     }
 
-    /// Adds the tasks that measure the stored water, for the next survey.
-    pub fn measure(&self, flow: &mut Flow) {
+    /// Adds the tasks that measure the stored water, and survey it. The sums don't depend on when blocks woke.
+    pub fn measure(&self, flow: &mut Flow) -> Pending {
         self.for_blocks(flow, |flow, model, block, water, tiles| {
             let accesses = (tiles.ground.read(), water.read(), tiles.records.read(), tiles.tally.update());
             flow.task("measure", accesses, move |(ground, water, records, tally)| {
                 stock::measure(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
             });
         });
+        let tallies = Vec::from_iter(self.tallies().into_iter().map(|(_, tally)| (tally, flow.group(tally))));
+        Tree::new("last survey").gather(flow, &self.model, &tallies, self.time_s)
+    }
+
+    /// The blocks that are awake, with their tallies.
+    pub fn tallies(&self) -> Vec<(Block, Tile<Tally>)> {
+        let awake = |block: Block| Some((block, self.companions[block.index]?.tally));
+        self.model.settings.layout.blocks().filter_map(awake).collect()
     }
 
     /// A block's water tile and its group, if it is awake.
@@ -223,7 +233,7 @@ impl Basin {
         let name = |part: &str| format!("{part} {},{}", block.row, block.col);
 
         let model = Arc::clone(&self.model);
-        self.water.add(flow, block, group, move |water: &mut [f32]| stock::pour(&model.scenario, &block, water));
+        self.water.add(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
         let model = Arc::clone(&self.model);
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
@@ -280,8 +290,7 @@ fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
         let tile =
             flow.tile_with(&format!("probe {},{}", block.row, block.col), 1, group, move |tally: &mut [Tally]| {
                 let mut water = vec![0.0; block.tile_len()];
-                stock::pour(&model.scenario, &block, &mut water)
-                    .map(|()| kernel::locate(&model, &block, &water, &mut tally[0]))
+                stock::pour(&model, &block, &mut water).map(|()| kernel::locate(&model, &block, &water, &mut tally[0]))
             });
         (tile, group)
     };

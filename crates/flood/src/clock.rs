@@ -4,12 +4,16 @@
 //! the newest survey of the water is a whole batch old, and Δt allows for what the flow can have become since. If a
 //! batch passes the Courant limit all the same, the run goes back to its restart point, repeats the sound batches, and
 //! goes on with shorter steps.
+//!
+//! A plan depends neither on how early a survey was read, nor on a stop that is more than two batches away. So runs of
+//! different lengths take the same steps until one nears its end.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline::{Arg, Error, Flow, Result};
 use ledgerline_flood_io::{Cell, Scenario};
+use serde::{Deserialize, Serialize};
 
 use crate::edges::Spread;
 use crate::survey::Survey;
@@ -28,13 +32,15 @@ const SOURCE: f64 = 3.0;
 const BATCHES_AHEAD: f64 = 2.5;
 /// The share of a signal, or of its growth, that is still allowed for one batch later.
 const MEMORY: f64 = 0.9;
-/// The restart point is time 0, which takes no memory, until this share of the duration has had to be redone.
+/// The restart point is the start, which takes no memory, until this share of the duration has had to be redone.
 const MOST_REDONE: f64 = 0.1;
 /// From then on it moves up this often.
 const BATCHES_A_RESTART_POINT: usize = 16;
+/// The steps of this many batches before a stop are made equal, so that none of them is very short.
+const BATCHES_EVENED: usize = 2;
 
 /// Equal steps from one time to another.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Batch {
     /// When the first step starts.
     pub start_s: f64,
@@ -82,22 +88,31 @@ pub enum Verdict {
     Broken,
 }
 
+/// What a clock needs to go on from a time up to which all batches are sound.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// The end of the last batch that was planned.
+    pub now_s: f64,
+    /// The newest batch that plans go by, and the fastest signal in it.
+    seen: (Range<f64>, f64),
+    /// A later sound batch and its signal, which they don't go by yet.
+    unseen: Option<(Batch, f64)>,
+    /// The most that the signal has lately grown in one batch. It grows in bursts, as streams meet.
+    growth_m_s: f64,
+    /// A signal to allow for because of earlier batches.
+    remembered_m_s: f64,
+}
+
 /// Plans the batches of a run.
 pub struct Clock {
     model: Arc<Model>,
-    now_s: f64,
+    memory: Memory,
     /// The times on which a batch has to end: snapshots, changes of rain, and the end.
     stops: Vec<f64>,
     /// The batches since the restart point.
     batches: Vec<Batch>,
     /// How many of them have been found sound.
     sound: usize,
-    /// The newest sound batch, and the fastest signal in it.
-    seen: (Range<f64>, f64),
-    /// The most that the signal has lately grown in one batch. It grows in bursts, as streams meet.
-    growth_m_s: f64,
-    /// A signal to allow for because of earlier batches.
-    remembered_m_s: f64,
     steps: usize,
     steps_redone: usize,
     redone_s: f64,
@@ -106,22 +121,20 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// A clock at time 0, given the survey of that time.
+    /// A clock at the start, given the survey of that time.
     pub fn new(model: &Arc<Model>, survey: &Survey) -> Self {
         let (scenario, signal_m_s) = (&model.scenario, survey.tally.signal_m_s);
         let mut stops = vec![scenario.duration_s];
         stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
         stops.retain(|&time_s| time_s <= scenario.duration_s);
         stops.sort_by(f64::total_cmp);
+        let fresh = Memory { seen: (0.0..0.0, signal_m_s), remembered_m_s: RELEASE * signal_m_s, ..Memory::default() };
         Self {
             model: Arc::clone(model),
-            now_s: 0.0,
+            memory: model.resumed.as_ref().map_or(fresh, |resumed| resumed.clock.clone()),
             stops,
             batches: Vec::new(),
             sound: 0,
-            seen: (0.0..0.0, signal_m_s),
-            growth_m_s: 0.0,
-            remembered_m_s: RELEASE * signal_m_s,
             steps: 0,
             steps_redone: 0,
             redone_s: 0.0,
@@ -129,20 +142,37 @@ impl Clock {
         }
     }
 
+    /// What another run needs to plan as this one would.
+    pub fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
+    /// Whether the next batch might differ from that of a longer run.
+    pub fn may_feel_the_end(&self) -> bool {
+        let Model { scenario, settings, .. } = &*self.model;
+        let longest_s = self.for_signal(0.0).min(settings.max_dt_s);
+        scenario.duration_s - self.memory.now_s <= (BATCHES_EVENED * settings.steps_per_batch + 1) as f64 * longest_s
+    }
+
     /// The next batch, or `None` at the end.
     pub fn plan(&mut self) -> Option<Batch> {
-        let stop_s = *self.stops.get(self.stops.partition_point(|&stop_s| stop_s <= self.now_s))?;
-        let (left_s, dt_s) = (stop_s - self.now_s, self.longest_step(stop_s));
+        let stop_s = *self.stops.get(self.stops.partition_point(|&stop_s| stop_s <= self.memory.now_s))?;
+        if self.memory.unseen.is_some_and(|(batch, _)| batch.end_s < self.memory.now_s) {
+            self.learn();
+        }
+        let (left_s, dt_s) = (stop_s - self.memory.now_s, self.longest_step(stop_s));
         // A flow that needs the shortest step is about to fail. One step shows where, before the nonsense spreads.
         let most = if dt_s == self.for_signal(MOST_SIGNAL_M_S) { 1 } else { self.model.settings.steps_per_batch };
         // Rounding must not add a step where the time left is a whole number of them.
         let to_stop = (left_s / dt_s - 1e-6).ceil().max(1.0);
         let (steps, end_s) = if to_stop <= most as f64 {
             (to_stop as usize, stop_s)
+        } else if to_stop <= (BATCHES_EVENED * most) as f64 {
+            (most, self.memory.now_s + left_s / to_stop * most as f64)
         } else {
-            (most, self.now_s + left_s / to_stop * most as f64)
+            (most, self.memory.now_s + dt_s * most as f64)
         };
-        let batch = Batch { start_s: std::mem::replace(&mut self.now_s, end_s), end_s, steps };
+        let batch = Batch { start_s: std::mem::replace(&mut self.memory.now_s, end_s), end_s, steps };
         self.batches.push(batch);
         Some(batch)
     }
@@ -150,14 +180,15 @@ impl Clock {
     /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
     pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
         let (batch, signal_m_s) = (self.batches[self.sound], survey.tally.signal_m_s);
+        self.learn();
         let limit_m_s = self.model.cell_m() / batch.dt_s();
         if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
             // The signal itself may be the nonsense that followed the first broken step.
-            self.remembered_m_s = 1.5 * limit_m_s;
+            self.memory.remembered_m_s = 1.5 * limit_m_s;
             self.steps_redone += self.batches.iter().map(|batch| batch.steps).sum::<usize>();
-            self.redone_s += self.now_s - self.batches[0].start_s;
+            self.redone_s += self.memory.now_s - self.batches[0].start_s;
             self.batches.truncate(self.sound);
-            self.now_s = batch.start_s;
+            self.memory.now_s = batch.start_s;
             return Ok(Verdict::Broken);
         }
         if signal_m_s > limit_m_s || survey.tally.fault().is_some() {
@@ -166,13 +197,20 @@ impl Clock {
         self.sound += 1;
         self.steps += batch.steps;
         self.courant = self.courant.max(signal_m_s / limit_m_s);
+        self.memory.unseen = Some((batch, signal_m_s));
+        Ok(Verdict::Sound)
+    }
+
+    /// Has plans go by the newest sound batch.
+    fn learn(&mut self) {
+        let memory = &mut self.memory;
+        let Some((batch, signal_m_s)) = memory.unseen.take() else { return };
         // A short batch says little of the next whole one.
         let whole = batch.steps as f64 / self.model.settings.steps_per_batch as f64;
         let fading = 1.0 - whole * (1.0 - MEMORY);
-        self.growth_m_s = (signal_m_s - self.seen.1).max(fading * self.growth_m_s);
-        self.remembered_m_s = signal_m_s.max(fading * self.remembered_m_s);
-        self.seen = (batch.start_s..batch.end_s, signal_m_s);
-        Ok(Verdict::Sound)
+        memory.growth_m_s = (signal_m_s - memory.seen.1).max(fading * memory.growth_m_s);
+        memory.remembered_m_s = signal_m_s.max(fading * memory.remembered_m_s);
+        memory.seen = (batch.start_s..batch.end_s, signal_m_s);
     }
 
     /// The batches that lead from the restart point to the clock's time.
@@ -205,12 +243,12 @@ impl Clock {
     /// The longest Δt that suits the signal expected by the batch's end.
     fn longest_step(&self, stop_s: f64) -> f64 {
         let settings = &self.model.settings;
-        let trend_m_s = self.seen.1 + (BATCHES_AHEAD * self.growth_m_s).min(self.seen.1);
-        let mut dt_s = self.for_signal(trend_m_s.max(self.remembered_m_s)).min(settings.max_dt_s);
+        let trend_m_s = self.memory.seen.1 + (BATCHES_AHEAD * self.memory.growth_m_s).min(self.memory.seen.1);
+        let mut dt_s = self.for_signal(trend_m_s.max(self.memory.remembered_m_s)).min(settings.max_dt_s);
         // A shorter step also brings the batch's end nearer, and so lowers the signal to expect.
         loop {
             let allowed_s =
-                self.for_signal(self.signal_by(stop_s.min(self.now_s + dt_s * settings.steps_per_batch as f64)));
+                self.for_signal(self.signal_by(stop_s.min(self.memory.now_s + dt_s * settings.steps_per_batch as f64)));
             if dt_s <= allowed_s {
                 return dt_s;
             }
@@ -220,7 +258,7 @@ impl Clock {
 
     /// The signal to expect by a time from the inflows and levels that rise beyond what the newest survey saw.
     fn signal_by(&self, end_s: f64) -> f64 {
-        let (Model { scenario, edges, .. }, (seen_s, signal_m_s)) = (&*self.model, self.seen.clone());
+        let (Model { scenario, edges, .. }, (seen_s, signal_m_s)) = (&*self.model, self.memory.seen.clone());
         let rises_m3_s = scenario.inflows.iter().zip(&edges.inflows).map(|(inflow, inlets)| {
             let seen_m3_s =
                 inflow.m3_s.integral(seen_s.start, seen_s.end) / (seen_s.end - seen_s.start).max(f64::MIN_POSITIVE);

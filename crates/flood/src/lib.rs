@@ -13,6 +13,7 @@ mod kernel;
 mod readings;
 mod recorder;
 mod settings;
+mod state;
 mod stock;
 mod survey;
 mod tally;
@@ -35,6 +36,7 @@ pub use effort::Effort;
 use ground::Ground;
 use recorder::Recorder;
 use settings::Settings;
+use state::{Keeper, Resumed};
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
 pub const SCHEME: u32 = 2;
@@ -72,17 +74,20 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
     let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
     let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
-    recorder.record(flow, &basin, 0.0)?;
+    recorder.record(flow, &basin, model.start_s())?;
     let first = basin.survey(flow).read(flow)?;
     basin.follow(flow, &first);
 
     let (mut clock, mut surveys) = (Clock::new(&model, &first), VecDeque::new());
+    let mut keeper = Keeper::new(&model);
+    keeper.record(flow, &basin, &clock)?;
     'batches: while let Some(batch) = clock.plan() {
         basin.advance(flow, batch);
         surveys.push_back(basin.survey(flow));
         // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
         // or a restart point is made only of water that is known to be sound.
-        let is_final = recorder.is_due(batch.end_s) || batch.end_s == model.scenario.duration_s;
+        let is_final =
+            recorder.is_due(batch.end_s) || keeper.is_due(&clock) || batch.end_s == model.scenario.duration_s;
         let late = usize::from(!is_final && !clock.wants_restart_point());
         for pending in surveys.drain(..surveys.len() - late).collect::<Vec<_>>() {
             let survey = pending.read(flow)?;
@@ -99,13 +104,15 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
             watch(share);
         }
         recorder.record(flow, &basin, batch.end_s)?;
+        keeper.record(flow, &basin, &clock)?;
         move_restart_point(flow, &mut clock, &mut basin);
     }
 
-    basin.measure(flow);
-    let last = basin.survey(flow).read(flow)?;
+    let last = basin.measure(flow).read(flow)?;
     clock.report(flow);
-    recorder.finish(flow, &basin, &last.tally)
+    let tables = readings::gather(flow, &model, &basin)?;
+    recorder.finish(flow, &basin, &last.tally, &tables)?;
+    keeper.finish(flow, &basin, &clock, tables)
 }
 
 fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {
@@ -123,6 +130,8 @@ pub struct Model {
     /// Goes into the list's hash, so that results can't be verified against another scenario.
     fingerprint: u64,
     gauge_times_s: Vec<f64>,
+    /// Where it starts, unless that is time 0.
+    resumed: Option<Resumed>,
     /// Empty until the solve has found them.
     edges: Edges,
     /// Each block's, once this process has needed it.
@@ -142,7 +151,11 @@ impl Model {
             Field::Raster(_) => spell.from_s.fold(hash),
         });
         let settings = Settings::of(&scenario)?;
+        let open = |state| Resumed::open(state, &scenario, settings.layout).map_err(bad_input);
+        let resumed = scenario.continue_from.as_ref().map(open).transpose()?;
+        let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));
         Ok(Self {
+            resumed,
             gauge_times_s: scenario.gauge_times_s(),
             edges: Edges::default(),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
@@ -166,6 +179,10 @@ impl Model {
         }
         let boundary = Box::new(Boundary::of(self, block, ground)?);
         Ok(known.get_or_init(|| boundary))
+    }
+
+    fn start_s(&self) -> f64 {
+        self.resumed.as_ref().map_or(0.0, |resumed| resumed.clock.now_s)
     }
 
     fn has_free_edges(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::kernel::sections;
 use crate::settings::MOST_READINGS;
 
 /// Gathers each table, with its file's name.
-pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(&'static str, Readings)>> {
+pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(String, Readings)>> {
     let (scenario, times_s) = (&model.scenario, &model.gauge_times_s);
     let table = |names: Vec<String>, values| Readings { names, times_s: times_s.clone(), values };
     let gauges = || scenario.gauges.iter().map(|gauge| gauge.name.clone()).collect();
@@ -22,7 +22,10 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(&'st
         let names = scenario.sections.iter().map(|section| section.name.clone()).collect();
         tables.push(("sections.csv", table(names, discharges(flow, times_s.len(), &basin.sections())?)));
     }
-    Ok(tables)
+    if let Some(resumed) = &model.resumed {
+        tables.iter_mut().for_each(|(file, table)| resumed.prepend(file, table));
+    }
+    Ok(tables.into_iter().map(|(file, table)| (file.to_owned(), table)).collect())
 }
 
 /// Gathers the readings into as few tiles as can be read, since every read stops every node.

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, snapshot_file, write_maps};
+use ledgerline_flood_io::{Map, Plane, Readings, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
-use crate::{Model, edges, ground, readings};
+use crate::{Model, edges, ground};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
@@ -22,21 +22,27 @@ impl Recorder {
         Self { model: Arc::clone(model) }
     }
 
-    /// Whether a snapshot is due at a time.
+    /// Whether a snapshot is due at a time. Those before the end of an earlier run were that run's.
     pub fn is_due(&self, time_s: f64) -> bool {
-        self.model.scenario.snapshots_s.binary_search_by(|due_s| due_s.total_cmp(&time_s)).is_ok()
+        let scenario = &self.model.scenario;
+        scenario.continue_from.as_ref().is_none_or(|state| state.time_s() <= time_s)
+            && scenario.snapshots_s.binary_search_by(|due_s| due_s.total_cmp(&time_s)).is_ok()
     }
 
     /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
     pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
         if self.is_due(time_s) {
-            write_maps(flow, &self.model.scenario.terrain, &[self.depths(basin, snapshot_file(time_s), time_s)])?;
+            write_maps(
+                flow,
+                &self.model.scenario.terrain,
+                &[water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s)],
+            )?;
         }
         Ok(())
     }
 
     /// Writes the results, unless the last tally shows that they are nonsense.
-    pub fn finish(self, flow: &mut Flow, basin: &Basin, tally: &Tally) -> Result<()> {
+    pub fn finish(self, flow: &mut Flow, basin: &Basin, tally: &Tally, tables: &[(String, Readings)]) -> Result<()> {
         let volume = tally.volume();
         let balances = volume.error_m3().abs() <= 1e-3 * (volume.initial_m3 + volume.rain_m3 + volume.inflow_m3);
         if !balances {
@@ -45,54 +51,52 @@ impl Recorder {
         flow.write_file("volume.json", volume.to_json());
         flow.report("notes", edges::notes::of(&self.model, tally.walls));
         flow.report("cell_updates", tally.cell_updates);
-        for (file, table) in readings::gather(flow, &self.model, basin)? {
+        for (file, table) in tables {
             flow.write_file(file, table.to_csv());
         }
 
-        let end_s = self.model.scenario.duration_s;
-        let record = |file: &str, unit, line, absent, convert| {
-            let planes = self.planes(basin, |block, _| {
-                Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
-            });
-            Map {
-                file: file.to_owned(),
-                planes,
-                absent,
-                convert,
-                on_terrain: false,
-                unit,
-                time_s: end_s,
-                picture: None,
-            }
-        };
-        let deepest = |file, convert| record(file, "m", records::DEPTH, 0.0, convert);
+        let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
+        let record = |file: &str, line| record_map(model, basin, file.to_owned(), line, end_s);
+        let if_wet = |m| if m > 0.0 { m } else { f32::NAN };
         let maps = [
-            self.depths(basin, "depth.tif".to_owned(), end_s),
-            Map { picture: Some("max_depth.png".to_owned()), ..deepest("max_depth.tif", |m| m) },
-            Map { on_terrain: true, ..deepest("max_level.tif", |m| if m > 0.0 { m } else { f32::NAN }) },
-            record("max_speed.tif", "m/s", records::SPEED2, 0.0, f32::sqrt),
-            record("max_hazard.tif", "m2/s", records::HAZARD2, 0.0, f32::sqrt),
-            record("arrival_s.tif", "s", records::ARRIVAL, f32::INFINITY, |s| if s.is_finite() { s } else { f32::NAN }),
+            water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
+            Map { picture: Some("max_depth.png".to_owned()), ..record("max_depth.tif", records::DEPTH) },
+            Map { on_terrain: true, convert: if_wet, ..record("max_level.tif", records::DEPTH) },
+            Map { unit: "m/s", convert: f32::sqrt, ..record("max_speed.tif", records::SPEED2) },
+            Map { unit: "m2/s", convert: f32::sqrt, ..record("max_hazard.tif", records::HAZARD2) },
+            Map { unit: "s", ..record("arrival_s.tif", records::ARRIVAL) },
         ];
-        write_maps(flow, &self.model.scenario.terrain, &maps)
+        write_maps(flow, &model.scenario.terrain, &maps)
     }
+}
 
-    fn depths(&self, basin: &Basin, file: String, time_s: f64) -> Map {
-        let planes = self.planes(basin, |block, water| Some((water, block.at(DEPTH, 0, 0), block.pitch())));
-        Map { file, planes, absent: 0.0, convert: |depth| depth, on_terrain: false, unit: "m", time_s, picture: None }
-    }
+/// A map in metres of one layer of the water.
+pub fn water_map(model: &Model, basin: &Basin, file: String, layer: usize, time_s: f64) -> Map {
+    map(model, basin, file, time_s, |block, water| Some((water, block.at(layer, 0, 0), block.pitch())))
+}
 
-    /// A plane for each block that is awake. From a block and its water, `place` gives the tile, start and stride.
-    fn planes(
-        &self,
-        basin: &Basin,
-        place: impl Fn(&Block, Tile<f32>) -> Option<(Tile<f32>, usize, usize)>,
-    ) -> Vec<Plane> {
-        let plane = |block: Block| {
-            let (water, group) = basin.water(&block)?;
-            let (tile, start, stride) = place(&block, water)?;
-            Some(Plane { tile, group, cells: ground::own_window(&block), start, stride })
-        };
-        self.model.settings.layout.blocks().filter_map(plane).collect()
-    }
+/// A map in metres of one line of the records. An infinite record is nodata.
+pub fn record_map(model: &Model, basin: &Basin, file: String, line: usize, time_s: f64) -> Map {
+    let place = |block: &Block, _| {
+        Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
+    };
+    let convert = |value: f32| if value.is_finite() { value } else { f32::NAN };
+    Map { absent: records::blank(line), convert, ..map(model, basin, file, time_s, place) }
+}
+
+/// A map with a plane for each block that is awake. From a block and its water, `place` gives the tile, start and stride.
+fn map(
+    model: &Model,
+    basin: &Basin,
+    file: String,
+    time_s: f64,
+    place: impl Fn(&Block, Tile<f32>) -> Option<(Tile<f32>, usize, usize)>,
+) -> Map {
+    let plane = |block: Block| {
+        let (water, group) = basin.water(&block)?;
+        let (tile, start, stride) = place(&block, water)?;
+        Some(Plane { tile, group, cells: ground::own_window(&block), start, stride })
+    };
+    let planes = model.settings.layout.blocks().filter_map(plane).collect();
+    Map { file, planes, absent: 0.0, convert: |value| value, on_terrain: false, unit: "m", time_s, picture: None }
 }

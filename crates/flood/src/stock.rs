@@ -2,15 +2,18 @@
 
 use ledgerline::Result;
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Initial, Scenario};
+use ledgerline_flood_io::Initial;
 
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};
 
-/// Fills a water tile of zeros, halo included, with the depths at time 0.
-pub fn pour(scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
+/// Fills a water tile of zeros, halo included, with the first water.
+pub fn pour(Model { scenario, resumed, .. }: &Model, block: &Block, water: &mut [f32]) -> Result<()> {
+    if let Some(resumed) = resumed {
+        return resumed.pour(scenario, block, water);
+    }
     let depths = match &scenario.initial {
         Initial::Dry => return Ok(()),
         // The level is taken above the bed as the solver rounds it, so that a lake starts flat.
@@ -32,7 +35,7 @@ pub fn pour(scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()>
     Ok(())
 }
 
-/// Starts a block's records and tally from its water at time 0.
+/// Starts a block's records and tally from its first water.
 pub fn open(
     model: &Model,
     block: &Block,
@@ -59,7 +62,7 @@ pub fn open(
     tally.signal_m_s = (2.0 * GRAVITY * deepest_m).sqrt();
     tally.initial_m3 = volume_m3(model, block, water, tile);
     tally.area_m2 = sum_own(model, block, |row, col| f64::from(ground.bed[row * block.stride + col] < OUTSIDE));
-    Ok(())
+    model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(block, tile, tally))
 }
 
 /// Notes the water that a block holds, and the walls that it has reached.

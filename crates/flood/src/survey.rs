@@ -54,9 +54,13 @@ impl Pending {
 /// The blocks that water in `wet` can reach before a survey that is taken now has had its effect. Water moves by at
 /// most one cell in a step.
 pub fn blocks_near(model: &Model, wet: Window) -> impl Iterator<Item = usize> + use<> {
-    let Layout { cells, block, .. } = model.settings.layout;
-    let across = model.settings.layout.counts().1;
-    let reach = wet.grown(2 * model.settings.steps_per_batch + 1).overlap(Window::new(0, 0, cells.0, cells.1));
+    blocks_over(model.settings.layout, wet.grown(2 * model.settings.steps_per_batch + 1))
+}
+
+/// The blocks that have any of a window's cells.
+pub fn blocks_over(layout: Layout, window: Window) -> impl Iterator<Item = usize> + use<> {
+    let (Layout { cells, block, .. }, across) = (layout, layout.counts().1);
+    let reach = window.overlap(Window::new(0, 0, cells.0, cells.1));
     let blocks =
         |cells: std::ops::Range<isize>, side: usize| cells.start as usize / side..(cells.end as usize).div_ceil(side);
     reach.into_iter().flat_map(move |reach| {

@@ -88,6 +88,13 @@ impl Tally {
         (rows > 0).then_some(Window { row: row as isize, col: col as isize, rows: rows as usize, cols: cols as usize })
     }
 
+    /// The volumes that add up from the start.
+    pub fn ledger(&mut self) -> [&mut f64; 8] {
+        let Tally { initial_m3, rain_m3, inflow_m3, outflow_m3: [north, south, west, east], infiltration_m3, .. } =
+            self;
+        [initial_m3, rain_m3, inflow_m3, north, south, west, east, infiltration_m3]
+    }
+
     /// The volume ledger.
     pub fn volume(&self) -> Volume {
         let Tally { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, stored_m3, .. } = *self;

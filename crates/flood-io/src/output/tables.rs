@@ -44,13 +44,13 @@ impl Volume {
 }
 
 /// A table such as `gauges.csv`.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
 pub struct Readings {
     /// The columns' headings.
     pub names: Vec<String>,
     /// The rows' times.
     pub times_s: Vec<f64>,
-    /// All the times of one column after another.
+    /// All the times of one column after another. NaN is an empty cell.
     pub values: Vec<f32>,
 }
 
@@ -62,7 +62,8 @@ impl Readings {
         let names = self.names.iter().map(|name| as_text(name));
         csv.write_record(["time_s".to_owned()].into_iter().chain(names)).expect(IN_MEMORY);
         for (time, time_s) in self.times_s.iter().enumerate() {
-            let values = self.values.iter().skip(time).step_by(self.times_s.len()).map(f32::to_string);
+            let values = self.values.iter().skip(time).step_by(self.times_s.len());
+            let values = values.map(|value| if value.is_nan() { String::new() } else { value.to_string() });
             csv.write_record([time_s.to_string()].into_iter().chain(values)).expect(IN_MEMORY);
         }
         csv.into_inner().expect(IN_MEMORY)

@@ -11,6 +11,8 @@ mod source;
 
 use std::sync::Arc;
 
+use ledgerline::Arg;
+
 pub(crate) use crs::{Crs, Distortion, Remedy};
 pub(crate) use geotiff::TAG_GDAL_METADATA;
 pub(crate) use source::Source;
@@ -80,15 +82,25 @@ impl Raster {
         Ok(self.read(Window::new(cell.row, cell.col, 1, 1))?[0])
     }
 
+    /// A hash of its values, or of about a million of them that are spread over the grid.
+    pub fn digest(&self) -> Result<u64> {
+        let mut hash = 0;
+        self.any(1 << 20, |value| {
+            hash = Some(value).filter(|value| !value.is_nan()).unwrap_or(f64::INFINITY).fold(hash);
+            false
+        })?;
+        Ok(hash)
+    }
+
     /// Whether any cell passes a test. It looks at up to `cells_max` of them, in parts that are spread over the grid.
-    pub(crate) fn any(&self, cells_max: usize, test: impl Fn(f64) -> bool) -> Result<bool> {
+    pub(crate) fn any(&self, cells_max: usize, mut test: impl FnMut(f64) -> bool) -> Result<bool> {
         const PART: (usize, usize) = (64, 4096);
         let (down, across) = (self.grid.rows.div_ceil(PART.0), self.grid.cols.div_ceil(PART.1));
         let (parts, whole) = (down * across, self.grid.window());
         // Starts in the middle, as nodata is mostly around the outside.
         for part in (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(|part| (part + parts / 2) % parts) {
             let window = Window::new(part / across * PART.0, part % across * PART.1, PART.0, PART.1);
-            if self.read(window.overlap(whole).expect("a part is on the grid"))?.into_iter().any(&test) {
+            if self.read(window.overlap(whole).expect("a part is on the grid"))?.into_iter().any(&mut test) {
                 return Ok(true);
             }
         }

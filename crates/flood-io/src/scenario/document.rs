@@ -29,6 +29,9 @@ pub(super) struct Keys {
     pub infiltration_mm_h: Option<Number>,
     pub initial_level_m: Option<Number>,
     pub initial_depth: Option<Spanned<Value>>,
+    pub continue_from: Option<Spanned<String>>,
+    #[serde(default)]
+    pub keep_state: bool,
     pub output_every_s: Option<Number>,
     #[serde(default)]
     pub snapshots_s: Vec<Number>,

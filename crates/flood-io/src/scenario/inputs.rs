@@ -28,7 +28,7 @@ impl<'a> Inputs<'a> {
             let start = date(value.get_ref()).and_then(|text| Start::read(&text));
             start.ok_or_else(|| document.error(value, "`start` is a date and time, such as 2024-05-01T00:00:00Z"))
         };
-        let run = Run { start: start.map(read).transpose()?, duration_s };
+        let run = Run { start: start.map(read).transpose()?, from_s: 0.0, duration_s };
         Ok(Inputs { document, run, ground: None, paths: vec![document.path().to_owned()], requirements: Vec::new() })
     }
 
@@ -107,7 +107,8 @@ impl<'a> Inputs<'a> {
         Ok((raster, source, unit))
     }
 
-    fn file(&mut self, at: &Spanned<Value>, key: &str, written: &str) -> Result<PathBuf> {
+    /// The file that a key names.
+    pub fn file<T>(&mut self, at: &Spanned<T>, key: &str, written: &str) -> Result<PathBuf> {
         self.document.file(at, key, written).inspect(|path| self.remember(path))
     }
 

@@ -32,6 +32,8 @@ impl Scenario {
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
         let mut inputs = Inputs::new(&document, keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
+        scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
+        scenario.keep_state = keys.keep_state;
         scenario.read_ground(&document, &keys, &mut inputs)?;
         scenario.read_points(&document, &keys, &mut inputs)?;
         scenario.read_levels(&document, &keys.level, &mut inputs)?;

@@ -3,6 +3,7 @@
 mod document;
 mod edges;
 mod inputs;
+mod kept;
 mod layers;
 mod lines;
 mod load;
@@ -11,6 +12,7 @@ mod terrain;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
 
 use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
@@ -34,6 +36,10 @@ pub struct Scenario {
     pub infiltration_m_s: f64,
     /// The water that is there at time 0.
     pub initial: Initial,
+    /// The state to go on from, in place of that water.
+    pub continue_from: Option<KeptState>,
+    /// Whether to leave such a state in the results.
+    pub keep_state: bool,
     /// Inflows. Several may share a cell.
     pub inflows: Vec<Inflow>,
     /// Stretches of edge with a given water level. No two of one edge overlap.
@@ -179,6 +185,8 @@ impl Scenario {
             rain: Vec::new(),
             infiltration_m_s: 0.0,
             initial: Initial::Dry,
+            continue_from: None,
+            keep_state: false,
             inflows: Vec::new(),
             levels: Vec::new(),
             gauges: Vec::new(),

@@ -63,13 +63,15 @@ enum Totals {
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
     pub start: Option<Start>,
+    /// The time that an earlier run has reached, or 0.
+    pub from_s: f64,
     pub duration_s: f64,
 }
 
 impl Run {
     /// Whether any part of the run lies between the first and the last of some times.
     fn meets(&self, times_s: &[f64]) -> bool {
-        times_s.iter().any(|time_s| *time_s >= 0.0) && times_s.iter().any(|time_s| *time_s < self.duration_s)
+        times_s.iter().any(|time_s| *time_s >= self.from_s) && times_s.iter().any(|time_s| *time_s < self.duration_s)
     }
 }
 
@@ -288,7 +290,8 @@ impl Reading<'_> {
         }
         let (factor, offset) = (unit.size / quantity.unit.size, request.offset_m.unwrap_or(0.0));
         let convert = |point: &Point| Point { value: point.value * factor + offset, ..*point };
-        let points: Vec<Point> = points::needed(&points, run).iter().map(convert).collect();
+        let (needed, later) = points::needed(&points, run);
+        let points: Vec<Point> = needed.iter().map(convert).collect();
         if let Some(missing) = points.iter().find(|point| point.value.is_nan()) {
             let what = match sheet.rows.iter().find(|row| row.line == missing.line).map_or("", |row| row.cell(column)) {
                 "" => "the cell is empty".to_owned(),
@@ -300,7 +303,11 @@ impl Reading<'_> {
                 format_args!("{}: {what}. Fill it in, or delete the row", quantity.key),
             ));
         }
-        check_values(&points, quantity).map(|()| points)
+        check_values(&points, quantity)?;
+        // Later values count towards the series' peak, but a fault among them does no harm.
+        let is_valid = |point: &Point| (quantity.range[0]..=quantity.range[1]).contains(&point.value);
+        let later = later.iter().map(convert).filter(|point| !quantity.is_rain() && is_valid(point));
+        Ok(points.into_iter().chain(later).collect())
     }
 
     /// The scenario's line that would settle a doubt. It guesses nothing.

@@ -67,11 +67,11 @@ pub(super) fn check_is_one(points: &[Point]) -> Result<(), Fault> {
     }
 }
 
-/// The points from the last before the run to the first after it. Faults among the others do no harm.
-pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> &'a [Point] {
+/// The points from the last before the run to the first after it, and then those that follow.
+pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> (&'a [Point], &'a [Point]) {
     let first = points.partition_point(|point| point.time_s <= 0.0).saturating_sub(1);
     let last = points.partition_point(|point| point.time_s < run.duration_s).min(points.len() - 1);
-    &points[first..=last]
+    (&points[first..=last], &points[last + 1..])
 }
 
 /// Makes NaN of the numbers that stand for missing ones: those that look like it, and are far from the rest.
@@ -105,8 +105,8 @@ pub(super) fn check_rows_are_whole(points: &[Point], run: &Run) -> Result<(), Fa
     let usual = steps.get(steps.len() / 2).copied().unwrap_or_default();
     let is_regular = steps.len() >= 10 && 10 * steps.iter().filter(|step| **step == usual).count() >= 8 * steps.len();
     let end = |point: &Point, time_s| (point.value != 0.0).then_some(Point { time_s, ..*point });
-    let (first, last) = (end(&points[0], 0.0), end(&points[points.len() - 1], run.duration_s));
-    let bounds: Vec<Point> = first.into_iter().chain(needed(points, run).iter().copied()).chain(last).collect();
+    let (first, last) = (end(&points[0], run.from_s), end(&points[points.len() - 1], run.duration_s));
+    let bounds: Vec<Point> = first.into_iter().chain(needed(points, run).0.iter().copied()).chain(last).collect();
     match bounds.array_windows().find(|[a, b]| is_regular && usual > 0.0 && b.time_s - a.time_s > 4.0 * usual) {
         Some([a, b]) => {
             let what = format!("the rows are {usual} s apart, but there is none from {} s to {} s", a.time_s, b.time_s);

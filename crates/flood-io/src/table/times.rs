@@ -145,7 +145,8 @@ impl TimeColumn<'_> {
         };
         let (first, span) = (numbers[0], numbers[numbers.len() - 1] - numbers[0]);
         let duration_s = self.run.duration_s;
-        let fits_minutes_better = 60.0 * span * span < duration_s * duration_s;
+        let left_s = duration_s - first.clamp(0.0, self.run.from_s);
+        let fits_minutes_better = 60.0 * span * span < left_s * left_s;
         let is_coarse = span >= 200.0 * (numbers.len() - 1) as f64 && span * 60.0 != duration_s;
         // A long record in minutes or hours, of which the run needs only a part, passes for a short one in seconds.
         let is_fine = span < 60.0 * (numbers.len() - 1) as f64 && duration_s >= LONG_RUN_S && span != duration_s;

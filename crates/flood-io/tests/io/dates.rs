@@ -109,7 +109,8 @@ fn dates_that_are_not_certain_are_refused() {
         (0..24).filter(|hour| !(9..15).contains(hour)).map(|h| format!("2024-05-01 {h}:00")).collect();
     let holed = rows(&hours.iter().map(String::as_str).collect::<Vec<_>>());
     assert_refused(read(&from(NOON, FLOW), &holed, ""), "there is none from -14400 s to 10800 s");
-    assert_reads(&from("2024-05-01T01:00:00", FLOW), &holed, "", &[0.0, 1.0, 3600.0, 1.0]);
+    let all: Vec<f64> = (1..9).chain(15..24).flat_map(|hour| [f64::from(hour - 1) * 3600.0, 1.0]).collect();
+    assert_reads(&from("2024-05-01T01:00:00", FLOW), &holed, "", &all);
 }
 
 #[test]

@@ -153,3 +153,21 @@ fn bad_sections_and_weirs_are_refused_by_name() {
     let breach = read.weirs[0].breach.clone().unwrap();
     assert_eq!((breach.along_m, breach.during_s, breach.crest_m), (10.0..14.0, 60.0..90.0, None));
 }
+
+#[test]
+fn a_continued_run_takes_its_state_along_and_needs_series_only_from_then_on() {
+    let kept = |time_s| {
+        let (name, index) = ledgerline_flood_io::KeptState::index(time_s, vec!["end/u.tif".into()]);
+        Folder::new().with(&format!("old/{name}"), index)
+    };
+    let keys = "start = 2024-05-01T00:00:00\ncontinue_from = 'old'\n[[inflow]]\nx = 105\ny = 205\nm3_s = 'q.csv'";
+    assert_refused(Folder::new().scenario(keys), "a complete run that had `keep_state = true`");
+    assert_refused(kept(3600.0).scenario(keys), "that run ended at 3600 s");
+    assert_refused(kept(3300.0).scenario(keys), "old/state/end/u.tif");
+    let forecast: String = (55..75).map(|at| format!("2024-05-01 {}:{:02},{at}\n", at / 60, at % 60)).collect();
+    let folder =
+        kept(3300.0).with("old/state/end/u.tif", "").with("q.csv", format!("date,m3_s\n{forecast}2024-05-01 1:15,\n"));
+    assert!(folder.scenario(keys).unwrap().inputs().contains(&folder.path("old/state/end/u.tif")));
+    assert_eq!(folder.scenario(keys).unwrap().inflows[0].m3_s.peak(), 74.0);
+    assert_refused(folder.scenario(&keys.replace("continue_from = 'old'", "")), "there is none from 0 s");
+}

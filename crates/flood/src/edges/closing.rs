@@ -37,7 +37,7 @@ pub struct Sea {
 impl Sea {
     /// From a boundary and its cells, if it ever covers one.
     pub fn of(level: &LevelBoundary, feet: &[Option<Foot>], scenario: &Scenario) -> Option<Self> {
-        let top_m = level.level_m.max(0.0, scenario.duration_s);
+        let top_m = level.level_m.peak();
         let under: Vec<&Foot> = feet.iter().flatten().filter(|foot| foot.bed_m < top_m).collect();
         let floor_m = under.iter().map(|foot| foot.bed_m).reduce(f64::min)?;
         let (feeds, is_filled) = (falls_inward(under.into_iter()), !matches!(scenario.initial, Initial::Dry));
@@ -105,7 +105,7 @@ impl<'a> Outline<'a> {
         let grid = scenario.terrain.grid();
         let feet = ALL.iter().map(|&edge| profile::feet(&scenario.terrain, edge, 0..extents(grid, edge).0));
         // No river stands higher over its bed than this. One flow is often given as many inflows, so all count.
-        let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.max(0.0, scenario.duration_s)).sum();
+        let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.peak()).sum();
         Ok(Self { grid, feet: feet.collect::<Result<_>>()?, stage_m: 2.0 + 0.5 * libm::pow(m3_s, 0.4) })
     }
 

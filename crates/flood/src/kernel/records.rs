@@ -42,9 +42,14 @@ pub fn at(block: &Block, line: usize, row: usize, col: usize) -> usize {
     (row - block.halo) * pitch(block) + line * block.stride + col
 }
 
+/// What a line holds for a cell that has never been wet.
+pub fn blank(line: usize) -> f32 {
+    if line == ARRIVAL { f32::INFINITY } else { 0.0 }
+}
+
 /// Turns a tile of zeros into the records of a block that has never been wet.
 pub fn clear(block: &Block, tile: &mut [f32]) {
-    tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * block.stride..].fill(f32::INFINITY));
+    tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * block.stride..].fill(blank(ARRIVAL)));
 }
 
 /// Some columns of one row, both counted as in the water tile.

@@ -1,6 +1,7 @@
 //! The solver, run sequentially and judged by the files that it leaves.
 
 mod calibration;
+mod continuing;
 mod edges;
 mod known_answers;
 mod ledger;

@@ -1,0 +1,34 @@
+//! Whether two scenarios do the same to the water during a period.
+
+use std::ops::Range;
+
+use ledgerline::{Arg, Result};
+use ledgerline_flood_io::{Field, Scenario, Series, Weir};
+
+/// A hash of all that moves the water from one time up to another. Nothing outside the period counts.
+pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64> {
+    let field = |field: &Field| match field {
+        Field::Uniform(value) => Ok(value.to_bits()),
+        Field::Raster(raster) => raster.digest(),
+    };
+    let series = |series: &Series| (series.at(start), series.integral(start, end));
+    let text = |value: &dyn std::fmt::Debug| format!("{value:?}").as_str().fold(0);
+
+    let mut hash = (scenario.terrain.digest()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
+    hash = text(&(scenario.edges, &scenario.boundaries)).fold(hash);
+    let (begun, later) = scenario.rain.split_at(scenario.rain.partition_point(|spell| spell.from_s <= start));
+    hash = field(begun.last().map_or(&Field::Uniform(0.0), |spell| &spell.m_s))?.fold(hash);
+    for spell in later.iter().take_while(|spell| spell.from_s < end) {
+        hash = (spell.from_s, field(&spell.m_s)?).fold(hash);
+    }
+    for inflow in scenario.inflows.iter().filter(|inflow| inflow.m3_s.integral(start, end) > 0.0) {
+        hash = (text(&inflow.cells), series(&inflow.m3_s)).fold(hash);
+    }
+    for level in &scenario.levels {
+        hash = (text(&level.cells), series(&level.level_m)).fold(hash);
+    }
+    for Weir { faces, crest_m, breach } in &scenario.weirs {
+        hash = text(&(faces, crest_m, breach.as_ref().filter(|breach| breach.during_s.start < end))).fold(hash);
+    }
+    Ok(hash)
+}

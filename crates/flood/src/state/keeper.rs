@@ -1,0 +1,104 @@
+//! Writing a run's state into its results.
+
+use std::sync::Arc;
+
+use ledgerline::grid::Block;
+use ledgerline::{Flow, Result};
+use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
+
+use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
+use crate::basin::Basin;
+use crate::clock::{Clock, Memory};
+use crate::{Model, SCHEME, recorder};
+
+const ACCOUNTS_A_TASK: usize = 1024;
+
+/// Keeps the fork and the end.
+pub struct Keeper {
+    model: Arc<Model>,
+    /// The clock at each moment that has been kept.
+    clocks: Vec<Memory>,
+    files: Vec<String>,
+}
+
+impl Keeper {
+    /// A keeper, which does nothing unless the scenario has `keep_state`.
+    pub fn new(model: &Arc<Model>) -> Self {
+        Self { model: Arc::clone(model), clocks: Vec::new(), files: Vec::new() }
+    }
+
+    /// Whether the clock has come to the fork.
+    pub fn is_due(&self, clock: &Clock) -> bool {
+        self.model.scenario.keep_state && self.clocks.is_empty() && clock.may_feel_the_end()
+    }
+
+    /// Keeps the fork if it is due, in which case all the batches have been found sound.
+    pub fn record(&mut self, flow: &mut Flow, basin: &Basin, clock: &Clock) -> Result<()> {
+        if self.is_due(clock) { self.keep(flow, basin, clock) } else { Ok(()) }
+    }
+
+    /// Keeps the end, with the run's tables of readings.
+    pub fn finish(
+        mut self,
+        flow: &mut Flow,
+        basin: &Basin,
+        clock: &Clock,
+        tables: Vec<(String, Readings)>,
+    ) -> Result<()> {
+        if !self.model.scenario.keep_state {
+            return Ok(());
+        }
+        self.keep(flow, basin, clock)?;
+        let (file, Model { scenario, fingerprint, .. }) = (self.name(SUMMARY.to_owned()), &*self.model);
+        let clocks = [0, 1].map(|moment| self.clocks[moment].clone());
+        let forcing = forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?;
+        let summary =
+            Summary { fingerprint: *fingerprint, arrival_depth_m: scenario.arrival_depth_m, forcing, clocks, tables };
+        flow.write_file(&file, postcard::to_stdvec(&(SCHEME, summary))?);
+        let (file, index) = KeptState::index(scenario.duration_s, self.files);
+        flow.write_file(&file, index);
+        Ok(())
+    }
+
+    fn keep(&mut self, flow: &mut Flow, basin: &Basin, clock: &Clock) -> Result<()> {
+        let (model, moment, time_s) = (Arc::clone(&self.model), MOMENTS[self.clocks.len()], clock.memory().now_s);
+        self.clocks.push(clock.memory().clone());
+        let mut maps = Vec::new();
+        for (file, unit, layer) in WATER {
+            maps.push(Map {
+                unit,
+                ..recorder::water_map(&model, basin, self.name(format!("{moment}/{file}")), layer, time_s)
+            });
+        }
+        for (file, unit, line) in RECORDS {
+            maps.push(Map {
+                unit,
+                ..recorder::record_map(&model, basin, self.name(format!("{moment}/{file}")), line, time_s)
+            });
+        }
+        write_maps(flow, &model.scenario.terrain, &maps)?;
+
+        let file = self.name(format!("{moment}/{ACCOUNTS}"));
+        for (index, part) in basin.tallies().chunks(ACCOUNTS_A_TASK).enumerate() {
+            let (blocks, tallies): (Vec<_>, Vec<_>) = part.iter().map(|(block, tally)| (*block, tally.read())).unzip();
+            let tile = flow.tile::<Account>(&format!("{file} {index}"), part.len(), 0);
+            flow.task("keep accounts", (tallies, tile.fill()), move |(tallies, accounts)| {
+                for ((account, tally), &Block { row, col, rows, cols, .. }) in
+                    accounts.iter_mut().zip(tallies).zip(&blocks)
+                {
+                    let (mut tally, cells) = (tally[0], [row, col, rows, cols].map(|cells| cells as u64));
+                    *account = Account { cells, load: tally.load, ledger: tally.ledger().map(|m3| *m3) };
+                }
+            });
+            flow.export(tile, &file, (index * ACCOUNTS_A_TASK * size_of::<Account>()) as u64);
+        }
+        Ok(())
+    }
+
+    /// Lists a file, and gives its name in the results.
+    fn name(&mut self, file: String) -> String {
+        let name = KeptState::result_name(&file);
+        self.files.push(file);
+        name
+    }
+}

@@ -1,0 +1,62 @@
+//! The state that one run keeps and another continues from.
+//!
+//! A run shortens its last steps to end on time, and a longer run would not have. So it keeps two *moments*: the *fork*,
+//! which is the last one that it has in common with any longer run, and the *end*. A scenario that has the same
+//! [`forcing`] between them continues from the fork, and any other from the end.
+//!
+//! Cells are kept as maps, so the two runs need not have the same blocks.
+
+mod forcing;
+mod keeper;
+mod resumed;
+
+use bytemuck::{Pod, Zeroable};
+use ledgerline_flood_io::Readings;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Memory;
+use crate::kernel::{DEPTH, U, V, records};
+pub use keeper::Keeper;
+pub use resumed::Resumed;
+
+/// The moments' folders.
+const MOMENTS: [&str; 2] = ["fork", "end"];
+/// The file of the [`Summary`].
+const SUMMARY: &str = "summary.bin";
+/// A moment's file of [`Account`]s.
+const ACCOUNTS: &str = "blocks.bin";
+/// A moment's maps of the water tile: each one's file, unit and layer.
+const WATER: [(&str, &str, usize); 3] = [("u.tif", "m/s", U), ("v.tif", "m/s", V), ("depth.tif", "m", DEPTH)];
+/// Its maps of the records, likewise.
+const RECORDS: [(&str, &str, usize); 5] = [
+    ("max_depth.tif", "m", records::DEPTH),
+    ("max_speed2.tif", "m2/s2", records::SPEED2),
+    ("max_hazard2.tif", "m4/s2", records::HAZARD2),
+    ("carry.tif", "m", records::CARRY),
+    ("arrival_s.tif", "s", records::ARRIVAL),
+];
+
+/// All that is not kept by cell or by block. In its file, the scheme's version comes before it.
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    /// That of the run's model, so that each state has another summary.
+    fingerprint: u64,
+    arrival_depth_m: f64,
+    /// The hash of the forcing from the fork to the end.
+    forcing: u64,
+    /// The clock at each moment.
+    clocks: [Memory; 2],
+    /// The tables of readings, each with its file's name.
+    tables: Vec<(String, Readings)>,
+}
+
+/// A block that was awake, and its share of the volume ledger.
+#[repr(C)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+struct Account {
+    /// Its first row and column, and its numbers of rows and columns.
+    cells: [u64; 4],
+    load: f64,
+    /// See [`Tally::ledger`](crate::tally::Tally::ledger).
+    ledger: [f64; 8],
+}

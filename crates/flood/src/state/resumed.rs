@@ -1,0 +1,110 @@
+//! Starting from the state that an earlier run kept.
+
+use std::collections::{BTreeMap, HashMap};
+
+use ledgerline::Result;
+use ledgerline::grid::{Block, Layout};
+use ledgerline_flood_io::{KeptState, Raster, Readings, Scenario, Window};
+
+use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
+use crate::clock::Memory;
+use crate::kernel::records;
+use crate::tally::Tally;
+use crate::{SCHEME, ground, survey};
+
+/// The moment that a run continues from.
+pub struct Resumed {
+    /// That of the run which kept it.
+    pub fingerprint: u64,
+    /// The clock.
+    pub clock: Memory,
+    /// The blocks that have to be awake, with their loads.
+    pub awake: BTreeMap<usize, f64>,
+    /// Some blocks' shares of the volume ledger.
+    ledgers: BTreeMap<usize, [f64; 8]>,
+    water: Vec<(Raster, usize)>,
+    records: Vec<(Raster, usize)>,
+    tables: Vec<(String, Readings)>,
+}
+
+impl Resumed {
+    /// Chooses the moment that suits a scenario, and reads all of it but the cells.
+    pub fn open(state: &KeptState, scenario: &Scenario, layout: Layout) -> Result<Self> {
+        let damaged =
+            |file: &str| state.error(format_args!("{file} is damaged. Fetch or make the first run's results again"));
+        let bytes = state.bytes(SUMMARY)?;
+        let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
+        if scheme != SCHEME {
+            let fix = "Run it again, or give its depth.tif as `initial_depth`";
+            return Err(state.error(format_args!("another version of the solver kept it. {fix}")).into());
+        }
+        let Summary { fingerprint, arrival_depth_m, forcing, clocks, tables } =
+            postcard::from_bytes(bytes).map_err(|_| damaged(SUMMARY))?;
+        if arrival_depth_m != scenario.arrival_depth_m {
+            let what = format!("its arrival times are for `arrival_depth_m = {arrival_depth_m}`. Give the same");
+            return Err(state.error(what).into());
+        }
+
+        let moment = usize::from(forcing != forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?);
+        let named = |file: &str| format!("{}/{file}", MOMENTS[moment]);
+        let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
+            maps.iter().map(|&(file, _, place)| Ok((state.map(&named(file), &scenario.terrain)?, place))).collect()
+        };
+        let (water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
+
+        let (mut awake, mut ledgers) = (BTreeMap::new(), BTreeMap::<usize, [f64; 8]>::new());
+        let accounts = state.bytes(&named(ACCOUNTS))?;
+        if accounts.is_empty() || !accounts.len().is_multiple_of(size_of::<Account>()) {
+            return Err(damaged(&named(ACCOUNTS)).into());
+        }
+        for Account { cells, load, ledger } in accounts.chunks(size_of::<Account>()).map(bytemuck::pod_read_unaligned) {
+            let [row, col, rows, cols] = cells.map(|cells| cells as u32 as usize);
+            let mut blocks = survey::blocks_over(layout, Window::new(row, col, rows, cols)).peekable();
+            let first = *blocks.peek().ok_or_else(|| damaged(&named(ACCOUNTS)))?;
+            ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
+            awake.extend(blocks.map(|block| (block, load)));
+        }
+        Ok(Self { fingerprint, clock, awake, ledgers, water, records, tables })
+    }
+
+    /// Fills a water tile of zeros, halo included.
+    pub fn pour(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
+        let beds = ground::heights(scenario, block)?;
+        for (map, layer) in &self.water {
+            for (at, (value, bed)) in map.read(ground::window(block))?.into_iter().zip(&beds).enumerate() {
+                if !value.is_nan() && !bed.is_nan() {
+                    water[at / block.stride * block.pitch() + layer * block.stride + at % block.stride] = value as f32;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a block its records and its share of the ledger.
+    pub fn recall(&self, block: &Block, tile: &mut [f32], tally: &mut Tally) -> Result<()> {
+        for &(ref map, line) in &self.records {
+            for (row, values) in ground::own_rows(block).zip(map.read(ground::own_window(block))?.chunks(block.cols)) {
+                for (record, &value) in tile[records::at(block, line, row, block.halo)..].iter_mut().zip(values) {
+                    *record = if value.is_nan() { records::blank(line) } else { value as f32 };
+                }
+            }
+        }
+        let ledger = self.ledgers.get(&block.index).copied().unwrap_or_default();
+        tally.ledger().into_iter().zip(ledger).for_each(|(ours, kept)| *ours = kept);
+        Ok(())
+    }
+
+    /// Fills a table's rows up to this moment from the kept one, by their names and times. What that lacks is NaN.
+    pub fn prepend(&self, file: &str, table: &mut Readings) {
+        let kept = self.tables.iter().find(|(name, _)| name == file).map(|(_, kept)| kept);
+        let columns = kept.into_iter().flat_map(|kept| kept.names.iter().zip(kept.values.chunks(kept.times_s.len())));
+        let columns: HashMap<_, _> = columns.collect();
+        let earlier = table.times_s.iter().take_while(|&&time_s| time_s <= self.clock.now_s);
+        let rows = Vec::from_iter(earlier.map(|time_s| kept?.times_s.binary_search_by(|at| at.total_cmp(time_s)).ok()));
+        for (name, values) in table.names.iter().zip(table.values.chunks_mut(table.times_s.len())) {
+            for (value, row) in values.iter_mut().zip(&rows) {
+                *value = columns.get(name).zip(*row).map_or(f32::NAN, |(column, row)| column[row]);
+            }
+        }
+    }
+}
