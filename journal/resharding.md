@@ -46,6 +46,23 @@ A wrong guess: that a part without tasks is worthless. Its log of reads is what 
 
 The first end-to-end test restarted from zero, which looked like lost work. The test had given `--state` to one command and not the next.
 
+## On a standing cluster
+
+The coordinator needed nothing new to reshard there, but the queue did. Reading the leader's code showed three gaps, none of them
+measured:
+
+- A run's share of the machines followed its nodes four times a second. During a reshard those are still on the old machines, so
+  the new ones looked free, and another run could have taken them. Until the first save under the new count, a run now holds the
+  larger of its allotment and its nodes on each machine.
+- A coordinator with a record waited only for the record's machines, and could have placed the new nodes before it had heard of
+  the allotted ones. It now waits for both.
+- A run that was cancelled before its first save had no reshard, so its old nodes stayed where they were: from 9 nodes to 3, all
+  three on one machine. Dropping its record would have left pieces of an uncommitted save on the disks, which a search waits
+  for. So nodes are now spread before any first save under a new count. 15,000 seeds of `--focus layouts` passed with that.
+
+Reserving the old machines too was the other option. It would make a run that shrinks wait for all the room that it is giving up,
+only for processes that run no task.
+
 ## Limits
 
 - Every new node fetches every old manifest, so connections grow with the square of the count. It has not been timed on hundreds.

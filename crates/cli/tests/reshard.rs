@@ -60,7 +60,7 @@ fn a_program_whose_list_depends_on_the_node_count_is_stopped_and_goes_on_with_it
         scene
             .start(&format!("--nodes {nodes} {SAVING}"), what)
             .wait()
-            .failed(2, &["--nodes 4", "must not depend on the number of nodes"]);
+            .failed(2, &["--nodes 4", "saves are kept", "must not depend on the number of nodes"]);
     }
     let resumed = scene.start(&format!("--nodes 4 {SAVING}"), what).wait().complete();
     assert!(resumed.count("tasks_executed") <= resumed.count("tasks") - saved);

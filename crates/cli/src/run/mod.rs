@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use futures_util::FutureExt;
 use ledgerline_api::options::Size;
-use ledgerline_coordinator::{Outcome, SaveEvery};
+use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
 use ledgerline_host::drive::until;
 use ledgerline_host::{Exec, Machine, Supervised};
 use ledgerline_local::{Notice, Request, Saves, State};
@@ -153,8 +153,14 @@ impl Launch {
             Outcome::Cancelled => &format!("stopped by {signal}"),
             Outcome::Failed { error, .. } => error,
         };
-        let note =
-            if saves.exist() { "\nnote: the same command resumes the run, and --fresh starts it anew" } else { "" };
+        let note = match outcome {
+            _ if !saves.exist() => "",
+            // The same command would fail in the same way.
+            Outcome::Failed { cause: Cause::BadInput, .. } => {
+                "\nnote: the saves are kept, and --fresh starts the run anew"
+            }
+            _ => "\nnote: the same command resumes the run, and --fresh starts it anew",
+        };
         Err(exit::with_code(outcome.exit_code(), format!("{error}{note}")))
     }
 
