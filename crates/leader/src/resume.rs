@@ -78,7 +78,9 @@ impl Live {
     pub(super) fn stopped_run_that_needs(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
         let works = |id| id != machine && registry.is_active(id) && self.session(id).is_some();
         let needs = |record: &Record| {
-            (0..record.processes()).any(|node| {
+            // A process that was added for a reshard that never committed has no part of the save.
+            let has_part = |&node: &NodeId| node < record.saved_layout().nodes() || !record.holders(node).is_empty();
+            (0..record.processes()).filter(has_part).any(|node| {
                 let disks = || [&node].into_iter().chain(record.holders(node)).flat_map(|&disk| record.machine(disk));
                 disks().any(|id| id == machine) && !disks().any(works)
             })
