@@ -42,6 +42,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
+| [slurm](slurm.md) | starting and ending a cluster inside a Slurm job |
 | [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
 | [lost-files](lost-files.md) | copies of inputs and results, and when they count as lost |
 | [full-disks](full-disks.md) | capped logs, the registry's reserve, and which run a full disk fails |
