@@ -144,17 +144,19 @@ impl Balance {
         // With no better knowledge, a run is taken to be half done.
         let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
         let left = fraction_done(run).filter(|&done| done > 0.0).map_or(ran_for, |done| ran_for * (1.0 - done) / done);
-        let cost = reshard_cost(run, saves).as_secs_f64();
+        // What runs during a save is lost at the restart, so a fresh one is worth less than it seems.
+        let unsaved = saves.unsaved_for(now);
+        let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
+        let fresh_save = saves.last_duration().unwrap_or(run.config.patience).as_secs_f64();
+        let cost = at_risk.min(fresh_save) + reshard_cost(run, saves).as_secs_f64();
         let has_cost_enough = proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
         let pays = proposal.gain >= LEAST_GAIN && proposal.gain * left >= LEAST_PAYBACK * cost;
         if !(is_lasting && has_cost_enough && pays) {
             self.streak = Some(streak);
             return None;
         }
-        // What runs during a save is lost at the restart, so a fresh one is worth less than it seems.
-        let (layout, unsaved) = (announce(run, &proposal), saves.unsaved_for(now));
-        let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
-        if at_risk > saves.last_duration().unwrap_or(run.config.patience).as_secs_f64() {
+        let layout = announce(run, &proposal);
+        if at_risk > fresh_save {
             self.change_to(layout, saves);
             return None;
         }
@@ -207,9 +209,9 @@ fn announce(run: &mut Run, proposal: &Proposal) -> RunLayout {
     layout
 }
 
-/// A save, two starts of the program, and a second save of the tiles that move.
+/// Two starts of the program, and a save in the new layout.
 fn reshard_cost(run: &Run, saves: &Saves) -> Duration {
-    run.config.patience * 2 / WINDOWS + saves.last_duration().unwrap_or_default() * 2
+    run.config.patience * 2 / WINDOWS + saves.last_duration().unwrap_or_default()
 }
 
 /// The upper median, which among two machines is the better one.

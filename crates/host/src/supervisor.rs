@@ -29,8 +29,11 @@ use super::{Exec, Machine};
 pub const SUPERVISOR: &str = "node-supervisor";
 /// More than the kernel lets a command line and an environment have.
 const REQUEST_BYTES: usize = 64 << 20;
-/// How long a killed descendant is waited for. One that hangs in the kernel, or is another user's, is left.
-const GRACE: Duration = Duration::from_secs(2);
+/// How long a killed descendant is waited for. It may be the node itself, behind a wrapper, and still be writing to its
+/// folder, so this allows for a busy machine. One that hangs in the kernel for longer is left.
+const GRACE: Duration = Duration::from_secs(30);
+/// The same for one that can't be killed, since it is another user's.
+const GRACE_IF_FOREIGN: Duration = Duration::from_secs(2);
 
 /// It goes over a socket, so that killing processes by their command line spares the supervisor.
 #[derive(Serialize, Deserialize)]
@@ -174,15 +177,18 @@ fn start(mut command: Command, sockets: impl Iterator<Item = (OwnedFd, i32)>) ->
 /// Kills this process's children until it has none. Each one's death makes its own children this process's.
 fn kill_descendants(program: Pid) {
     let _ = rustix::process::kill_process_group(program, Signal::KILL);
-    let mut last_death = Instant::now();
+    let (mut last_death, mut grace) = (Instant::now(), GRACE);
     loop {
         match rustix::process::wait(WaitOptions::NOHANG) {
             Ok(Some(_)) => last_death = Instant::now(),
-            Ok(None) if last_death.elapsed() < GRACE => {
+            Ok(None) if last_death.elapsed() < grace => {
+                grace = GRACE_IF_FOREIGN;
                 let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
                 for child in children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
                     let _ = rustix::process::kill_process_group(child, Signal::KILL);
-                    let _ = rustix::process::kill_process(child, Signal::KILL);
+                    if rustix::process::kill_process(child, Signal::KILL).is_ok() {
+                        grace = GRACE;
+                    }
                 }
                 std::thread::sleep(Duration::from_millis(1));
             }
