@@ -203,6 +203,13 @@ module ledgerline
       real(c_double), value :: value
     end subroutine
 
+    subroutine ll_show(flow, label, value) bind(c)
+      import
+      type(c_ptr), value :: flow
+      character(kind=c_char), intent(in) :: label(*)
+      real(c_double), value :: value
+    end subroutine
+
     subroutine ll_progress(flow, share) bind(c)
       import
       type(c_ptr), value :: flow

@@ -229,6 +229,9 @@ void ll_write_file(struct ll_flow *flow, const char *file, const void *content, 
 // Adds a number to report.json.
 void ll_report(struct ll_flow *flow, const char *key, double value);
 
+// Shows a number under a label on the page and in `ps`, in place of its last value.
+void ll_show(struct ll_flow *flow, const char *label, double value);
+
 // Says how far the program has got, from 0 to 1, for the progress bar.
 void ll_progress(struct ll_flow *flow, double share);
 

@@ -80,6 +80,7 @@ int main(int argc, char **argv) {
             break;
         before = length;
         length = sqrt(total);
+        ll_show(flow, "eigenvalue", length);
         for (size_t i = 0; i < TILES; i++) {
             ll_access accesses[] = {{ll_at(&y, i, 0), LL_READ}, {ll_at(&x, i, 0), LL_FILL}};
             ll_task(flow, "normalise", normalise, accesses, 2, &length, sizeof length);

@@ -235,6 +235,10 @@ class Flow:
         """Adds a field to `report.json`."""
         self._session.report(key, json.dumps(value, allow_nan=False, default=_plain))
 
+    def show(self, label: str, value: object) -> None:
+        """Shows `str(value)` under `label` on the page and in `ps`, in place of its last value."""
+        self._session.show(label, str(value))
+
     def progress(self, share: float) -> None:
         """Says how far the script has got, from 0 to 1, for the progress bar."""
         self._session.progress(share)

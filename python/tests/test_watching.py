@@ -19,6 +19,18 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 MARKUP = '<img src=x onerror="document.title=1"> \\ & </td>'
 BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+SHOWING = f"""
+with ll.Flow() as flow:
+    for step in range(3):
+        flow.show("step", step)
+    flow.show({MARKUP!r}, {MARKUP!r})
+"""
+ENDLESS_RIVER = """
+terrain = { seed = 1, rows = 256, cols = 512, cell_m = 10 }
+duration_s = 360000
+inflow = [{ x = 5, y = 1280, m3_s = 500 }]
+gauge = [{ name = "inlet", x = 50, y = 1280 }]
+"""
 expect.set_options(timeout=PATIENCE * 1000)
 
 
@@ -179,3 +191,25 @@ def test_a_fetched_trace_has_every_task_and_an_arrow_for_every_transfer(cluster)
         assert writer["pid"] == arrival["args"]["from"]
     # Perfetto reports a binding without an arrow as lost data.
     assert sum("bind_id" in event for event in events) == len(tasks) + len(arrivals)
+
+
+def test_the_page_shows_a_scripts_figures_as_text_and_a_floods_map(cluster, page):
+    scene = cluster.scene
+    scene.command("submit", "--nodes", 2, "--wait", scene.script(SHOWING))
+    assert cluster.until(lambda run: run["readout"]["figures"])["readout"]["figures"] == [["step", "2"], [MARKUP] * 2]
+    (scene.folder / "river.toml").write_text(ENDLESS_RIVER)
+    scene.command("submit", "--nodes", 2, "flood", "river.toml")
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        expect(page.locator("#figures dd")).to_have_text(["2", MARKUP])
+        expect(page.locator("#picture")).to_be_hidden()
+
+        page.goto(f"{address}#2")
+        expect(page.locator("#figures")).to_contain_text(re.compile(r"simulated\d+:\d\d:\d\d of 100:00:00"))
+        expect(page.locator("#figures")).to_contain_text(re.compile(r"gauge inlet\d+\.\d\d m"))
+        expect(page.locator("#caption")).to_contain_text("Depth at")
+        colour = "([x, y]) => [...document.querySelector('canvas').getContext('2d').getImageData(x, y, 1, 1).data]"
+        (red, _, blue, _), land = (page.evaluate(colour, pixel) for pixel in ([0, 32], [0, 0]))
+        assert blue > red and land == [0xDA, 0xD6, 0xB0, 255]
+        if os.environ.get("SHOT"): page.screenshot(path=os.environ["SHOT"], full_page=True)
+    scene.command("cancel", 2)

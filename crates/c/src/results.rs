@@ -51,6 +51,12 @@ pub unsafe extern "C" fn ll_report(flow: *mut ll_flow, key: *const c_char, value
     unsafe { attempt(flow, |flow| text(key).map(|key| flow.report(key, value))) };
 }
 
+/// Shows a number under a label on the page and in `ps`, in place of its last value.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_show(flow: *mut ll_flow, label: *const c_char, value: f64) {
+    unsafe { attempt(flow, |flow| text(label).map(|label| flow.show(label, value))) };
+}
+
 /// Says how far the program has got, from 0 to 1, for the progress bar.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_progress(flow: *mut ll_flow, share: f64) {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use ledgerline_coordinator::{NodeView, State, View};
 
 use crate::progress::{headline, state_name};
-use crate::text::{count, say, table};
+use crate::text::{count, printable, say, table};
 
 /// Beyond this many nodes, the table lists only those that need attention.
 const TABLE_ROWS: usize = 32;
@@ -38,6 +38,10 @@ pub fn describe(view: &View) -> String {
     }
     if let Some(node) = view.straggler.and_then(|node| view.nodes.get(usize::from(node))) {
         lines.push(format!("{} waiting for node {}", count(node.waited_for_by.into(), "node"), node.node));
+    }
+    if !view.readout.figures.is_empty() {
+        let rows = view.readout.figures.iter().map(|(label, value)| vec![printable(label), printable(value)]);
+        lines.push(table(&["figure", "now"], rows));
     }
     let notable = |node: &&NodeView| {
         view.nodes.len() <= TABLE_ROWS

@@ -404,6 +404,7 @@ impl Coordinator {
             }
             Report::Ready => run.nodes.edit(node, |state| state.ready = true),
             Report::Status(status) => self.status(node, status),
+            Report::Readout(readout) => run.readout.update(readout),
             Report::Marks(marks) => self.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
             Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),

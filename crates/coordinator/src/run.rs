@@ -70,6 +70,7 @@ pub(crate) struct Run {
     pub outbox: Outbox,
     pub hosts: Hosts,
     pub nodes: Nodes,
+    pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
     pub to_spawn: BTreeMap<NodeId, (Destination, Time)>,
     /// How many nodes have yet to answer the newest probe.
@@ -85,6 +86,7 @@ impl Run {
             outbox: Outbox::default(),
             hosts: Hosts::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
+            readout: Default::default(),
             to_spawn: BTreeMap::new(),
             unprobed: 0,
             changes: Vec::new(),

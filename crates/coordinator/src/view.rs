@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use ledgerline_core::control::{Counters, Status, WalkEnd};
+use ledgerline_core::control::{Counters, Readout, Status, WalkEnd};
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,9 @@ pub struct View {
     /// How many times the tiles were dealt out anew, for another node count or other shares.
     #[serde(default)]
     pub reshards: u64,
+    /// What the program has shown.
+    #[serde(default)]
+    pub readout: Readout,
 }
 
 impl View {
@@ -176,6 +179,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
             .map(|node| node.node),
         machines,
         reshards: run.record.reshards,
+        readout: run.readout.clone(),
         nodes,
     }
 }

@@ -5,6 +5,7 @@
 //! Every order and report is safe to repeat.
 
 mod layout;
+mod readout;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::layout::RunLayout;
 pub(crate) use self::layout::Spillover;
+pub use self::readout::{Readout, SmallMap};
 use crate::manifest::Ack;
 use crate::{Incarnation, NodeId, Position, SaveId, TileId};
 
@@ -288,6 +290,8 @@ pub enum Report {
     Ready,
     /// See [`Status`].
     Status(Status),
+    /// All the figures that its program has shown, and its map if that is new.
+    Readout(Readout),
     /// The marks that its walk has passed since the last such report.
     Marks(Vec<Mark>),
     /// Its walk has ended.

@@ -17,6 +17,7 @@ mod state;
 mod stock;
 mod survey;
 mod tally;
+mod watch;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -74,6 +75,7 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
     let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
     let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
+    let mut shown = watch::Watch::new(&model.scenario);
     recorder.record(flow, &basin, model.start_s())?;
     let first = basin.survey(flow).read(flow)?;
     basin.follow(flow, &first);
@@ -99,12 +101,12 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
                 continue 'batches;
             }
             basin.follow(flow, &survey);
-            let share = survey.time_s / model.scenario.duration_s;
-            flow.progress(share);
-            watch(share);
+            shown.ledger(flow, &survey);
+            watch(survey.time_s / model.scenario.duration_s);
         }
         recorder.record(flow, &basin, batch.end_s)?;
         keeper.record(flow, &basin, &clock)?;
+        shown.glance(flow, &model, &basin, batch.end_s);
         move_restart_point(flow, &mut clock, &mut basin);
     }
 

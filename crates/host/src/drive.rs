@@ -56,6 +56,8 @@ pub fn last_view(mut view: View, outcome: &Outcome) -> View {
     view.error = report(&view, 0, outcome).error;
     // No save is copied any more.
     view.short_of_copies = 0;
+    // The registry keeps this view until the run is removed, and a map would be most of it.
+    view.readout.map = None;
     view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
     view
 }

@@ -247,7 +247,7 @@ impl Live {
         let view = ending.map(|ending| &ending.view).or(self.runs.get(&id).map(|active| &active.view));
         let mut view = view.cloned().unwrap_or_default();
         if !whole {
-            (view.nodes, view.missing_tiles) = Default::default();
+            (view.nodes, view.missing_tiles, view.readout.map) = Default::default();
         }
         let mut shown = RunView {
             id,

@@ -8,7 +8,7 @@ pub use ledgerline_node_io::WaitWrapper;
 
 use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::{Error, Result};
+use crate::{Error, Result, Screen};
 
 /// A tile's declaration, less its name and recipe.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,11 @@ pub(crate) trait Backend: Send {
 
     /// The program says how far it has got, from 0 to 1.
     fn progress(&mut self, _share: f64) {}
+
+    /// Where the program shows things.
+    fn screen(&self) -> Screen {
+        Screen::default()
+    }
 
     /// The program says how long its next task takes.
     fn expect(&mut self, _seconds: f64) {}

@@ -13,7 +13,7 @@ use crate::backend::{Backend, Shape};
 use crate::error::is_bad_input;
 use crate::exports::Exports;
 use crate::kernel::Kernel;
-use crate::{Error, Flow, Result};
+use crate::{Error, Flow, Result, Screen};
 
 /// Joins the run whose agent started this process, if one did.
 pub(crate) fn join() -> Option<Flow> {
@@ -88,6 +88,10 @@ impl Backend for OnNode {
 
     fn progress(&mut self, share: f64) {
         self.0.progress(share);
+    }
+
+    fn screen(&self) -> Screen {
+        Screen(Some(self.0.gauges()))
     }
 
     fn disk(&self) -> Option<&Path> {

@@ -25,5 +25,6 @@ mod trace;
 mod window;
 mod worker;
 
+pub use ledgerline_node::Gauges;
 pub use program::{Program, WaitWrapper};
 pub use start::{join, start};

@@ -9,7 +9,7 @@ use ledgerline_core::control::{Launch, Report};
 use ledgerline_core::engine::Content;
 use ledgerline_core::walk::{Group, Step, Walk, WalkError};
 use ledgerline_core::{Buffer, Name, TileId};
-use ledgerline_node::{Diverged, Findings, Wait, Walker};
+use ledgerline_node::{Diverged, Findings, Gauges, Wait, Walker};
 use parking_lot::MutexGuard;
 
 use crate::kernel::Kernel;
@@ -119,6 +119,11 @@ impl Program {
     /// The program says how far it has got, from 0 to 1.
     pub fn progress(&mut self, share: f64) {
         self.process.gauges.set_progress(share);
+    }
+
+    /// Where the program puts what it shows.
+    pub fn gauges(&self) -> Arc<Gauges> {
+        self.process.gauges.clone()
     }
 
     /// Ends the list, and returns once all of this node's tasks have finished.

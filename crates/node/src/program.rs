@@ -70,6 +70,7 @@ impl<K: Named> Node<K> {
                 self.program.value = value.expect("the wait for it is over").to_vec();
             }
             Some(Wait::Computed) => {
+                self.report_readout();
                 self.report_status(self.status());
                 self.out.report(Report::Computed);
             }

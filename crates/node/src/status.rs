@@ -1,11 +1,11 @@
 //! The node's status, and when it is reported.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use ledgerline_core::control::{Order, Pace, Report, Status};
+use ledgerline_core::control::{Order, Pace, Readout, Report, Status};
 
 use crate::outbox::Outbox;
 use crate::saves::{PriceMeter, Reading};
@@ -15,6 +15,8 @@ use crate::{Action, Named, Node, Timer, Wait};
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 /// The same, after a look that found no change. A thousand idle nodes share one machine.
 const QUIET_STATUS_EVERY: Duration = Duration::from_millis(400);
+/// A readout is for people, so it is reported only at one look in this many.
+const LOOKS_A_READOUT: u32 = 5;
 
 /// Figures that the node only reports, so that a driver can update them without holding it.
 #[derive(Default)]
@@ -22,12 +24,25 @@ pub struct Gauges {
     /// One more than the program's progress in millionths, or 0.
     progress: AtomicU32,
     backup_bytes: AtomicU64,
+    /// What the program has shown, and whether that has changed since it was reported.
+    readout: Mutex<(Readout, bool)>,
 }
 
 impl Gauges {
     /// The program says how far it has got, from 0 to 1.
     pub fn set_progress(&self, share: f64) {
         self.progress.store((share.clamp(0.0, 1.0) * 1e6) as u32 + 1, Relaxed);
+    }
+
+    /// The program shows some figures, or a map.
+    pub fn show(&self, newer: Readout) {
+        let (readout, is_new) = &mut *self.readout();
+        readout.update(newer);
+        *is_new = true;
+    }
+
+    fn readout(&self) -> MutexGuard<'_, (Readout, bool)> {
+        self.readout.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Tiles' bytes have been sent to another disk.
@@ -43,13 +58,14 @@ pub(crate) struct Reporting {
     price: PriceMeter,
     probe: u64,
     last: Status,
+    looks: u32,
 }
 
 impl Reporting {
     pub fn new(gauges: Arc<Gauges>, out: &mut Outbox) -> Self {
         out.push(Action::Timer(STATUS_EVERY, Timer::Status));
         let (kernel_time, pace, price, last) = Default::default();
-        Self { gauges, kernel_time, pace, price, probe: 0, last }
+        Self { looks: 0, gauges, kernel_time, pace, price, probe: 0, last }
     }
 }
 
@@ -61,12 +77,24 @@ impl<K: Named> Node<K> {
     }
 
     pub(crate) fn look_at_status(&mut self) {
+        self.reporting.looks = (self.reporting.looks + 1) % LOOKS_A_READOUT;
+        if self.reporting.looks == 0 {
+            self.report_readout();
+        }
         let status = self.status();
         let changed = status != self.reporting.last;
         if changed {
             self.report_status(status);
         }
         self.out.push(Action::Timer(if changed { STATUS_EVERY } else { QUIET_STATUS_EVERY }, Timer::Status));
+    }
+
+    pub(crate) fn report_readout(&mut self) {
+        let (readout, is_new) = &mut *self.reporting.gauges.readout();
+        if std::mem::take(is_new) {
+            // The figures all go again, as a new leader has none of them.
+            self.out.report(Report::Readout(Readout { figures: readout.figures.clone(), map: readout.map.take() }));
+        }
     }
 
     pub(crate) fn answer_probe(&mut self, number: u64) {

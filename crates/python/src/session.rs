@@ -365,6 +365,13 @@ impl Session {
         })
     }
 
+    fn show(&self, label: &str, value: &str) -> PyResult<()> {
+        self.walker.quickly(|flow| {
+            flow.show(label, value);
+            Ok(())
+        })
+    }
+
     fn progress(&self, py: Python, share: f64) -> PyResult<()> {
         self.walker.patiently(py, |flow| {
             flow.progress(share);

@@ -27,11 +27,12 @@ pub const PATIENCE: Duration = Duration::from_secs(6);
 /// How many of the runs that have ended are listed.
 const ENDED_SHOWN: usize = 10;
 
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
     ("/page.js", JAVASCRIPT, include_str!("page.js")),
     ("/nodes.js", JAVASCRIPT, include_str!("nodes.js")),
+    ("/readout.js", JAVASCRIPT, include_str!("readout.js")),
     ("/show.js", JAVASCRIPT, include_str!("show.js")),
 ];
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";

@@ -2,6 +2,7 @@
 // The address ends in #RUN or #RUN/NODE once one has been clicked.
 
 import { showNodes, tilesShown } from "./nodes.js";
+import { showReadout } from "./readout.js";
 import { badge, byId, bytes, count, duration, element, fill, note, number, percent, table } from "./show.js";
 
 const REFRESH_MS = 1500;
@@ -115,6 +116,7 @@ async function showRun(id, node) {
     for (const [tile, name] of await get(`runs/${id}/names/${JSON.stringify(unnamed)}`)) known.names.set(tile, name);
   }
   showStanding(run);
+  showReadout(run.readout);
   showNodes(run, node, known.names);
   const events = known.events.map(({ at, text }) => [new Date(1000 * at).toLocaleString(), text]);
   fill("events", events.length ? table(["when", "what"], events) : note("Nothing of note."));

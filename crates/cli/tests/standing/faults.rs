@@ -191,6 +191,41 @@ fn a_flood_outlasts_a_machine_that_is_destroyed() {
 }
 
 #[test]
+fn a_flood_shows_its_time_ledger_gauges_and_map_through_the_loss_of_its_leader() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4");
+    let river = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
+                 [[inflow]]\nx = 10\ny = 3000\nm3_s = 500\n\
+                 [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n[[gauge]]\nname = \"hill\"\nx = 17000\ny = 100\n";
+    fs::write(scene.path("river.toml"), river).and_then(|()| fs::create_dir(scene.path("brake"))).unwrap();
+    scene.script("model", &format!("cd '{}'\nexec ./program braked-flood river.toml", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 4 --save-every 0.2 ./model");
+    let readout = || cluster.json("ana", "ps 1 --json")["readout"].take();
+    let map = wait_for("a map", || readout()["map"]["rows"].as_array().cloned());
+    // A pixel is 8 cells wide, and the river enters at row 150.
+    let shade = |row: usize, col: usize| map[row].as_str().unwrap().as_bytes()[col] - b'0';
+    assert_eq!((map.len(), map[0].as_str().unwrap().len()), (38, 113));
+    assert!(shade(18, 0) >= 5 && [shade(0, 0), shade(37, 0), shade(18, 112)] == [0; 3], "{map:#?}");
+
+    cluster.kill(&[cluster.leader()]);
+    scene.release();
+    cluster.ask("ana", "wait 1 --out out").complete();
+    let gauges = fs::read_to_string(scene.path("out/gauges.csv")).unwrap();
+    let inlet_m: f64 = gauges.lines().last().unwrap().split(',').nth(1).unwrap().parse().unwrap();
+    let figures: Vec<(String, String)> = serde_json::from_value(readout()["figures"].take()).unwrap();
+    for (label, value) in [
+        ("simulated", "2:46:40 of 2:46:40"),
+        ("inflow", "5 million m³"),
+        ("rain", "0 m³"),
+        ("gauge inlet", &format!("{inlet_m:.2} m")),
+        ("gauge hill", "0.00 m"),
+    ] {
+        assert!(figures.contains(&(label.into(), value.into())), "{label} should be {value}: {figures:?}");
+        cluster.ask("ana", "ps 1").says(0, &[label, value]);
+    }
+}
+
+#[test]
 fn a_run_so_wide_that_its_statuses_are_thinned_outlasts_its_leader() {
     let scene = Scene::new();
     let mut run = Held::start(&scene, "--machines 4 --cores 20", "--nodes 52");

@@ -3,11 +3,13 @@
 mod canvas;
 mod chunk;
 mod codec;
+mod glance;
 mod layout;
 mod maps;
 mod picture;
 mod render;
 mod tables;
 
+pub use glance::Glances;
 pub use maps::{Map, Plane, snapshot_file, write_maps};
 pub use tables::{ByEdge, Readings, Volume};

@@ -37,6 +37,11 @@ pub(super) struct Scene {
     pub depths_m: Vec<f32>,
 }
 
+/// How many of the classes' least depths this one reaches.
+pub(super) fn depth_class(depth_m: f32) -> u8 {
+    CLASSES.partition_point(|(least, _)| depth_m >= *least) as u8
+}
+
 /// The enlargement, and the image's width and height.
 fn frame(pixels: Window) -> (usize, usize, usize) {
     let zoom = (ENLARGED_SIDE / pixels.rows.max(pixels.cols)).max(1);
