@@ -49,6 +49,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [child-processes](child-processes.md) | a supervisor for each node, against groups, namespaces and searches |
 | [revoking](revoking.md) | shutting a modeler out by name |
 | [watching-runs](watching-runs.md) | the page, metrics and traces behind mutual TLS |
+| [live-figures](live-figures.md) | showing a flood's time, gauges and map with no read |
 
 ## The flood solver
 
@@ -66,6 +67,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
 | [result-maps](result-maps.md) | writing one map from many owners |
+| [compressed-maps](compressed-maps.md) | compressing maps whose offsets depend on the data, and fetching them with one write |
 | [generated-terrain](generated-terrain.md) | terrain of any size that drains |
 
 ## Checks and measurements
