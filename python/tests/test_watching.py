@@ -211,5 +211,4 @@ def test_the_page_shows_a_scripts_figures_as_text_and_a_floods_map(cluster, page
         colour = "([x, y]) => [...document.querySelector('canvas').getContext('2d').getImageData(x, y, 1, 1).data]"
         (red, _, blue, _), land = (page.evaluate(colour, pixel) for pixel in ([0, 32], [0, 0]))
         assert blue > red and land == [0xDA, 0xD6, 0xB0, 255]
-        if os.environ.get("SHOT"): page.screenshot(path=os.environ["SHOT"], full_page=True)
     scene.command("cancel", 2)
