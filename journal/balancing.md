@@ -37,3 +37,27 @@ twelfth of the error, and too much costs all of it. So a slow machine gets 85% o
 In the first run the decision came at about 6 s, its save committed at 13 s, and computing went on at 18 s from 2 s worth of work. All that runs
 during a save is lost at the restart. So the rule now compares the unsaved work with a save's duration, and may go back to the last save or the start.
 The two changes were not measured apart.
+
+## Machines that nobody slowed
+
+The storm of 10,000 steps, in turn, on 12 machines whose hosts grew busier by the minute:
+
+| | seconds of computing |
+| --- | --- |
+| by default | 59.8, 64.9, 70.1 |
+| `--balance never` | 61.7, 69.4, 72.2 |
+
+The second and third default runs changed their shares, to between 63 and 106%, and were no slower for it. But they did so in their first
+seconds, when no save had been timed and the rule took a reshard to cost 2 s. It now counts the work that it would throw away.
+
+## A lossy link
+
+| packets that one machine lost | what happened |
+| --- | --- |
+| 5% | The workers stayed busy, and nothing moved |
+| 20% | Its node was moved about 5 s later. After 7 s more a healthy machine was emptied too |
+
+The second was a false alarm. During the replay all other workers were idle, which was the rule's sign of harm, and some connection had resent
+a few segments. Now nothing is blamed from a restart until the next commit, or for 30 s. That fix was tested on scripted nodes only.
+The two moved nodes then shared machines with others. That halved the run's pace, to 7,200 tasks a second, until the shares
+changed 27 s later and it rose to 10,900.

@@ -96,6 +96,11 @@ impl Balance {
         (self.window, self.streak, self.decided, self.load) = (None, None, None, None);
     }
 
+    /// A machine has gained or lost a node, which is a better reason for new shares than noise.
+    pub fn node_moved(&mut self) {
+        self.changes = 0;
+    }
+
     /// Asks for a save, and for a reshard once that has committed.
     pub fn change_to(&mut self, layout: RunLayout, saves: &mut Saves) {
         self.decided = Some(layout);

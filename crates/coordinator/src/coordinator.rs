@@ -235,10 +235,13 @@ impl Coordinator {
                 self.saves.interrupt();
                 self.partition.forget(node);
                 self.balance.node_restarted(node);
-                self.lossy.note(node, false);
+                self.lossy.node_restarted(node, now);
                 self.deadlock.disturb();
             }
-            Change::Moved => self.relocation.look_again(),
+            Change::Moved => {
+                self.relocation.look_again();
+                self.balance.node_moved();
+            }
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
                 self.recovery.rolled_back();
@@ -253,6 +256,7 @@ impl Coordinator {
             Change::SaveCommitted => {
                 self.search.save_committed();
                 self.partition.save_committed();
+                self.lossy.save_committed();
                 if let Some(layout) = self.balance.save_committed().filter(|_| self.run.nodes.tally.computed == 0) {
                     self.search.change_layout(&mut self.run, layout);
                 }

@@ -8,6 +8,9 @@ use crate::clock::doubled;
 use crate::run::Run;
 use crate::{MachineId, Time};
 
+/// For how many times `Config::patience` a run with no commit since a restart is taken to be recovering.
+const RECOVERY_PATIENCES: u32 = 6;
+
 #[derive(Default)]
 pub(crate) struct LossyLinks {
     /// The nodes that have to resend much to some peer.
@@ -18,6 +21,8 @@ pub(crate) struct LossyLinks {
     suspect: Option<MachineId>,
     /// How many machines have been given up. Each doubles the patience.
     given_up: u32,
+    /// When a node last restarted, if no save has committed since.
+    restarted_at: Option<Time>,
 }
 
 impl LossyLinks {
@@ -27,6 +32,15 @@ impl LossyLinks {
         } else if self.senders.remove(&node) && self.senders.is_empty() {
             (self.look_at, self.suspect) = (None, None);
         }
+    }
+
+    pub fn node_restarted(&mut self, node: NodeId, now: Time) {
+        self.note(node, false);
+        (self.suspect, self.restarted_at) = (None, Some(now));
+    }
+
+    pub fn save_committed(&mut self) {
+        self.restarted_at = None;
     }
 
     /// Returns a machine to empty, once two checks in a row have found it at fault. Loss does no harm to a run that
@@ -41,7 +55,9 @@ impl LossyLinks {
         }
         self.look_at = Some(next);
         run.clock.wake_at(next);
-        let blamed = self.blame(run).filter(|_| !is_busy);
+        // During a replay the others are idle in any case, and bursts of catching up lose packets on good links.
+        let recovers = self.restarted_at.is_some_and(|at| run.now() < at + run.config.patience * RECOVERY_PATIENCES);
+        let blamed = self.blame(run).filter(|_| !is_busy && !recovers);
         let machine = std::mem::replace(&mut self.suspect, blamed).filter(|&before| Some(before) == blamed)?;
         let others = run.hosts.iter().filter(|&(other, host)| other != machine && host.accepts_nodes(run.now()));
         if others.count() < run.machines_needed() {

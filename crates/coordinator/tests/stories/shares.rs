@@ -176,3 +176,14 @@ fn a_run_that_has_just_begun_starts_again_with_new_shares_and_no_save() {
     compute(&mut stage, 8, 0.01, one_slow);
     assert_eq!((stage.layout().is_equal(), stage.view().saves, stage.view().recoveries), (false, 0, 0));
 }
+
+#[test]
+fn loss_during_a_recovery_empties_no_machine() {
+    let mut stage = under_way(|_| {});
+    stage.kill(0, None);
+    stage.set(4, |status| status.lossy = vec![2, 6]);
+    stage.wait(20);
+    assert!(machines(&stage).contains(&"m2".into()));
+    stage.wait(20);
+    assert!(!machines(&stage).contains(&"m2".into()));
+}
