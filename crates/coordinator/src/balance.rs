@@ -96,8 +96,8 @@ impl Balance {
         (self.window, self.streak, self.decided, self.load) = (None, None, None, None);
     }
 
-    /// A machine has gained or lost a node, which is a better reason for new shares than noise.
-    pub fn node_moved(&mut self) {
+    /// The run has lost a machine, which is a better reason for new shares than noise.
+    pub fn machine_gone(&mut self) {
         self.changes = 0;
     }
 

@@ -238,10 +238,7 @@ impl Coordinator {
                 self.lossy.node_restarted(node, now);
                 self.deadlock.disturb();
             }
-            Change::Moved => {
-                self.relocation.look_again();
-                self.balance.node_moved();
-            }
+            Change::Moved => self.relocation.look_again(),
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
                 self.recovery.rolled_back();
@@ -285,6 +282,7 @@ impl Coordinator {
             self.search.change_layout(run, layout);
         } else if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
             run.hosts.evacuate(machine, run.now());
+            self.balance.machine_gone();
             self.relocation.look_again();
         }
     }
@@ -351,6 +349,7 @@ impl Coordinator {
         let run = &mut self.run;
         let nodes = run.hosts.disconnect(machine);
         if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
+            self.balance.machine_gone();
             run.log(format!("machine {} is lost, with {} of the run's nodes", run.hosts.name_of(machine), nodes.len()));
         }
         nodes.into_iter().for_each(|node| run.restart(node, Destination::Here));
