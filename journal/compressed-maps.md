@@ -14,7 +14,8 @@ bytes, write them once, and keep the disk busy from the first moment.
 
 A flood that is wet everywhere has a floor. The low two bytes of a depth are noise, so no lossless codec gets a wet cell
 under about 3 bytes. With four maps at 8.1 bytes a cell in all, the large flood is 5.1 GB, or 21 s of that disk. This is
-an estimate from a grid of 4,096 x 4,096, and was not measured on those machines. Going lower means rounding the values.
+an estimate from a grid of 4,096 x 4,096, and was not measured on those machines. The maps of the greatest level and hazard,
+added since, make it 11.9 bytes a cell: 7.5 GB, or 31 s. Going lower means rounding the values, or leaving maps out.
 
 ## The codec
 
@@ -31,9 +32,10 @@ generated cells. The machine was loaded, so the rates are rough.
 | Missoula, speed | 0.378 (223) | 0.531 (165) | 0.491 (177) | 0.480 (99) |
 
 I expected the predictor to win everywhere. It loses on scattered values among zeros, since each then differs from two
-neighbours, and over a run's maps the two come out level. It stays, as it should suit smooth maps such as levels. A choice for each map
+neighbours, and over a run's maps the two come out level. It stays, as it should suit smooth maps such as levels.
+A choice for each map
 would save another 6% on the storm, and was not built. The integer predictor was between the two or worse. Zstandard was not tried, as
-not every GIS reads it.
+not every GIS reads it. A map has the same bytes under Valgrind, which hides this CPU's AVX-512. No other CPU was tried.
 
 Overviews shrink by 4 at each level, which adds 7% to the cells. The usual 2 adds 33%, which would undo all that
 compression gains on a wet map. They hold means. The greatest value would keep thin rivers in sight, but `gdalwarp` reads

@@ -22,7 +22,7 @@ its status in five, and only after a change.
 Values are text. The registry keeps a run's last view, and text needs no rule for NaN or units. The map is dropped from
 that view, as it would be 16 KB for every run until its removal.
 
-A glance costs one pass over the awake depths, 25 times in a run of thousands of steps. It is taken by simulated time,
+A glance costs one pass over the awake depths, 25 times in a run: on Missoula, 25 ms of 20 s in kernels. It is taken by simulated time,
 as the list can't depend on a clock. It may show water of a batch that is later redone.
 
 ## Not built: results before the end
