@@ -40,6 +40,19 @@ The lengths had been expected to be exact at every angle. But within half a cell
 along the wall, and those faces pass nothing: 5% and 8% of the length. They now give it to the first face inside, and
 all four are within 1%.
 
+## Culverts
+
+The ends may be on any two nodes, and a message at every step would undo the point of taking seven steps in a task. So
+the ends hear of each other once a batch, which is also the same for every block size.
+
+| option | verdict |
+| --- | --- |
+| fix Q for the batch from both levels, and apply it at both ends | not built: a shallow inlet can't give what the outlet has already been given, and would switch on and off |
+| each end takes by its own level at every step, and what it took comes out in the next batch | built. No water is promised before it is there, and an end that is overfilled sends water back at once |
+
+The water on its way is state. It is in one small tile, which the restart point copies and `keep_state` keeps. A batch
+that is cut short by a snapshot gets only its share, or one step would pour out the water of 28.
+
 ## Hazard
 
 The greatest depth times the greatest speed would overstate it, since they come at different times. So the product has

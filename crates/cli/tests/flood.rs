@@ -12,6 +12,7 @@ const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }
                      [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n\
                      [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n\
                      [[section]]\nname = \"reach\"\nline = [[900, 0], [4000, 6000]]\n\
+                     [[culvert]]\nline = [[1300, 3000], [9000, 2500]]\nwidth_m = 30\nheight_m = 3\n\
                      [[weir]]\nline = [[1500, 0], [1400, 6000]]\ncrest_m = 134\n\
                      breach = { time_s = 1200, duration_s = 600, x = 1450, y = 3000, width_m = 150 }\n";
 const FILES: [&str; 12] = [

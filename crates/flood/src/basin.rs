@@ -10,8 +10,10 @@ use ledgerline::{Flow, Group, Result, Tile};
 use ledgerline_flood_io::{Field, Initial, Window};
 
 use crate::clock::Batch;
+use crate::culverts::{self, Culverts, Transit};
 use crate::dealer::Dealer;
 use crate::ground::{self, Ground};
+use crate::kernel::culverts::Ends;
 use crate::kernel::{self, Tiles, records, sections};
 use crate::survey::{self, Pending, Survey, Tree};
 use crate::tally::Tally;
@@ -49,6 +51,7 @@ pub struct Basin {
     companions: Vec<Option<Companions>>,
     /// The tallies of the blocks that are awake, in the order in which they woke.
     tallies: Vec<(Tile<Tally>, Group)>,
+    culverts: Option<Culverts>,
     dealer: Dealer,
     tree: Tree,
     spell: Option<usize>,
@@ -68,6 +71,7 @@ impl Basin {
             water: Grid::empty(flow, "water", layout).reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
+            culverts: None,
             dealer: Dealer::new(model),
             tree: Tree::new("survey"),
             spell: None,
@@ -82,7 +86,7 @@ impl Basin {
         } else if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
             basin.dealer.observe(&probe(flow, model)?);
         }
-        let sources = model.edges.source_cells().map(|cell| Window::around([cell]));
+        let sources = model.edges.source_cells().chain(culverts::cells(scenario)).map(|cell| Window::around([cell]));
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
         for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
@@ -95,6 +99,11 @@ impl Basin {
                 stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
             });
         });
+        let cells = |block: &Block| {
+            let awake = basin.water(block).zip(basin.companions[block.index]);
+            awake.map(|((water, _), tiles)| [water, tiles.ground]).expect("a culvert's block is awake")
+        };
+        basin.culverts = Culverts::new(flow, model, cells);
         Ok(basin)
     }
 
@@ -113,15 +122,18 @@ impl Basin {
                 let tiles = self.companions[block.index].expect("a block in the grid is awake");
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
-                (inputs, tiles.records.update(), readings, tiles.tally.update())
+                let (all, own) = self.culverts.as_ref().map_or((None, None), |culverts| culverts.accesses(block));
+                ((inputs, all), tiles.records.update(), (readings, own), tiles.tally.update())
             };
             self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let ((ground, rain), records, (readings, discharges), tally) = others;
+                let (((ground, rain), all), records, ((readings, discharges), own), tally) = others;
+                let ends = Ends { all: all.unwrap_or_default(), own: own.unwrap_or_default() };
                 let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                let tiles = Tiles { ground, rain, water, records, readings, discharges, tally };
+                let tiles = Tiles { ground, rain, water, records, readings, discharges, ends, tally };
                 kernel::advance(&model, block, tiles, batch, steps)
             });
         }
+        self.culverts.iter().for_each(|culverts| culverts.follow(flow, batch));
         self.time_s = batch.end_s;
     }
 
@@ -143,6 +155,7 @@ impl Basin {
                 copy(from, to);
             });
         }
+        self.culverts.iter().for_each(|culverts| culverts.keep(flow));
         self.kept_s = self.time_s;
     }
 
@@ -167,6 +180,7 @@ impl Basin {
             records::clear(block, records);
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
+        self.culverts.iter().for_each(|culverts| culverts.restore(flow));
         (self.time_s, self.spell) = (self.kept_s, None);
     }
 
@@ -185,6 +199,11 @@ impl Basin {
         });
         let tallies = Vec::from_iter(self.tallies().into_iter().map(|(_, tally)| (tally, flow.group(tally))));
         Tree::new("last survey").gather(flow, &self.model, &tallies, self.time_s)
+    }
+
+    /// Waits for the water that is in the culverts.
+    pub fn transit(&self, flow: &mut Flow) -> Result<Vec<Transit>> {
+        self.culverts.as_ref().map_or(Ok(Vec::new()), |culverts| culverts.transit(flow))
     }
 
     /// The blocks that are awake, with their tallies.

@@ -9,11 +9,12 @@ use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Cell;
 
-use crate::Model;
 use crate::edges::faces::{Face, Judge, Opening};
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
+use crate::kernel::culverts::Mouth;
 use crate::kernel::{sections, weirs};
+use crate::{Model, culverts};
 
 /// Things of one kind, by row.
 pub struct ByRow<T> {
@@ -84,7 +85,8 @@ pub struct Closed {
 pub struct Boundary {
     pub inflows: ByRow<Fed>,
     pub levels: ByRow<Held>,
-    /// The columns of the cells that have either, and whether it is a level.
+    pub mouths: ByRow<Mouth>,
+    /// The columns of the cells that have any of those, and whether it is a level.
     pub fed: ByRow<(usize, bool)>,
     pub gauges: ByRow<Gauged>,
     pub sections: ByRow<sections::Metered>,
@@ -117,14 +119,22 @@ impl Boundary {
             .enumerate()
             .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
         let (inflows, levels): (ByRow<Fed>, ByRow<Held>) = (inflows.collect(), levels.collect());
+        let mut places = 0..;
+        let mouths = culverts::cells(&model.scenario).enumerate().filter_map(|(end, cell)| {
+            let place = ground::own_window(block).index_of(cell).and_then(|_| places.next());
+            in_tile(cell).map(|(row, col)| (row, Mouth { col, end, place }))
+        });
+        let mouths: ByRow<Mouth> = mouths.collect();
         let fed = inflows
             .all()
             .map(|(row, fed)| (row, (fed.col, false)))
+            .chain(mouths.all().map(|(row, mouth)| (row, (mouth.col, false))))
             .chain(levels.all().map(|(row, held)| (row, (held.col, true))));
         let mut boundary = Self {
             fed: fed.collect(),
             inflows,
             levels,
+            mouths,
             gauges: gauges.collect(),
             sections: sections::faces(&model.scenario, block),
             weirs: weirs::faces(model, block, ground),
@@ -148,7 +158,7 @@ impl Boundary {
             }
             let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
             let edge = judge.side(cell, facing);
-            match judge.face(cell, facing, edge, self.fed.row(row).contains(&(col, false)))? {
+            match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
                 Face::Open(law) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
                     openings.push((row, Opening { col, facing, edge, manning, law }));

@@ -5,6 +5,7 @@
 mod basin;
 mod boundary;
 mod clock;
+mod culverts;
 mod dealer;
 mod edges;
 mod effort;
@@ -110,7 +111,8 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
         move_restart_point(flow, &mut clock, &mut basin);
     }
 
-    let last = basin.measure(flow).read(flow)?;
+    let mut last = basin.measure(flow).read(flow)?;
+    last.tally.stored_m3 += basin.transit(flow)?.iter().map(|(_, m3)| m3).sum::<f64>();
     clock.report(flow);
     let tables = readings::gather(flow, &model, &basin)?;
     recorder.finish(flow, &basin, &last.tally, &tables)?;

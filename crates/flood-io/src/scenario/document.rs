@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
+use super::culverts::CulvertKeys;
 use super::{Edges, Settings};
 use crate::{Edge, Error, Result, text};
 
@@ -49,6 +50,8 @@ pub(super) struct Keys {
     pub section: Vec<SectionKeys>,
     #[serde(default)]
     pub weir: Vec<WeirKeys>,
+    #[serde(default)]
+    pub culvert: Vec<Spanned<CulvertKeys>>,
     pub solver: Option<Spanned<Settings>>,
 }
 

@@ -126,11 +126,11 @@ impl Grid {
     }
 }
 
-fn direction(from: [f64; 2], to: [f64; 2]) -> [f64; 2] {
+pub(super) fn direction(from: [f64; 2], to: [f64; 2]) -> [f64; 2] {
     [0, 1].map(|axis| (to[axis] - from[axis]) / distance(from, to))
 }
 
-fn distance([x0, y0]: [f64; 2], [x1, y1]: [f64; 2]) -> f64 {
+pub(super) fn distance([x0, y0]: [f64; 2], [x1, y1]: [f64; 2]) -> f64 {
     ((x1 - x0) * (x1 - x0) + (y1 - y0) * (y1 - y0)).sqrt()
 }
 

@@ -40,6 +40,7 @@ impl Scenario {
         scenario.read_boundaries(&document, &keys.boundary)?;
         scenario.requirements = std::mem::take(&mut inputs.requirements);
         scenario.read_lines(&document, &keys)?;
+        scenario.read_culverts(&document, &keys.culvert)?;
         scenario.read_outputs(&document, &keys)?;
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(&document, solver)?;

@@ -1,5 +1,6 @@
 //! A scenario: the terrain, the water that enters it, and what to record.
 
+mod culverts;
 mod document;
 mod edges;
 mod inputs;
@@ -12,6 +13,7 @@ mod terrain;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use culverts::Culvert;
 pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
 
@@ -50,6 +52,8 @@ pub struct Scenario {
     pub sections: Vec<Section>,
     /// Levees and weirs.
     pub weirs: Vec<Weir>,
+    /// Culverts, none of which is wider than a cell.
+    pub culverts: Vec<Culvert>,
     /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
     pub output_every_s: f64,
     /// When to write a map of depth: increasing, and from 0 to the duration.
@@ -192,6 +196,7 @@ impl Scenario {
             gauges: Vec::new(),
             sections: Vec::new(),
             weirs: Vec::new(),
+            culverts: Vec::new(),
             output_every_s: 600.0,
             snapshots_s: Vec::new(),
             arrival_depth_m: 0.05,

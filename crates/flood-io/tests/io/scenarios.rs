@@ -171,3 +171,20 @@ fn a_continued_run_takes_its_state_along_and_needs_series_only_from_then_on() {
     assert_eq!(folder.scenario(keys).unwrap().inflows[0].m3_s.peak(), 74.0);
     assert_refused(folder.scenario(&keys.replace("continue_from = 'old'", "")), "there is none from 0 s");
 }
+
+#[test]
+fn a_culvert_is_cut_into_strips_a_cell_wide_or_refused_by_name() {
+    let read = |keys: &str| Folder::new().scenario(&format!("[[culvert]]\nname = 'road'\n{keys}"));
+    for (keys, words) in [
+        ("line = [[105, 215], [125, 215]]\nwidth_m = 2", "needs either `diameter_m`"),
+        ("line = [[105, 215]]\ndiameter_m = 1", "needs a `line` of two points"),
+        ("line = [[105, 215], [106, 215]]\ndiameter_m = 1", "has both ends in one cell"),
+        ("line = [[105, 215], [115, 205]]\ndiameter_m = 1", "has an end on a nodata cell"),
+    ] {
+        assert_refused(read(keys), &format!(r#"culvert "road" {words}"#));
+    }
+    let strips = read("line = [[105, 210], [125, 210]]\ndiameter_m = 4\nbarrels = 3").unwrap().culverts;
+    let strips =
+        Vec::from_iter(strips.iter().map(|it| (it.ends.map(|end| (end.row, end.col)), it.barrels, it.length_m)));
+    assert_eq!(strips, [([(0, 0), (0, 2)], 1.5, 20.0), ([(1, 0), (1, 2)], 1.5, 20.0)]);
+}

@@ -4,6 +4,7 @@
 //! block can take k steps alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its
 //! own by the last step.
 
+pub mod culverts;
 mod flows;
 mod gauges;
 mod mass;
@@ -96,6 +97,8 @@ pub struct Tiles<'a> {
     pub readings: Option<&'a mut [f32]>,
     /// Its parts of the sections' readings, if any crosses it.
     pub discharges: Option<&'a mut [i64]>,
+    /// The ends of the culverts, which matter if its tile has any.
+    pub ends: culverts::Ends<'a>,
     /// Its figures.
     pub tally: &'a mut Tally,
 }
@@ -135,6 +138,7 @@ fn advance_with<S: Simd>(
     tiles.tally.rain_m3 += rain_m3_s * (batch.time_s(steps.end) - batch.time_s(steps.start));
     if steps.start == 0 {
         tiles.tally.signal_m_s = 0.0;
+        tiles.ends.own.iter_mut().for_each(|end| end.m3 = 0.0);
     }
     count_work(block, &spans, steps.len(), tiles.tally);
     let work = Work { block: *block, boundary, spans: &spans, batch, steps, uniform_rain_m_s };

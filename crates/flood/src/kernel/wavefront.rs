@@ -15,7 +15,7 @@ use super::momentum::{self, Around, FedFace, Momentum};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, records, sections, weirs};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, culverts, records, sections, weirs};
 use crate::Model;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
@@ -152,7 +152,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     fn update_depths(&mut self, stage: usize, row: usize) {
         let (block, span, step) = (&self.work.block, &self.work.spans[row], self.work.steps.start + stage - 1);
-        let Tiles { ground, rain, water, records, discharges, tally, .. } = self.tiles;
+        let Tiles { ground, rain, water, records, discharges, ends, tally, .. } = self.tiles;
         let flows = [self.ring.row(stage - 1, row - 1), self.ring.row(stage - 1, row)];
         let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
 
@@ -167,6 +167,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 }
             }
             self.sources.pour(step, row, &mut self.added, tally);
+            culverts::pass(self.model, self.work, row, depth, &mut self.added, ends);
             self.sources.hold(step, row, (flows, bed), (depth, &mut self.added), tally);
             added = &self.added;
         }

@@ -9,6 +9,7 @@ use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::basin::Basin;
 use crate::clock::{Clock, Memory};
+use crate::culverts::Transit;
 use crate::{Model, SCHEME, recorder};
 
 const ACCOUNTS_A_TASK: usize = 1024;
@@ -18,13 +19,14 @@ pub struct Keeper {
     model: Arc<Model>,
     /// The clock at each moment that has been kept.
     clocks: Vec<Memory>,
+    transit: Vec<Vec<Transit>>,
     files: Vec<String>,
 }
 
 impl Keeper {
     /// A keeper, which does nothing unless the scenario has `keep_state`.
     pub fn new(model: &Arc<Model>) -> Self {
-        Self { model: Arc::clone(model), clocks: Vec::new(), files: Vec::new() }
+        Self { model: Arc::clone(model), clocks: Vec::new(), transit: Vec::new(), files: Vec::new() }
     }
 
     /// Whether the clock has come to the fork.
@@ -52,8 +54,14 @@ impl Keeper {
         let (file, Model { scenario, fingerprint, .. }) = (self.name(SUMMARY.to_owned()), &*self.model);
         let clocks = [0, 1].map(|moment| self.clocks[moment].clone());
         let forcing = forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?;
-        let summary =
-            Summary { fingerprint: *fingerprint, arrival_depth_m: scenario.arrival_depth_m, forcing, clocks, tables };
+        let summary = Summary {
+            fingerprint: *fingerprint,
+            arrival_depth_m: scenario.arrival_depth_m,
+            forcing,
+            clocks,
+            transit: [0, 1].map(|moment| self.transit[moment].clone()),
+            tables,
+        };
         flow.write_file(&file, postcard::to_stdvec(&(SCHEME, summary))?);
         let (file, index) = KeptState::index(scenario.duration_s, self.files);
         flow.write_file(&file, index);
@@ -63,6 +71,7 @@ impl Keeper {
     fn keep(&mut self, flow: &mut Flow, basin: &Basin, clock: &Clock) -> Result<()> {
         let (model, moment, time_s) = (Arc::clone(&self.model), MOMENTS[self.clocks.len()], clock.memory().now_s);
         self.clocks.push(clock.memory().clone());
+        self.transit.push(basin.transit(flow)?);
         let mut maps = Vec::new();
         for (file, unit, layer) in WATER {
             maps.push(Map {

@@ -15,6 +15,7 @@ use ledgerline_flood_io::Readings;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Memory;
+use crate::culverts::Transit;
 use crate::kernel::{DEPTH, U, V, records};
 pub use keeper::Keeper;
 pub use resumed::Resumed;
@@ -46,6 +47,8 @@ struct Summary {
     forcing: u64,
     /// The clock at each moment.
     clocks: [Memory; 2],
+    /// The water in the culverts at each moment.
+    transit: [Vec<Transit>; 2],
     /// The tables of readings, each with its file's name.
     tables: Vec<(String, Readings)>,
 }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use ledgerline::Result;
 use ledgerline::grid::{Block, Layout};
-use ledgerline_flood_io::{KeptState, Raster, Readings, Scenario, Window};
+use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::clock::Memory;
 use crate::kernel::records;
 use crate::tally::Tally;
-use crate::{SCHEME, ground, survey};
+use crate::{SCHEME, culverts, ground, survey};
 
 /// The moment that a run continues from.
 pub struct Resumed {
@@ -20,6 +20,8 @@ pub struct Resumed {
     pub clock: Memory,
     /// The blocks that have to be awake, with their loads.
     pub awake: BTreeMap<usize, f64>,
+    /// The water that is on its way from each end of a culvert.
+    pub in_culverts_m3: Vec<f64>,
     /// Some blocks' shares of the volume ledger.
     ledgers: BTreeMap<usize, [f64; 8]>,
     water: Vec<(Raster, usize)>,
@@ -38,7 +40,7 @@ impl Resumed {
             let fix = "Run it again, or give its depth.tif as `initial_depth`";
             return Err(state.error(format_args!("another version of the solver kept it. {fix}")).into());
         }
-        let Summary { fingerprint, arrival_depth_m, forcing, clocks, tables } =
+        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables } =
             postcard::from_bytes(bytes).map_err(|_| damaged(SUMMARY))?;
         if arrival_depth_m != scenario.arrival_depth_m {
             let what = format!("its arrival times are for `arrival_depth_m = {arrival_depth_m}`. Give the same");
@@ -52,6 +54,16 @@ impl Resumed {
         };
         let (water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
 
+        let mut left = transit[moment].clone();
+        let claim = |way| left.iter().position(|(kept, _)| *kept == way).map_or(0.0, |at| left.remove(at).1);
+        let in_culverts_m3 = culverts::ways(scenario).map(claim).collect();
+        if let Some(&([(row, col), _], _)) = left.iter().find(|(_, m3)| *m3 > 0.0) {
+            let (x, y) = scenario.terrain.grid().centre(Cell { row, col });
+            return Err(state
+                .error(format_args!("it has water in a culvert from x = {x}, y = {y}. Keep that culvert"))
+                .into());
+        }
+
         let (mut awake, mut ledgers) = (BTreeMap::new(), BTreeMap::<usize, [f64; 8]>::new());
         let accounts = state.bytes(&named(ACCOUNTS))?;
         if accounts.is_empty() || !accounts.len().is_multiple_of(size_of::<Account>()) {
@@ -64,7 +76,7 @@ impl Resumed {
             ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
             awake.extend(blocks.map(|block| (block, load)));
         }
-        Ok(Self { fingerprint, clock, awake, ledgers, water, records, tables })
+        Ok(Self { fingerprint, clock, awake, in_culverts_m3, ledgers, water, records, tables })
     }
 
     /// Fills a water tile of zeros, halo included.

@@ -2,6 +2,7 @@
 
 mod calibration;
 mod continuing;
+mod culverts;
 mod edges;
 mod known_answers;
 mod ledger;

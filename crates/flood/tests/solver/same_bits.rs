@@ -21,6 +21,7 @@ pub fn storm() -> Scenario {
     let faces = grid.faces_along(&[[150.0, 100.0], [320.0, 380.0], [320.0, 700.0]]);
     let breach = Breach { along_m: 300.0..345.0, during_s: 150.0..250.0, crest_m: None };
     scenario.weirs = vec![Weir { faces, crest_m: 1999.5, breach: Some(breach) }];
+    scenario.culverts = vec![culverts::culvert([Cell { row: 31, col: 30 }, Cell { row: 48, col: 65 }], None)];
     scenario
 }
 
@@ -57,6 +58,7 @@ pub fn surprise() -> Scenario {
     (scenario.edges, scenario.manning, scenario.output_every_s) = (Edges::Free, Field::Uniform(0.01), 3.0);
     scenario.gauges =
         vec![gauge(Cell { row: 33, col: 80 }), gauge(Cell { row: 32, col: 16 }), gauge(Cell { row: 34, col: 81 })];
+    scenario.culverts = vec![culverts::culvert([Cell { row: 33, col: 31 }, Cell { row: 15, col: 80 }], Some(2.0))];
     scenario
 }
 
