@@ -8,7 +8,8 @@ use support::Scene;
 
 /// A short flood wave, whose peaks have passed the upper reach long before the end, and whose blocks wake late.
 const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
-                     infiltration_mm_h = 2\nsnapshots_s = [1000]\n\
+                     infiltration_mm_h = { model = 'horton', initial_mm_h = 9, final_mm_h = 2, decay_per_h = 3 }\n\
+                     snapshots_s = [1000]\n\
                      [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n\
                      [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n\
                      [[section]]\nname = \"reach\"\nline = [[900, 0], [4000, 6000]]\n\

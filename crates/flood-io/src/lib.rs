@@ -20,6 +20,6 @@ pub use output::{ByEdge, Glances, Map, Plane, Readings, Volume, snapshot_file, w
 pub use raster::{Field, Raster};
 pub use scenario::{
     Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Placement, Rain,
-    Scenario, Section, Settings, Weir,
+    Scenario, Section, Settings, Soil, SoilLaw, Weir,
 };
 pub use series::Series;

@@ -1,4 +1,4 @@
-//! What never changes in a block: its bed, its roughness and the outline of its terrain.
+//! What never changes in a block: its bed, its roughness, its soil and the outline of its terrain.
 //!
 //! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
 
@@ -10,6 +10,7 @@ use ledgerline_flood_io::{Field, Scenario, Window};
 
 /// The bed of nodata cells and of cells off the grid: a wall that no water tops.
 pub const OUTSIDE: f32 = 1e30;
+const SOIL_LAYERS: usize = 3;
 
 /// Where the terrain is in one row of a tile.
 #[repr(C)]
@@ -19,13 +20,15 @@ struct Outline {
     end: u32,
 }
 
-/// A block's ground tile: the beds, then n² if it varies, then each row's outline. Rows and columns are the tile's.
+/// A block's ground tile: the beds, then n² and the soil if they vary, then each row's outline. Rows and columns are the tile's.
 #[derive(Clone, Copy)]
 pub struct Ground<'a> {
     /// The beds, in rows of the block's stride.
     pub bed: &'a [f32],
     /// Manning's n squared, likewise. Empty if it is uniform.
     pub n2: &'a [f32],
+    /// The soil's three parameters, likewise, one after another. Empty if its rate is uniform.
+    soil: &'a [f32],
     outlines: &'a [Outline],
 }
 
@@ -67,17 +70,31 @@ impl<'a> Ground<'a> {
     /// The length of a block's tile.
     pub fn tile_len(scenario: &Scenario, block: &Block) -> usize {
         let layers = if matches!(scenario.manning, Field::Uniform(_)) { 1 } else { 2 };
-        layers * window(block).cells() + Self::outlines_len(block)
+        (layers + if scenario.soil.is_some() { SOIL_LAYERS } else { 0 }) * window(block).cells()
+            + Self::outlines_len(block)
     }
 
     fn outlines_len(block: &Block) -> usize {
         window(block).rows * size_of::<Outline>() / size_of::<f32>()
     }
 
+    /// Without a soil, a tile has at most two layers.
+    fn soil_len(block: &Block, layers: &[f32]) -> usize {
+        let len = SOIL_LAYERS * window(block).cells();
+        if layers.len() > len { len } else { 0 }
+    }
+
+    /// The soil's parameters, from a place in the beds on.
+    #[inline(always)]
+    pub fn soil(&self, at: usize) -> [&'a [f32]; SOIL_LAYERS] {
+        [0, 1, 2].map(|layer| &self.soil[layer * self.bed.len() + at..])
+    }
+
     /// Fills a block's tile from the rasters.
     pub fn read(scenario: &Scenario, block: &Block, tile: &mut [f32]) -> Result<()> {
         let window = window(block);
         let (layers, outlines) = tile.split_at_mut(tile.len() - Self::outlines_len(block));
+        let (layers, soil) = layers.split_at_mut(layers.len() - Self::soil_len(block, layers));
         let (bed, n2) = layers.split_at_mut(window.cells());
         for (bed, height) in bed.iter_mut().zip(heights(scenario, block)?) {
             *bed = if height.is_nan() { OUTSIDE } else { height as f32 };
@@ -85,6 +102,13 @@ impl<'a> Ground<'a> {
         if !n2.is_empty() {
             for (n2, n) in n2.iter_mut().zip(scenario.manning.read(window)?) {
                 *n2 = if n.is_nan() { 1.0 } else { (n * n) as f32 };
+            }
+        }
+        for (layer, field) in
+            soil.chunks_mut(window.cells()).zip(scenario.soil.iter().flat_map(|soil| &soil.parameters))
+        {
+            for ((parameter, value), &bed) in layer.iter_mut().zip(field.read(window)?).zip(&*bed) {
+                *parameter = if bed < OUTSIDE { value as f32 } else { 0.0 };
             }
         }
         for (row, outline) in bed.chunks(block.stride).zip(bytemuck::cast_slice_mut::<_, Outline>(outlines)) {
@@ -99,8 +123,9 @@ impl<'a> Ground<'a> {
     /// Views a block's tile.
     pub fn of(block: &Block, tile: &'a [f32]) -> Self {
         let (layers, outlines) = tile.split_at(tile.len() - Self::outlines_len(block));
+        let (layers, soil) = layers.split_at(layers.len() - Self::soil_len(block, layers));
         let (bed, n2) = layers.split_at(window(block).cells());
-        Self { bed, n2, outlines: bytemuck::cast_slice(outlines) }
+        Self { bed, n2, soil, outlines: bytemuck::cast_slice(outlines) }
     }
 
     /// The columns from a row's first cell of terrain to its last.

@@ -6,7 +6,7 @@ use ledgerline::grid::Layout;
 use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Field, Grid, Placement, Scenario};
 
-use crate::kernel::{CHUNK, LAYERS};
+use crate::kernel::{CHUNK, LAYERS, soil};
 
 /// Seven steps reach 8 cells, so the halos of a row add up to one vector.
 const STEPS_PER_TASK: usize = 7;
@@ -57,7 +57,12 @@ impl Settings {
             .block
             .map_or_else(|| if rains { block_for_rain(grid) } else { block_for_rivers(grid) }, |side| (side, side));
         let block = (rows.min(grid.rows).max(halo), cols.min(grid.cols).max(halo).next_multiple_of(CHUNK));
-        let layout = Layout { cells: (grid.rows, grid.cols), block, halo, layers: LAYERS };
+        let layout = Layout {
+            cells: (grid.rows, grid.cols),
+            block,
+            halo,
+            layers: LAYERS + usize::from(soil::layer(scenario).is_some()),
+        };
         if layout.blocks().len() > MOST_BLOCKS {
             let (rows, cols) = block;
             return Err(bad_input(format!(

@@ -19,7 +19,7 @@ const CULVERTS_MAX: usize = 10_000;
 #[serde(deny_unknown_fields)]
 pub(super) struct CulvertKeys {
     name: Option<String>,
-    line: Line,
+    pub line: Line,
     diameter_m: Option<f64>,
     width_m: Option<f64>,
     height_m: Option<f64>,

@@ -13,8 +13,8 @@ use super::{Edges, Settings};
 use crate::{Edge, Error, Result, text};
 
 pub(super) type Number = Spanned<f64>;
-/// Points, each of which should be [x, y].
-pub(super) type Line = Spanned<Vec<Vec<f64>>>;
+/// Points, each of which should be [x, y], or a file that has them.
+pub(super) type Line = Spanned<Value>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +27,7 @@ pub(super) struct Keys {
     pub manning: Option<Spanned<Value>>,
     pub edges: Option<Edges>,
     pub rain_mm_h: Option<Spanned<Value>>,
-    pub infiltration_mm_h: Option<Number>,
+    pub infiltration_mm_h: Option<Spanned<Value>>,
     pub initial_level_m: Option<Number>,
     pub initial_depth: Option<Spanned<Value>>,
     pub continue_from: Option<Spanned<String>>,
@@ -53,6 +53,23 @@ pub(super) struct Keys {
     #[serde(default)]
     pub culvert: Vec<Spanned<CulvertKeys>>,
     pub solver: Option<Spanned<Settings>>,
+}
+
+impl Keys {
+    /// Every table's `line`.
+    pub fn lines(&mut self) -> impl Iterator<Item = &mut Line> {
+        let inflows = self.inflow.iter_mut().filter_map(|inflow| inflow.get_mut().line.as_mut());
+        let sections = self.section.iter_mut().map(|section| &mut section.line);
+        let culverts = self.culvert.iter_mut().map(|culvert| &mut culvert.get_mut().line);
+        inflows.chain(sections).chain(self.weir.iter_mut().map(|weir| &mut weir.line)).chain(culverts)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "model", rename_all = "kebab-case", deny_unknown_fields)]
+pub(super) enum SoilKeys {
+    Horton { initial_mm_h: Value, final_mm_h: Value, decay_per_h: Value },
+    GreenAmpt { conductivity_mm_h: Value, suction_mm: Value, deficit: Value },
 }
 
 #[derive(Deserialize)]

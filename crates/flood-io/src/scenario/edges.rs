@@ -48,7 +48,13 @@ pub(super) fn stretch(
 
 /// A line's points, which must be on the grid.
 pub(super) fn points(document: &Document, grid: &Grid, what: &str, line: &Line) -> Result<Vec<[f64; 2]>> {
-    let points = line.get_ref().iter().map(|point| match point[..] {
+    let points: Vec<Vec<f64>> = line.get_ref().clone().try_into().map_err(|_| {
+        document.error(
+            line,
+            format_args!("{what} needs a `line` of points, such as [[5, 20], [5, 100]], or a GeoJSON's path"),
+        )
+    })?;
+    let points = points.iter().map(|point| match point[..] {
         [x, y] if grid.cell_at(x, y).is_some() => Ok([x, y]),
         [x, y] => Err(document.error(line, outside(grid, what, x, y))),
         _ => Err(document.error(line, format_args!("{what} has the point {point:?}. Write each as [x, y]"))),

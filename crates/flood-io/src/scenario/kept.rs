@@ -58,6 +58,11 @@ impl KeptState {
         self.index.time_s
     }
 
+    /// Whether it has a file.
+    pub fn has(&self, file: &str) -> bool {
+        self.index.files.iter().any(|listed| listed == file)
+    }
+
     /// One of its files.
     pub fn bytes(&self, file: &str) -> Result<Vec<u8>> {
         let path = self.folder.join(file);

@@ -1,19 +1,19 @@
-//! The keys that may be rasters laid over the terrain: roughness, rain and first depths.
+//! The keys that may be rasters laid over the terrain: roughness, soil, rain and first depths.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 
 use toml::{Spanned, Value};
 
-use super::document::ClassKeys;
+use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, number, with_unit};
-use super::{Rain, Requirement};
+use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::table::RAIN;
 use crate::units::{Dimension, Unit, is_like_a_marker};
 use crate::{Error, Field, Raster, Result, Window};
 
 /// Metres a second in one millimetre an hour.
-pub(super) const MM_H: f64 = 1.0 / 3_600_000.0;
+const MM_H: f64 = 1.0 / 3_600_000.0;
 const IF_CLASSES: &str =
     r#"If it holds land-cover classes, write manning = { classes = "cover.tif", n = { 1 = 0.03, 2 = 0.12 } }"#;
 
@@ -33,7 +33,34 @@ const RAIN_RATE: Layer = Layer { key: RAIN.key, unit: Some(RAIN.unit), range: RA
 const DEPTH: Layer =
     Layer { key: "initial_depth", unit: Some(Unit::M), range: [0.0, 12_000.0], to_si: 1.0, nodata: Some(0.0) };
 
+const RATE: Layer = Layer { key: "infiltration_mm_h", range: [0.0, 100_000.0], ..RAIN_RATE };
+const INITIAL_RATE: Layer = Layer { key: "initial_mm_h", ..RATE };
+const FINAL_RATE: Layer = Layer { key: "final_mm_h", ..RATE };
+const CONDUCTIVITY: Layer = Layer { key: "conductivity_mm_h", ..RATE };
+const DECAY: Layer = Layer { key: "decay_per_h", range: [0.0, 100.0], to_si: 1.0 / 3600.0, ..MANNING };
+const SUCTION: Layer = Layer { key: "suction_mm", range: [0.0, 5000.0], to_si: 0.001, ..MANNING };
+const DEFICIT: Layer = Layer { key: "deficit", range: [0.0, 1.0], ..MANNING };
+
 impl Inputs<'_> {
+    pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
+        let (value, zero) = (at.get_ref(), Value::from(0));
+        let is_law = value.as_table().is_some_and(|keys| !keys.contains_key("file"));
+        let (law, [a, b, c]) = match is_law.then(|| self.keys(at, value, RATE.key)).transpose()? {
+            None => (SoilLaw::Rate, [(value.clone(), &RATE), (zero.clone(), &RATE), (zero, &RATE)]),
+            Some(SoilKeys::Horton { initial_mm_h, final_mm_h, decay_per_h }) => {
+                if number(&initial_mm_h).zip(number(&final_mm_h)).is_some_and(|(first, last)| first < last) {
+                    return Err(self.document.error(at, "`initial_mm_h` is less than `final_mm_h`. Swap them"));
+                }
+                (SoilLaw::Horton, [(initial_mm_h, &INITIAL_RATE), (final_mm_h, &FINAL_RATE), (decay_per_h, &DECAY)])
+            }
+            Some(SoilKeys::GreenAmpt { conductivity_mm_h, suction_mm, deficit }) => {
+                (SoilLaw::GreenAmpt, [(conductivity_mm_h, &CONDUCTIVITY), (suction_mm, &SUCTION), (deficit, &DEFICIT)])
+            }
+        };
+        let mut field = |(value, layer): (Value, &'static Layer)| self.field(at, &value, layer, terrain);
+        Ok(Soil { law, parameters: [field(a)?, field(b)?, field(c)?] })
+    }
+
     pub fn manning(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Field> {
         if value.get_ref().as_table().is_some_and(|keys| !keys.contains_key("file")) {
             return self.classes(value, terrain).map(Field::Raster);
@@ -113,12 +140,15 @@ impl Inputs<'_> {
                 };
                 unit.size / own.size
             }
+            None if given.is_some() && layer.key != MANNING.key => {
+                return Err(self.document.error(at, format_args!("`{}` takes no `unit`: its name has it", layer.key)));
+            }
             None => 1.0,
         };
         let raster = raster.on_grid_of(&source, terrain, self.ground.as_ref())?;
         let cells = Cells { path: source.path.clone(), terrain: terrain.clone(), key: layer.key };
         let [min, max] = layer.range;
-        let fix = if layer.unit.is_none() { IF_CLASSES } else { "Declare a marker of missing cells as nodata" };
+        let fix = if layer.key == MANNING.key { IF_CLASSES } else { "Declare a marker of missing cells as nodata" };
         let rule = format!("It must be from {min} to {max} on all the terrain. {fix}");
         let convert = move |value: f64| {
             let converted = if value.is_nan() { layer.nodata? } else { value * factor };

@@ -6,8 +6,7 @@ use toml::Spanned;
 
 use super::document::{Document, Headings, Keys, LevelKeys, Number};
 use super::inputs::Inputs;
-use super::layers::MM_H;
-use super::{Gauge, Inflow, Initial, LevelBoundary, Requirement, Scenario, Settings, edges};
+use super::{Gauge, Inflow, Initial, LevelBoundary, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result, Window};
 
@@ -24,7 +23,7 @@ impl Scenario {
     /// What is wrong with a cell, such as a gauge on nodata, is an error when a window with that cell is read.
     pub fn open(path: &Path) -> Result<Scenario> {
         let document = Document::read(path)?;
-        let keys = document.keys()?;
+        let mut keys = document.keys()?;
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
@@ -34,6 +33,7 @@ impl Scenario {
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
         scenario.keep_state = keys.keep_state;
+        keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
         scenario.read_ground(&document, &keys, &mut inputs)?;
         scenario.read_points(&document, &keys, &mut inputs)?;
         scenario.read_levels(&document, &keys.level, &mut inputs)?;
@@ -66,7 +66,10 @@ impl Scenario {
         {
             self.terrain.at(cell)?;
         }
-        let fields = [&self.manning].into_iter().chain(self.rain.iter().map(|spell| &spell.m_s));
+        let fields = [&self.manning]
+            .into_iter()
+            .chain(self.soil.iter().flat_map(|soil| &soil.parameters))
+            .chain(self.rain.iter().map(|spell| &spell.m_s));
         let fields = fields.filter_map(|field| if let Field::Raster(raster) = field { Some(raster) } else { None });
         let initial = if let Initial::Depth(raster) = &self.initial { Some(raster) } else { None };
         let whole = self.terrain.grid().window();
@@ -87,8 +90,10 @@ impl Scenario {
             self.rain = inputs.rain(rain, &self.terrain)?;
         }
         self.edges = keys.edges.unwrap_or(self.edges);
-        let infiltration = document.optional("infiltration_mm_h", &keys.infiltration_mm_h, 0.0..=100_000.0)?;
-        self.infiltration_m_s = infiltration.unwrap_or(0.0) * MM_H;
+        match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
+            Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,
+            soil => self.soil = soil,
+        }
         let level = document.optional("initial_level_m", &keys.initial_level_m, LEVEL.range[0]..=LEVEL.range[1])?;
         self.initial = match (level, &keys.initial_depth) {
             (None, None) => Initial::Dry,

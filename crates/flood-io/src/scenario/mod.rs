@@ -3,6 +3,7 @@
 mod culverts;
 mod document;
 mod edges;
+mod geojson;
 mod inputs;
 mod kept;
 mod layers;
@@ -36,6 +37,8 @@ pub struct Scenario {
     pub rain: Vec<Rain>,
     /// The rate at which standing water soaks away.
     pub infiltration_m_s: f64,
+    /// Infiltration that varies, in place of that rate.
+    pub soil: Option<Soil>,
     /// The water that is there at time 0.
     pub initial: Initial,
     /// The state to go on from, in place of that water.
@@ -88,6 +91,26 @@ pub enum Edges {
     Free,
     /// It meets a wall.
     Closed,
+}
+
+/// Infiltration that varies from cell to cell, or with the water that has soaked in.
+#[derive(Clone)]
+pub struct Soil {
+    /// Its law.
+    pub law: SoilLaw,
+    /// The law's parameters. Those that it doesn't have are 0.
+    pub parameters: [Field; 3],
+}
+
+/// A law of infiltration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SoilLaw {
+    /// Has a constant rate.
+    Rate,
+    /// Has an initial rate, a final rate, and a rate of decay.
+    Horton,
+    /// Has a saturated conductivity, a suction head at the wetting front, and a moisture deficit.
+    GreenAmpt,
 }
 
 /// A spell of rain.
@@ -188,6 +211,7 @@ impl Scenario {
             boundaries: Vec::new(),
             rain: Vec::new(),
             infiltration_m_s: 0.0,
+            soil: None,
             initial: Initial::Dry,
             continue_from: None,
             keep_state: false,

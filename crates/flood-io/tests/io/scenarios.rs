@@ -188,3 +188,40 @@ fn a_culvert_is_cut_into_strips_a_cell_wide_or_refused_by_name() {
         Vec::from_iter(strips.iter().map(|it| (it.ends.map(|end| (end.row, end.col)), it.barrels, it.length_m)));
     assert_eq!(strips, [([(0, 0), (0, 2)], 1.5, 20.0), ([(1, 0), (1, 2)], 1.5, 20.0)]);
 }
+
+#[test]
+fn infiltration_is_a_number_a_raster_or_a_law_of_either() {
+    let folder = Folder::new();
+    let read = |value: &str| folder.scenario(&format!("infiltration_mm_h = {value}"));
+    let first_cell = |value: &str| {
+        let soil = read(value).unwrap().soil.unwrap();
+        soil.parameters.map(|field| field.read(ledgerline_flood_io::Window::new(0, 0, 1, 1)).unwrap()[0])
+    };
+    assert!(read("3.6").unwrap().soil.is_none());
+    let horton = "{ model = 'horton', initial_mm_h = 36, final_mm_h = 't.asc', decay_per_h = 3.6 }";
+    let green_ampt = "{ model = 'green-ampt', conductivity_mm_h = 3.6, suction_mm = 't.asc', deficit = 0.3 }";
+    crate::assert_near(&first_cell("{ file = 't.asc', unit = 'in/h' }"), &[0.0254 / 3600.0, 0.0, 0.0], 1e-9, "rate");
+    crate::assert_near(&first_cell(horton), &[1e-5, 1.0 / 3.6e6, 1e-3], 1e-9, horton);
+    crate::assert_near(&first_cell(green_ampt), &[1e-6, 0.001, 0.3], 1e-9, green_ampt);
+    assert_refused(read(&green_ampt.replace("0.3", "'t.asc'")), "`deficit` is 2 at x = 115");
+    assert_refused(read(&horton.replace("'t.asc'", "50")), "`initial_mm_h` is less than");
+    assert_refused(read(&horton.replace("horton", "philip")), "expected `horton` or `green-ampt`");
+}
+
+#[test]
+fn a_line_may_come_from_geojson() {
+    let feature =
+        |name: &str, geometry: &str| format!(r#"{{"properties": {{"Name": "{name}"}}, "geometry": {geometry}}}"#);
+    let plain = r#"{"type": "LineString", "coordinates": [[110, 200, 7], [120, 220, 7]]}"#;
+    let far = r#"{"type": "MultiLineString", "coordinates": [[[-114.0, 46.8], [-114.1, 46.9]]]}"#;
+    let both = format!(r#"{{"features": [{}, {}]}}"#, feature("near", plain), feature("far", far));
+    let folder = Folder::new().with("one.geojson", plain).with("both.geojson", both);
+    let read = |line: &str| folder.scenario(&format!("[[section]]\nname = 's'\nline = {line}"));
+    for line in ["'one.geojson'", "{ file = 'both.geojson', name = 'near' }"] {
+        assert_eq!(read(line).unwrap().sections[0].faces, read("[[110, 200], [120, 220]]").unwrap().sections[0].faces);
+        assert_eq!(read(line).unwrap().inputs().len(), 3);
+    }
+    assert_refused(read("'both.geojson'"), "it has 2 lines, and not one");
+    assert_refused(read("{ file = 'both.geojson', name = 'far' }"), "seems to be in degrees");
+    assert_refused(read("'t.asc'"), "it is not GeoJSON");
+}

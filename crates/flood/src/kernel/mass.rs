@@ -51,11 +51,16 @@ fn load_all<S: Simd>(simd: S, rows: [&[f32]; 4], at: usize) -> [S::f32s; 4] {
     [load(simd, rows[0], at), load(simd, rows[1], at), load(simd, rows[2], at), load(simd, rows[3], at)]
 }
 
+/// The fluxes through the west, east, north and south faces of some cells.
+#[inline(always)]
+pub fn fluxes<'a>([above, here]: [&'a Flows; 2], cols: &Range<usize>) -> [&'a [f32]; 4] {
+    sides(&here.faces[U].flux, &above.faces[V].flux, &here.faces[V].flux, cols)
+}
+
 /// The depth that a cell gains from its four fluxes, with the same rounding as in [`update`].
 #[inline(always)]
-pub fn net_flux([above, here]: [&Flows; 2], col: usize) -> f32 {
-    let [west, east, north, south] =
-        sides(&here.faces[U].flux, &above.faces[V].flux, &here.faces[V].flux, &(col..col + 1));
+pub fn net_flux(flows: [&Flows; 2], col: usize) -> f32 {
+    let [west, east, north, south] = fluxes(flows, &(col..col + 1));
     (west[0] - east[0]) + (north[0] - south[0])
 }
 
@@ -69,7 +74,7 @@ pub fn update<S: Simd>(
     cols: &Range<usize>,
 ) {
     let [above, here] = cells.flows;
-    let fluxes = sides(&here.faces[U].flux, &above.faces[V].flux, &here.faces[V].flux, cols);
+    let fluxes = fluxes(cells.flows, cols);
     let velocities = sides(&here.faces[U].velocity, &above.faces[V].velocity, &here.faces[V].velocity, cols);
     let zero = S::f32s::splat(simd, 0.0);
     for at in vectors::<S>(cols.len()) {

@@ -11,6 +11,7 @@ mod mass;
 mod momentum;
 pub mod records;
 pub mod sections;
+pub mod soil;
 mod sources;
 mod spans;
 mod vector;
@@ -77,7 +78,7 @@ impl Constants {
             spread: (dt_s / model.cell_m()) as f32,
             weir: (8.0 / 27.0 * GRAVITY * dt_s * dt_s / model.cell_m2()) as f32,
             dt: dt_s as f32,
-            soak: (model.scenario.infiltration_m_s * dt_s) as f32,
+            soak: if model.scenario.soil.is_some() { 0.0 } else { (model.scenario.infiltration_m_s * dt_s) as f32 },
             arrival_depth: model.scenario.arrival_depth_m as f32,
         }
     }

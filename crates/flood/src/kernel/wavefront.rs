@@ -15,7 +15,7 @@ use super::momentum::{self, Around, FedFace, Momentum};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, culverts, records, sections, weirs};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, culverts, records, sections, soil, weirs};
 use crate::Model;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
@@ -57,6 +57,8 @@ pub struct Wavefront<'a, 't, S: Simd> {
     uniform_rain: Line,
     /// The depth that a step adds to the current row, if it has more than that.
     added: Line,
+    /// Stands in for a layer that the soil doesn't have.
+    unused: Line,
     /// See [`Recording`] for these three.
     own: Line,
     soaked: Line,
@@ -85,6 +87,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             uniform_n2: line(model.uniform_n2()),
             uniform_rain: line((work.uniform_rain_m_s * work.batch.dt_s()) as f32),
             added: line(0.0),
+            unused: Line::new(if model.scenario.soil.is_some() { block.stride } else { 0 }, 0.0),
             own,
             soaked: line(0.0),
             signal: line(0.0),
@@ -157,7 +160,8 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
         let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
 
         let mut added = &self.uniform_rain;
-        if rain.is_some() || !self.work.boundary.fed.row(row).is_empty() {
+        let soil = self.model.scenario.soil.as_ref();
+        if rain.is_some() || soil.is_some() || !self.work.boundary.fed.row(row).is_empty() {
             let to = self.added.part_mut(span);
             match rain {
                 None => to.copy_from_slice(self.uniform_rain.part(span)),
@@ -169,6 +173,18 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             self.sources.pour(step, row, &mut self.added, tally);
             culverts::pass(self.model, self.work, row, depth, &mut self.added, ends);
             self.sources.hold(step, row, (flows, bed), (depth, &mut self.added), tally);
+            if let Some(soil) = soil {
+                let (depth, rest) = depth.split_at_mut(block.stride);
+                let soaked = if block.layers > LAYERS { &mut rest[span.clone()] } else { self.unused.part_mut(span) };
+                let (parameters, depth) = (ground.soil(row * block.stride + span.start), &depth[span.clone()]);
+                let (added, taken) = (self.added.part_mut(span), self.soaked.part_mut(span));
+                soil::soak(
+                    soil.law,
+                    self.constants.dt,
+                    soil::Cells { flows, parameters, depth, soaked, added, taken },
+                    span,
+                );
+            }
             added = &self.added;
         }
 
@@ -185,7 +201,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             signal: self.signal.part_mut(span),
         };
         mass::update(self.simd, self.constants, cells, Some(recording), span);
-        if self.constants.soak > 0.0 {
+        if self.constants.soak > 0.0 || soil.is_some() {
             let sums = &mut self.soaked_m[span.clone()];
             sums.iter_mut().zip(self.soaked.part(span)).for_each(|(sum, &depth)| *sum += f64::from(depth));
         }

@@ -16,6 +16,10 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
 
     let mut hash = (scenario.terrain.digest()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
     hash = text(&(scenario.edges, &scenario.boundaries, &scenario.culverts)).fold(hash);
+    if let Some(soil) = &scenario.soil {
+        hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)
+            .fold(hash);
+    }
     let (begun, later) = scenario.rain.split_at(scenario.rain.partition_point(|spell| spell.from_s <= start));
     hash = field(begun.last().map_or(&Field::Uniform(0.0), |spell| &spell.m_s))?.fold(hash);
     for spell in later.iter().take_while(|spell| spell.from_s < end) {

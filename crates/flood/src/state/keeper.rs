@@ -85,6 +85,9 @@ impl Keeper {
                 ..recorder::record_map(&model, basin, self.name(format!("{moment}/{file}")), line, time_s)
             });
         }
+        if let Some((file, layer)) = super::soil_map(&model.scenario) {
+            maps.push(recorder::water_map(&model, basin, self.name(format!("{moment}/{file}")), layer, time_s));
+        }
         write_maps(flow, &model.scenario.terrain, &maps)?;
 
         let file = self.name(format!("{moment}/{ACCOUNTS}"));

@@ -11,12 +11,12 @@ mod keeper;
 mod resumed;
 
 use bytemuck::{Pod, Zeroable};
-use ledgerline_flood_io::Readings;
+use ledgerline_flood_io::{Readings, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Memory;
 use crate::culverts::Transit;
-use crate::kernel::{DEPTH, U, V, records};
+use crate::kernel::{DEPTH, U, V, records, soil};
 pub use keeper::Keeper;
 pub use resumed::Resumed;
 
@@ -36,6 +36,11 @@ const RECORDS: [(&str, &str, usize); 5] = [
     ("carry.tif", "m", records::CARRY),
     ("arrival_s.tif", "s", records::ARRIVAL),
 ];
+
+/// The file and the layer of a moment's map of the soil, if the scenario has one.
+fn soil_map(scenario: &Scenario) -> Option<(String, usize)> {
+    soil::layer(scenario).map(|name| (format!("{name}.tif"), soil::SOAKED))
+}
 
 /// All that is not kept by cell or by block. In its file, the scheme's version comes before it.
 #[derive(Serialize, Deserialize)]

@@ -52,7 +52,11 @@ impl Resumed {
         let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
             maps.iter().map(|&(file, _, place)| Ok((state.map(&named(file), &scenario.terrain)?, place))).collect()
         };
-        let (water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
+        let (mut water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
+
+        if let Some((file, layer)) = super::soil_map(scenario).filter(|(file, _)| state.has(&named(file))) {
+            water.push((state.map(&named(&file), &scenario.terrain)?, layer));
+        }
 
         let mut left = transit[moment].clone();
         let claim = |way| left.iter().position(|(kept, _)| *kept == way).map_or(0.0, |at| left.remove(at).1);

@@ -9,6 +9,7 @@ mod ledger;
 mod releases;
 mod same_bits;
 mod shipped_faults;
+mod soil;
 mod structures;
 mod time_steps;
 mod turned;

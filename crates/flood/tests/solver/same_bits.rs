@@ -1,7 +1,7 @@
 //! Results don't depend on the CPU, the block size, the steps in a task, or which dry cells are skipped.
 
 use ledgerline_flood::Level;
-use ledgerline_flood::io::{Breach, Edge, Initial, LevelBoundary, Weir, Window};
+use ledgerline_flood::io::{Breach, Edge, Initial, LevelBoundary, Soil, SoilLaw, Weir, Window};
 
 use crate::*;
 
@@ -31,6 +31,7 @@ pub fn river() -> Scenario {
         |cell: Cell| 0.3 * (cell.row as f64 - 0.5 * cell.col as f64 - 20.0).abs() - 0.2 * cell.col as f64 + noise(cell);
     let mut scenario = scenario(Grid::new(330, 250, 10.0), 1500.0, bed);
     (scenario.edges, scenario.inflows) = (Edges::Free, vec![inflow(22, 3, &[(0.0, 300.0)])]);
+    scenario.soil = Some(Soil { law: SoilLaw::Horton, parameters: [2e-5, 3e-6, 1e-3].map(Field::Uniform) });
     scenario
 }
 
@@ -59,6 +60,9 @@ pub fn surprise() -> Scenario {
     scenario.gauges =
         vec![gauge(Cell { row: 33, col: 80 }), gauge(Cell { row: 32, col: 16 }), gauge(Cell { row: 34, col: 81 })];
     scenario.culverts = vec![culverts::culvert([Cell { row: 33, col: 31 }, Cell { row: 15, col: 80 }], Some(2.0))];
+    let conductivity = Field::Raster(Raster::from_fn(*scenario.terrain.grid(), |cell| 5e-6 * noise(cell)));
+    scenario.soil =
+        Some(Soil { law: SoilLaw::GreenAmpt, parameters: [conductivity, Field::Uniform(0.1), Field::Uniform(0.3)] });
     scenario
 }
 

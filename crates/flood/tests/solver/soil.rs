@@ -1,0 +1,55 @@
+//! Infiltration, against the curves of Horton and of Green and Ampt.
+
+use ledgerline_flood::io::{Initial, Soil, SoilLaw};
+
+use crate::*;
+
+const MM_H: f64 = 1.0 / 3.6e6;
+
+/// The depth that soaks into flat ground within a time.
+fn soaked_m(law: SoilLaw, parameters: [f64; 3], time_s: f64, wet: impl Fn(&mut Scenario)) -> f64 {
+    let mut scenario = scenario(Grid::new(20, 40, 10.0), time_s, |_| 0.0);
+    scenario.soil = Some(Soil { law, parameters: parameters.map(Field::Uniform) });
+    wet(&mut scenario);
+    let run = Run::of(&scenario);
+    assert_within(run.m3("stored") + run.m3("infiltration"), run.m3("initial") + run.m3("rain"), 1e-5);
+    run.m3("infiltration") / 80_000.0
+}
+
+#[test]
+fn standing_water_follows_hortons_curve_from_when_it_comes() {
+    let (first, last, decay) = (80.0 * MM_H, 10.0 * MM_H, 4.0 / 3600.0);
+    for time_s in [300.0, 7200.0] {
+        let exact_m = last * time_s + (first - last) / decay * (1.0 - f64::exp(-decay * time_s));
+        let late = |scenario: &mut Scenario| scenario.rain = vec![rain(1000.0, 200.0)];
+        assert_within(soaked_m(SoilLaw::Horton, [first, last, decay], 1000.0 + time_s, late), exact_m, 0.001);
+    }
+}
+
+#[test]
+fn green_and_ampts_front_takes_its_time_under_a_pond_and_under_rain() {
+    let (conductivity, pull_m) = (6.5 * MM_H, 0.167 * 0.34);
+    let soil = [conductivity, 0.167, 0.34];
+    let time_s = |m: f64| (m - pull_m * (m / pull_m).ln_1p()) / conductivity;
+    for m in [0.01, 0.06] {
+        assert_within(soaked_m(SoilLaw::GreenAmpt, soil, time_s(m), |it| it.initial = Initial::Level(0.1)), m, 0.001);
+    }
+    // Mein and Larson: all the rain soaks in until the capacity has fallen to its rate.
+    let ponding_m = conductivity * pull_m / (50.0 * MM_H - conductivity);
+    let (ponding_s, rains) = (ponding_m / (50.0 * MM_H), |it: &mut Scenario| it.rain = vec![rain(0.0, 50.0)]);
+    assert_within(soaked_m(SoilLaw::GreenAmpt, soil, 0.9 * ponding_s, rains), 0.9 * ponding_m, 1e-5);
+    assert_within(soaked_m(SoilLaw::GreenAmpt, soil, ponding_s + time_s(0.04) - time_s(ponding_m), rains), 0.04, 0.001);
+}
+
+#[test]
+fn each_cell_of_a_raster_takes_its_own_rate() {
+    let grid = Grid::new(20, 40, 10.0);
+    let mut scenario = scenario(grid, 3600.0, |cell| if cell.col == 20 { f64::NAN } else { 0.0 });
+    let rates = Field::Raster(Raster::from_fn(grid, |cell| MM_H * if cell.col < 20 { 10.0 } else { 70.0 }));
+    scenario.soil = Some(Soil { law: SoilLaw::Rate, parameters: [rates, Field::Uniform(0.0), Field::Uniform(0.0)] });
+    scenario.rain = vec![rain(0.0, 50.0)];
+    let run = Run::of(&scenario);
+    run.assert_balanced();
+    assert_within(run.map("depth.tif")[5], 0.04, 1e-4);
+    assert!(run.map("depth.tif")[35] < 1e-9);
+}
