@@ -2,11 +2,14 @@
 
 import json
 import sys
+import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from statistics import mean, median
 
+import floods
 from harness import Bench, Result, Words, figure, header, row, spread
 
 CELL_M = 30
@@ -27,9 +30,9 @@ def rate(result: Result) -> float:
     return float(result.report["cell_updates"]) / result.seconds / 1e6
 
 
-def check_volume(bench: Bench) -> None:
-    """Checks that the last run neither made nor lost water."""
-    volume = json.loads((bench.out / "volume.json").read_text(encoding="utf-8"))
+def check_volume(out: Path) -> None:
+    """Checks that a run neither made nor lost water."""
+    volume = json.loads((out / "volume.json").read_text(encoding="utf-8"))
     entered = volume["initial_m3"] + volume["rain_m3"] + volume["inflow_m3"]
     left = volume["outflow_m3"] + volume["infiltration_m3"] + volume["stored_m3"]
     if not abs(entered - left) <= 1e-5 * entered:
@@ -51,7 +54,7 @@ def valley(bench: Bench) -> None:
             "16 nodes of 2 workers": partial(bench.run, "--nodes 16 --workers 2", what),
         }
     )
-    check_volume(bench)
+    check_volume(bench.out)
     name = bench.terrain.name if bench.terrain else "a generated valley"
     header(f"A storm on {name}, saving on", "case", "steps", "run_seconds", "total_seconds", "rate", "over 1 node")
     one_node = median(map(rate, results["1 node"]))
@@ -74,7 +77,7 @@ def wide(bench: Bench) -> None:
     def checked_storm() -> Result:
         # One core would take half an hour to give the reference, so stamps, volumes and the repeats stand in for it.
         result = bench.run(options, storm)
-        check_volume(bench)
+        check_volume(bench.out)
         bench.call([bench.command, "verify", bench.out, *storm])
         return result
 
@@ -94,19 +97,58 @@ def wide(bench: Bench) -> None:
 
 
 def river(bench: Bench) -> None:
-    """A flood wave that runs down a dry valley."""
-    side, nodes = 2048, 16
-    inflow = f"[[inflow]]\nx = {CELL_M / 2}\ny = {side * CELL_M / 2}\nm3_s = [[0, 0], [600, 5000]]\n"
-    what = scenario(bench, "river", generated(bench, side, side), 36_000, f'manning = 0.04\nedges = "closed"\n{inflow}')
-    reference = bench.run("--sequential", what)
-    check_volume(bench)
-    runs = [bench.status_after(f"--nodes {nodes} --workers 1", what) for _ in range(bench.repeats)]
+    """A flood wave that runs down a dry valley, on 12 nodes against one core."""
+    what: Words = ["flood", floods.write("river", bench.seed(), bench.scratch)]
+    reference = replace(bench, cores=bench.cores[:1]).run("--sequential", what)
+    check_volume(bench.out)
+    runs = [bench.status_after("--nodes 12 --workers 1", what) for _ in range(bench.repeats)]
+    seconds = [run.checked(reference).report["total_seconds"] for run, _ in runs]
     loads = [[node["counters"]["busy_micros"] for node in status["nodes"]] for _, status in runs]
-    header(f"A river flood on {side:,} x {side:,} cells, on {nodes} nodes, saving on", "measure", "figure")
-    row("cells computed, of all", f"{reference.report['cell_updates'] / reference.report['steps'] / side**2:.1%}")
-    row("one core's rate on those cells", figure(rate(reference)))
-    row("the nodes' rate", spread([rate(run.checked(reference)) for run, _ in runs]))
+    header("*river* on 12 nodes of one worker, saving on", "measure", "figure")
+    row("steps", reference.report["steps"])
+    row("cells computed in a step", figure(reference.report["cell_updates"] / reference.report["steps"]))
+    row("seconds on one core", figure(reference.report["total_seconds"]))
+    row("seconds on the nodes", spread(seconds))
+    row("times one core", figure(reference.report["total_seconds"] / median(seconds)))
+    row("GB between the nodes", spread([run.report["transfer_bytes"] / 1e9 for run, _ in runs]))
     row("the busiest node's kernel time over the mean", spread([max(load) / mean(load) for load in loads]))
 
 
-TABLES: dict[str, Callable[[Bench], None]] = {"valley": valley, "wide": wide, "river": river}
+def mirrored(terrain: Path, rows: int, cols: int, to: Path) -> Path:
+    """Writes a terrain that repeats another's mirror images. Like the MPI solver's driver, it needs rasterio."""
+    import numpy
+    import rasterio
+
+    with rasterio.open(terrain) as source:
+        heights = numpy.pad(source.read(1), ((0, rows - source.height), (0, cols - source.width)), "symmetric")
+        profile = {name: source.profile[name] for name in ("driver", "dtype", "nodata", "crs", "transform", "count")}
+    with rasterio.open(to, "w", height=rows, width=cols, **profile) as target:
+        target.write(heights, 1)
+    return to
+
+
+def mpi(bench: Bench) -> None:
+    """A storm on a real terrain, on 8 cores with default options, against a hand-written MPI solver."""
+    if not (bench.peers and bench.terrain):
+        print("\nThe table `mpi` needs --peers and --terrain.")
+        return
+    bench, peer = replace(bench, cores=bench.cores[:8]), bench.peers / "mpi_flood.py"
+    assert bench.terrain
+    large = mirrored(bench.terrain, 3900, 4300, bench.scratch / "mirrored.tif")
+    header("A storm on 8 cores, in seconds", "terrain", "steps", "run and verify", "run_seconds", "MPI", "MPI over ours")
+    for terrain, duration_s in (bench.terrain, 7200), (large, 2400):
+        what = scenario(bench, "mpi", json.dumps(str(terrain)), duration_s, STORM.replace("3600", str(duration_s // 2)))
+        runs, ours, theirs = [], [], []
+        for _ in range(bench.repeats):
+            began = time.monotonic()
+            runs.append(bench.run("", what))
+            bench.call([bench.command, "verify", bench.out, *what])
+            ours.append(time.monotonic() - began)
+            check_volume(bench.out)
+            theirs.append(float(bench.call([sys.executable, peer, terrain, "--duration", duration_s]).split()[-1]))
+        computing = spread([run.checked(runs[0]).seconds for run in runs])
+        ratio = figure(median(theirs) / median(ours))
+        row(terrain.name, runs[0].report["steps"], spread(ours), computing, spread(theirs), ratio)
+
+
+TABLES: dict[str, Callable[[Bench], None]] = {"valley": valley, "wide": wide, "river": river, "mpi": mpi}

@@ -39,9 +39,9 @@ def arguments() -> argparse.Namespace:
     add("--only", default="", metavar="TEXT", help="in tables of lists, only the lists whose names have this text")
     add("--cores", type=int, metavar="N", help="use the first N cores (default: all). StarPU needs 3 a node")
     add("--seed", type=int, default=random.getrandbits(31), help="repeat an earlier run's inputs (default: new ones)")
-    add("--peers", type=Path, metavar="DIR", help="a folder with the peers' run.py and landlab_flood.py")
+    add("--peers", type=Path, metavar="DIR", help="a folder with the peers' drivers")
     add("--rivals", nargs="+", choices=runtime_tables.RIVALS, default=["tcp", "tcp-pruned"], help="which peers run")
-    add("--terrain", type=Path, metavar="FILE", help="a real terrain for the valley table (default: a generated one)")
+    add("--terrain", type=Path, metavar="FILE", help="a real terrain for the tables valley and mpi")
     add("--command", type=Path, metavar="FILE", help="time this ledgerline binary (default: build the checkout's)")
     args = parser.parse_args()
     if unknown := set(args.tables) - set(GROUPS | TABLES):
