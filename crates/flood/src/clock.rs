@@ -267,7 +267,9 @@ impl Clock {
                 return 0.0;
             }
             let spread = Spread::new(inlets, most_m3_s);
-            (most_m3_s - seen_m3_s) * inlets.iter().map(|inlet| spread.share(inlet)).fold(0.0, f64::max)
+            let share = inlets.iter().map(|inlet| spread.share(inlet)).fold(0.0, f64::max);
+            // The water of the cells around a point leaves through their outline.
+            (most_m3_s - seen_m3_s) * if inflow.cells.len() == 1 { share.sqrt() } else { share }
         });
         let rise_m2_s = rises_m3_s.fold(0.0, f64::max) / self.model.cell_m();
         let rises_m =

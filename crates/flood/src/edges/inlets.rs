@@ -1,11 +1,17 @@
 //! The cells of an inflow, and how its water is shared among them.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Inflow, Raster, Window};
+use ledgerline_flood_io::{Cell, Inflow, Scenario, Window};
 use serde::{Deserialize, Serialize};
+
+use crate::GRAVITY;
 
 /// How many cells of a line one read of the terrain covers.
 const CELLS_A_READ: usize = 256;
+/// The most rings of cells around a point that share its inflow.
+const MOST_RINGS: usize = 4;
+/// Ground that is above the point's by more than this share of a cell's side takes none of it.
+const BANK: f64 = 0.1;
 
 /// One cell of an inflow.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,12 +37,48 @@ impl Inlet {
     }
 }
 
+/// The most cells that an inflow can have.
+pub fn most(scenario: &Scenario, inflow: &Inflow) -> usize {
+    inflow.cells.len() * (2 * rings(scenario, inflow) + 1).pow(2)
+}
+
+/// How many rings of cells around a point share its inflow. In one cell, a large river would pile up higher than the
+/// cell is wide, which is no shallow water, and that cell alone would set the time step.
+fn rings(scenario: &Scenario, inflow: &Inflow) -> usize {
+    let (&[_], cell_m) = (&inflow.cells[..], scenario.terrain.grid().cell_m()) else { return 0 };
+    let peak_m3_s = inflow.m3_s.points().iter().map(|point| point.1).fold(0.0, f64::max);
+    let critical_head_m = |rings: usize| {
+        let m2_s = peak_m3_s / (4.0 * (2 * rings + 1) as f64 * cell_m);
+        1.5 * libm::cbrt(m2_s * m2_s / GRAVITY)
+    };
+    (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS)
+}
+
+/// The cells within some rings of a point that water reaches from it without climbing a bank.
+fn around(scenario: &Scenario, point: Cell, rings: usize) -> Result<Vec<Inlet>> {
+    let (window, width_m) = (Window::around([point]).grown(rings), scenario.terrain.grid().cell_m());
+    let mut beds = scenario.terrain.read(window)?;
+    let bank_m = beds[beds.len() / 2] + BANK * width_m;
+    let (mut inlets, mut reached) = (Vec::new(), vec![point]);
+    while let Some(cell @ Cell { row, col }) = reached.pop() {
+        let Some(at) = window.index_of(cell).filter(|&at| beds[at] <= bank_m) else { continue };
+        inlets.push(Inlet { row, col, width_m, bed_m: std::mem::replace(&mut beds[at], f64::NAN) });
+        reached.extend(super::ALL.into_iter().map(super::outward).filter_map(|(down, right)| {
+            Some(Cell { row: row.checked_add_signed(down)?, col: col.checked_add_signed(right)? })
+        }));
+    }
+    Ok(inlets)
+}
+
 /// An inflow's cells that have terrain.
-pub fn of(terrain: &Raster, inflow: &Inflow) -> Result<Vec<Inlet>> {
+pub fn of(scenario: &Scenario, inflow: &Inflow) -> Result<Vec<Inlet>> {
+    if let rings @ 1.. = rings(scenario, inflow) {
+        return around(scenario, inflow.cells[0].0, rings);
+    }
     let mut inlets = Vec::new();
     for part in inflow.cells.chunks(CELLS_A_READ) {
         let window = Window::around(part.iter().map(|(cell, _)| *cell));
-        let beds = terrain.read(window)?;
+        let beds = scenario.terrain.read(window)?;
         inlets.extend(part.iter().filter_map(|&(cell, width_m)| {
             let bed_m = beds[window.index_of(cell)?];
             (!bed_m.is_nan()).then_some(Inlet { row: cell.row, col: cell.col, width_m, bed_m })

@@ -40,7 +40,7 @@ pub struct Edges {
 impl Edges {
     /// Has one task read the terrain along the edges and lines, and waits for what it finds.
     pub fn find(flow: &mut Flow, scenario: &Scenario, fingerprint: u64) -> Result<Self> {
-        let inflow_cells = scenario.inflows.iter().map(|inflow| inflow.cells.len());
+        let inflow_cells = scenario.inflows.iter().map(|inflow| inlets::most(scenario, inflow));
         let level_cells = scenario.levels.iter().map(|level| level.cells.cells());
         // No cell takes more than 32 bytes, and no source has more than four stretches closed, nor the outline more outlets.
         let outlets = (scenario.edges == ledgerline_flood_io::Edges::Free).then_some(0);
@@ -65,7 +65,7 @@ impl Edges {
     }
 
     fn of(scenario: &Scenario) -> Result<Self> {
-        let inflows = scenario.inflows.iter().map(|inflow| inlets::of(&scenario.terrain, inflow));
+        let inflows = scenario.inflows.iter().map(|inflow| inlets::of(scenario, inflow));
         let mut edges = Self { inflows: inflows.collect::<Result<_>>()?, ..Self::default() };
         for level in &scenario.levels {
             let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;

@@ -83,3 +83,20 @@ fn an_inflow_or_a_level_that_starts_late_is_foreseen() {
         assert_eq!(Run::of(&scenario).number("report.json", "steps_redone"), 0.0);
     }
 }
+
+#[test]
+fn a_large_river_at_a_point_takes_few_steps_and_stays_behind_a_levee() {
+    let bed = |cell: Cell| if cell.row == 28 { 100.0 } else { -0.01 * cell.col as f64 - f64::from(cell.row < 28) };
+    let mut scenario = scenario(Grid::new(90, 120, 10.0), 300.0, bed);
+    (scenario.edges, scenario.inflows) = (Edges::Free, vec![inflow(30, 40, &[(0.0, 0.0), (60.0, 9000.0)])]);
+    let shared = Run::of(&scenario);
+    shared.assert_balanced();
+    assert_within(shared.m3("inflow"), 9000.0 * 270.0, 1e-9);
+    assert!(shared.map("max_depth.tif")[..29 * 120].iter().all(|&depth| depth == 0.0));
+
+    // Inflows this small are not shared out, so all the water enters one cell.
+    scenario.inflows = vec![inflow(30, 40, &[(0.0, 0.0), (60.0, 1000.0)]); 9];
+    let piled = Run::of(&scenario);
+    assert!(shared.number("report.json", "steps") < 0.7 * piled.number("report.json", "steps"));
+    assert_within(shared.m3("outflow"), piled.m3("outflow"), 0.15);
+}
