@@ -1,8 +1,7 @@
 //! The momentum equation, which is where most of the time goes. `docs/flood.md` has its terms.
 //!
 //! The same code serves east faces and south faces: *before* and *after* are the cells on a face's two sides, in the
-//! direction of positive flow. One face is a chain of operations too long for a CPU to overlap with the next by itself,
-//! so a row is taken in several short passes.
+//! direction of positive flow.
 
 use std::ops::Range;
 
@@ -153,50 +152,79 @@ pub struct FedFace {
     pub is_held: bool,
 }
 
-/// What one pass over a row leaves for the next.
-pub struct Momentum {
-    /// The velocity that the face would have without friction.
-    driven: Line,
-    /// Half of what the crosswise flow adds to its speed.
-    sideways: Line,
-    /// The depth that flows.
-    depth: Line,
-    /// The square of the greatest flux that can pass.
-    most2: Line,
-    /// g·Δt·n² / depth^(4/3).
-    drag: Line,
+/// Writes the new flows through some faces, given the depths at the end of the step.
+///
+/// One face is a chain of operations too long for a CPU to overlap with the next by itself. So each turn of the loop takes
+/// four vectors through one stage each.
+#[inline(always)]
+pub fn step<S: Simd>(row: Row<'_, S>, new: &mut Faces, cols: &Range<usize>) {
+    let (velocities, fluxes) = (new.velocity.part_mut(cols), new.flux.part_mut(cols));
+    let (len, lanes, zero) = (cols.len(), S::f32s::LEN, S::f32s::splat(row.simd, 0.0));
+    let mut advected = Advected { brought: zero, sideways: zero };
+    let mut driven = Driven { velocity: zero, sideways: zero, depth: zero, most2: zero };
+    let (mut weighed, mut drag) = (driven, zero);
+    for at in vectors::<S>(len + 3 * lanes) {
+        if let Some(at) = at.checked_sub(3 * lanes) {
+            row.resist(weighed, drag, velocities, fluxes, at);
+        }
+        if let Some(at) = at.checked_sub(2 * lanes).filter(|&at| at < len) {
+            (weighed, drag) = (driven, row.drag(driven.depth, at));
+        }
+        if let Some(at) = at.checked_sub(lanes).filter(|&at| at < len) {
+            driven = row.drive(advected, at);
+        }
+        if at < len {
+            advected = row.advect(at);
+        }
+    }
 }
 
-impl Momentum {
+/// Steps the few rows that have sources or weirs, one stage after another.
+pub struct Special {
+    brought: Line,
+    sideways: Line,
+    driven: Line,
+    depth: Line,
+    most2: Line,
+}
+
+impl Special {
     /// For rows of `len` cells.
     pub fn new(len: usize) -> Self {
         let line = || Line::new(len, 0.0);
-        Self { driven: line(), sideways: line(), depth: line(), most2: line(), drag: line() }
+        Self { brought: line(), sideways: line(), driven: line(), depth: line(), most2: line() }
     }
 
-    /// Writes the new flows through some faces, given the depths at the end of the step. `limits` has columns, each
-    /// with the squares of its greatest fluxes backward and forward.
+    /// Like [`step`]. `limits` has columns, each with the squares of its greatest fluxes backward and forward.
     #[inline(always)]
     pub fn step<S: Simd>(
         &mut self,
-        simd: S,
-        constants: Constants,
-        (around, cells): (Around<'_>, Cells<'_>),
+        row: Row<'_, S>,
         (fed, limits): (impl Iterator<Item = FedFace> + Clone, impl Iterator<Item = (usize, [f32; 2])>),
         new: &mut Faces,
         cols: &Range<usize>,
     ) {
-        let fed = fed.filter(|face| cols.contains(&face.col));
-        self.advect(simd, &around, cols);
+        let (Row { simd, constants, around, cells }, fed) = (&row, fed.filter(|face| cols.contains(&face.col)));
+        for at in vectors::<S>(cols.len()) {
+            let Advected { brought, sideways } = row.advect(at);
+            store::<S>(brought, self.brought.part_mut(cols), at);
+            store::<S>(sideways, self.sideways.part_mut(cols), at);
+        }
         // The water of a level boundary starts from rest. If it took the speed of what passes, a current along a
         // slanting boundary would drive itself.
         for FedFace { col, forward, .. } in fed.clone().filter(|face| face.is_held) {
             let (velocity, flux) = (around.own[col - cols.start], around.fluxes[0][1][col - cols.start]);
             if (velocity > 0.0) == forward {
-                self.driven[col] = -velocity * flux.abs();
+                self.brought[col] = -velocity * flux.abs();
             }
         }
-        self.drive(simd, constants, &around, &cells, cols);
+        for at in vectors::<S>(cols.len()) {
+            let brought = load(*simd, self.brought.part(cols), at);
+            let driven = row.drive(Advected { brought, sideways: load(*simd, self.sideways.part(cols), at) }, at);
+            store::<S>(driven.velocity, self.driven.part_mut(cols), at);
+            store::<S>(driven.depth, self.depth.part_mut(cols), at);
+            store::<S>(driven.most2, self.most2.part_mut(cols), at);
+        }
         // Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
         // which left before, and make a jet out of nothing.
         for FedFace { col, forward, is_held } in fed {
@@ -212,102 +240,114 @@ impl Momentum {
         for (col, most2) in limits.filter(|(col, _)| cols.contains(col)) {
             self.most2[col] = self.most2[col].min(most2[usize::from(self.driven[col] > 0.0)]);
         }
-        self.weigh(simd, constants, &cells, cols);
-        self.resist(simd, constants, new, cols);
-    }
-
-    /// Leaves in `driven` the momentum that the water entering each face's volume brings, beyond what it would have at
-    /// the face's own velocity.
-    #[inline(always)]
-    fn advect<S: Simd>(&mut self, simd: S, around: &Around<'_>, cols: &Range<usize>) {
-        let (brought, sideways) = (self.driven.part_mut(cols), self.sideways.part_mut(cols));
-        let zero = S::f32s::splat(simd, 0.0);
         for at in vectors::<S>(cols.len()) {
-            let own = load(simd, around.own, at);
-            let (before, after) = (sum(simd, around.crosswise[0], at), sum(simd, around.crosswise[1], at));
-            // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
-            // would make every bank that is at an angle to the grid rough.
-            let turned = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
-            let mut gained = [zero; 4];
-            let mut entering = [zero; 4];
-            for side in 0..4 {
-                let (theirs, flux) = (load(simd, around.parallel[side], at), sum(simd, around.fluxes[side], at));
-                gained[side] = theirs.simd_eq(0.0).select(turned, theirs) - own;
-                entering[side] = if side % 2 == 0 { larger::<S>(flux, zero) } else { smaller::<S>(flux, zero) };
-            }
-            let forward = entering[0].mul_add_precise(gained[0], entering[2] * gained[2]);
-            store::<S>(forward - entering[1].mul_add_precise(gained[1], entering[3] * gained[3]), brought, at);
-            let across = (before + after) * 0.25;
-            store::<S>((own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5, sideways, at);
+            let driven = Driven {
+                velocity: load(*simd, self.driven.part(cols), at),
+                sideways: load(*simd, self.sideways.part(cols), at),
+                depth: load(*simd, self.depth.part(cols), at),
+                most2: load(*simd, self.most2.part(cols), at),
+            };
+            row.resist(driven, row.drag(driven.depth, at), new.velocity.part_mut(cols), new.flux.part_mut(cols), at);
+        }
+    }
+}
+
+/// What the flows around a vector of faces give them.
+#[derive(Clone, Copy)]
+struct Advected<S: Simd> {
+    /// The momentum that the water entering each face's volume brings, beyond what it would have at the face's own
+    /// velocity.
+    brought: S::f32s,
+    /// Half of what the crosswise flow adds to its speed.
+    sideways: S::f32s,
+}
+
+/// A vector of faces, before friction.
+#[derive(Clone, Copy)]
+struct Driven<S: Simd> {
+    velocity: S::f32s,
+    /// See [`Advected`].
+    sideways: S::f32s,
+    /// The depth that flows.
+    depth: S::f32s,
+    /// The square of the greatest flux that can pass.
+    most2: S::f32s,
+}
+
+/// All that a step needs to know of some faces of one row. Each method is one stage, for the vector that starts `at` a face.
+#[allow(missing_docs, reason = "their types say what they are")]
+pub struct Row<'a, S: Simd> {
+    pub simd: S,
+    pub constants: Constants,
+    pub around: Around<'a>,
+    pub cells: Cells<'a>,
+}
+
+impl<S: Simd> Row<'_, S> {
+    #[inline(always)]
+    fn advect(&self, at: usize) -> Advected<S> {
+        let (simd, around, zero) = (self.simd, &self.around, S::f32s::splat(self.simd, 0.0));
+        let own = load(simd, around.own, at);
+        let (before, after) = (sum(simd, around.crosswise[0], at), sum(simd, around.crosswise[1], at));
+        // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
+        // would make every bank that is at an angle to the grid rough.
+        let turned = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
+        let mut gained = [zero; 4];
+        let mut entering = [zero; 4];
+        for side in 0..4 {
+            let (theirs, flux) = (load(simd, around.parallel[side], at), sum(simd, around.fluxes[side], at));
+            gained[side] = theirs.simd_eq(0.0).select(turned, theirs) - own;
+            entering[side] = if side % 2 == 0 { larger::<S>(flux, zero) } else { smaller::<S>(flux, zero) };
+        }
+        let forward = entering[0].mul_add_precise(gained[0], entering[2] * gained[2]);
+        let across = (before + after) * 0.25;
+        Advected {
+            brought: forward - entering[1].mul_add_precise(gained[1], entering[3] * gained[3]),
+            sideways: (own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5,
         }
     }
 
     /// Adds the pull of the water's slope, and finds what can flow in the direction that results.
     #[inline(always)]
-    fn drive<S: Simd>(
-        &mut self,
-        simd: S,
-        constants: Constants,
-        around: &Around<'_>,
-        cells: &Cells<'_>,
-        cols: &Range<usize>,
-    ) {
-        let (drivens, depths, most2) =
-            (self.driven.part_mut(cols), self.depth.part_mut(cols), self.most2.part_mut(cols));
-        for at in vectors::<S>(cols.len()) {
-            let sill = Sill::at(simd, cells, at);
-            let (both, rise) = (sill.depth[0] + sill.depth[1], sill.level[1] - sill.level[0]);
-            let rise = rise.abs().simd_gt(both * ROUNDING).select(rise, S::f32s::splat(simd, 0.0));
-            let pulled = rise.mul_add_precise(-constants.gravity, load(simd, around.own, at));
-            let driven = pulled + load(simd, drivens, at) / both;
-            let forward = driven.simd_gt(0.0);
-            let [level, depth] = sill.upwind(simd, forward);
+    fn drive(&self, Advected { brought, sideways }: Advected<S>, at: usize) -> Driven<S> {
+        let (simd, constants, around) = (self.simd, self.constants, &self.around);
+        let sill = Sill::at(simd, &self.cells, at);
+        let (both, rise) = (sill.depth[0] + sill.depth[1], sill.level[1] - sill.level[0]);
+        let rise = rise.abs().simd_gt(both * ROUNDING).select(rise, S::f32s::splat(simd, 0.0));
+        let velocity = rise.mul_add_precise(-constants.gravity, load(simd, around.own, at)) + brought / both;
+        let forward = velocity.simd_gt(0.0);
+        let [level, depth] = sill.upwind(simd, forward);
 
-            // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
-            let behind = forward.select(load(simd, around.parallel[0], at), load(simd, around.parallel[1], at));
-            let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
-            let climbs = (sill.step * driven).simd_gt(0.0);
-            store::<S>(
-                climbs.select((energy * constants.weir) * (energy * energy), S::f32s::splat(simd, f32::INFINITY)),
-                most2,
-                at,
-            );
-            store::<S>(driven, drivens, at);
-            store::<S>(depth, depths, at);
-        }
+        // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
+        let behind = forward.select(load(simd, around.parallel[0], at), load(simd, around.parallel[1], at));
+        let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
+        let climbs = (sill.step * velocity).simd_gt(0.0);
+        let most2 = climbs.select((energy * constants.weir) * (energy * energy), S::f32s::splat(simd, f32::INFINITY));
+        Driven { velocity, sideways, depth, most2 }
     }
 
-    /// A face takes the mean of its cells' n².
+    /// g·Δt·n² / depth^(4/3). A face takes the mean of its cells' n².
     #[inline(always)]
-    fn weigh<S: Simd>(&mut self, simd: S, constants: Constants, cells: &Cells<'_>, cols: &Range<usize>) {
-        let (depths, drags) = (self.depth.part(cols), self.drag.part_mut(cols));
-        for at in vectors::<S>(cols.len()) {
-            let power = power(simd, load(simd, depths, at), 0.5 * constants.friction);
-            store::<S>(power * sum(simd, cells.n2, at), drags, at);
-        }
+    fn drag(&self, depth: S::f32s, at: usize) -> S::f32s {
+        power(self.simd, depth, 0.5 * self.constants.friction) * sum(self.simd, self.cells.n2, at)
     }
 
     /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven.
     #[inline(always)]
-    fn resist<S: Simd>(&self, simd: S, constants: Constants, new: &mut Faces, cols: &Range<usize>) {
-        let (drivens, sideways, depths) = (self.driven.part(cols), self.sideways.part(cols), self.depth.part(cols));
-        let (most2, drags) = (self.most2.part(cols), self.drag.part(cols));
-        let (velocities, fluxes) = (new.velocity.part_mut(cols), new.flux.part_mut(cols));
-        for at in vectors::<S>(cols.len()) {
-            let (driven, drag, depth) = (load(simd, drivens, at), load(simd, drags, at), load(simd, depths, at));
-            let half = drag.mul_add_precise(load(simd, sideways, at), 0.5);
-            let slowed = driven / (half + half.mul_add_precise(half, drag * driven.abs()).sqrt());
-            let mut velocity = depth.simd_gt(0.0).select(slowed, S::f32s::splat(simd, 0.0));
-            let (per_velocity, most2) = (depth * constants.spread, load(simd, most2, at));
-            let mut flux = velocity * per_velocity;
-            let choked = (flux * flux).simd_gt(most2) & depth.simd_gt(0.0);
-            if choked.any_true() {
-                velocity = choked.select((most2.sqrt() / per_velocity).copysign(velocity), velocity);
-                flux = velocity * per_velocity;
-            }
-            store::<S>(velocity, velocities, at);
-            store::<S>(flux, fluxes, at);
+    fn resist(&self, driven: Driven<S>, drag: S::f32s, velocities: &mut [f32], fluxes: &mut [f32], at: usize) {
+        let Driven { velocity: driven, sideways, depth, most2 } = driven;
+        let half = drag.mul_add_precise(sideways, 0.5);
+        let slowed = driven / (half + half.mul_add_precise(half, drag * driven.abs()).sqrt());
+        let mut velocity = depth.simd_gt(0.0).select(slowed, S::f32s::splat(self.simd, 0.0));
+        let per_velocity = depth * self.constants.spread;
+        let mut flux = velocity * per_velocity;
+        let choked = (flux * flux).simd_gt(most2) & depth.simd_gt(0.0);
+        if choked.any_true() {
+            velocity = choked.select((most2.sqrt() / per_velocity).copysign(velocity), velocity);
+            flux = velocity * per_velocity;
         }
+        store::<S>(velocity, velocities, at);
+        store::<S>(flux, fluxes, at);
     }
 }
 

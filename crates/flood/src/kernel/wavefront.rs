@@ -11,7 +11,7 @@ use ledgerline::grid::Block;
 
 use super::flows::Ring;
 use super::mass::{self, Recording};
-use super::momentum::{self, Around, FedFace, Momentum};
+use super::momentum::{self, Around, FedFace, Special};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
@@ -51,7 +51,7 @@ pub struct Wavefront<'a, 't, S: Simd> {
     constants: Constants,
     sources: Sources<'a>,
     ring: Ring,
-    momentum: Momentum,
+    special: Special,
     uniform_n2: Line,
     /// The depth of a step's rain, if it is uniform.
     uniform_rain: Line,
@@ -83,7 +83,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             constants: Constants::new(model, work.batch.dt_s()),
             sources: Sources::new(model, work),
             ring: Ring::new(block.stride, stages, BAND + LAG * stages),
-            momentum: Momentum::new(block.stride),
+            special: Special::new(block.stride),
             uniform_n2: line(model.uniform_n2()),
             uniform_rain: line((work.uniform_rain_m_s * work.batch.dt_s()) as f32),
             added: line(0.0),
@@ -224,6 +224,15 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             return;
         }
         let (water, ground, uniform_n2) = (&*self.tiles.water, self.tiles.ground, self.uniform_n2.part(span));
+        let boundary = self.work.boundary;
+        if stage > 0 && boundary.weirs.row(row).is_empty() && (row..row + 2).all(|row| boundary.fed.row(row).is_empty())
+        {
+            // Apart, so that the compiler sees which of each one's slices are the same line.
+            let (around, cells) = (Around::east(old, span), beside(block, (ground, uniform_n2), water, U, row, span));
+            momentum::step(momentum::Row { simd, constants, around, cells }, &mut new.faces[U], span);
+            let (around, cells) = (Around::south(old, span), beside(block, (ground, uniform_n2), water, V, row, span));
+            return momentum::step(momentum::Row { simd, constants, around, cells }, &mut new.faces[V], span);
+        }
         for layer in [U, V] {
             let cells = beside(block, (ground, uniform_n2), water, layer, row, span);
             if stage == 0 {
@@ -235,7 +244,8 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 let time_s = self.work.batch.time_s(self.work.steps.start + stage);
                 let step = weirs::Step { block, water, flows: old, time_s, spread: constants.spread };
                 let limits = weirs::limits(self.work.boundary.weirs.row(row), layer, row, step);
-                self.momentum.step(simd, constants, (around, cells), (fed, limits), &mut new.faces[layer], span);
+                let faces = momentum::Row { simd, constants, around, cells };
+                self.special.step(faces, (fed, limits), &mut new.faces[layer], span);
             }
         }
     }
