@@ -56,7 +56,6 @@ impl Settings {
         let (rows, cols) = given
             .block
             .map_or_else(|| if rains { block_for_rain(grid) } else { block_for_rivers(grid) }, |side| (side, side));
-        let (rows, cols) = given.block.filter(|&b| b > 10000).map_or((rows, cols), |b| (b / 1000, b % 1000)); // TEMP
         let block = (rows.min(grid.rows).max(halo), cols.min(grid.cols).max(halo).next_multiple_of(CHUNK));
         let layout = Layout {
             cells: (grid.rows, grid.cols),

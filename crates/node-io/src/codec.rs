@@ -15,6 +15,7 @@ use ledgerline_core::{Buffer, Digest, Name, NodeId};
 use smallvec::SmallVec;
 
 use crate::sharing::Loan;
+use crate::zeros;
 
 const _: () = assert!(cfg!(target_endian = "little"), "headers and tiles are little-endian");
 
@@ -33,6 +34,8 @@ const ASK: u16 = 4;
 const HANDOVER: u16 = 5;
 const LENT: u16 = 6;
 const RETURNED: u16 = 7;
+/// A [`HAVE`] without its zeros.
+const PACKED: u16 = 8;
 
 /// What a connection carries.
 #[derive(Debug)]
@@ -55,7 +58,7 @@ struct Header {
     /// A hash of the rest of the header.
     check: u32,
     kind: u16,
-    /// A want's route, or a relay.
+    /// A want's route, a relay, or the length of a packed version in words of 4 bytes.
     detail: u16,
     payload: u32,
     tile: u32,
@@ -109,7 +112,14 @@ impl Outbox {
             }
             Frame::Returned(loan) => (Header { kind: RETURNED, number: loan.into(), ..Header::default() }, None),
             Frame::Message(Message::Have(name, buffer)) => {
-                (Header { extra: buffer.stamp(), ..Header::about(HAVE, name) }, Some(buffer))
+                let header = Header { extra: buffer.stamp(), ..Header::about(HAVE, name) };
+                let words = u16::try_from(buffer.bytes().len() / 4).ok().filter(|_| buffer.bytes().len() > COPY_UP_TO);
+                match words.and_then(|words| Some((words, zeros::pack(buffer.bytes())?))) {
+                    Some((detail, packed)) => {
+                        (Header { kind: PACKED, detail, ..header }, Some(Arc::new(Buffer::copy_of(&packed, 0))))
+                    }
+                    None => (header, Some(buffer)),
+                }
             }
             Frame::Message(Message::Want(route, names)) => {
                 let words: Vec<[u64; 2]> = names.iter().map(|name| [name.version, name.tile.into()]).collect();
@@ -235,6 +245,11 @@ impl Inbox {
             (RETURNED, None) => return Ok(Some(Frame::Returned(number as u32))),
             (_, Some(payload)) if payload.digest() != Digest(digest) => return Err(damaged()),
             (HAVE, Some(payload)) => Message::Have(name, Arc::new(payload)),
+            (PACKED, Some(payload)) => {
+                let mut version = Buffer::scratch(4 * usize::from(detail), extra);
+                zeros::unpack(payload.bytes(), version.bytes_mut()).ok_or_else(damaged)?;
+                Message::Have(name, Arc::new(version))
+            }
             (WANT, Some(payload)) => {
                 let words: &[[u64; 2]] = bytemuck::try_cast_slice(payload.bytes()).map_err(|_| damaged())?;
                 let names = words.iter().map(|&[version, tile]| Name { version, tile: tile as u32 });
@@ -287,6 +302,7 @@ mod tests {
             have(1),
             Message::Want(Route::Log(1 << 35), vec![name; 3]),
             have(large),
+            Message::Have(name, Arc::new(Buffer::copy_of(&[[0; 500], [7; 500]].concat(), 78))),
             progress,
             Message::Gone(name),
             Message::Ask(name, 999),
@@ -325,6 +341,12 @@ mod tests {
         for step in [1, 7, size_of::<Header>(), 5000, usize::MAX] {
             assert_eq!(decode(&encode(&sent, step), step), (expected.clone(), ErrorKind::UnexpectedEof));
         }
+    }
+
+    #[test]
+    fn a_version_of_zeros_takes_little_room() {
+        let zeros = Message::Have(Name { version: 1, tile: 2 }, Arc::new(Buffer::zeros(32 << 10, 3)));
+        assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 1024);
     }
 
     #[test]

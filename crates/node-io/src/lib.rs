@@ -24,6 +24,7 @@ mod start;
 mod trace;
 mod window;
 mod worker;
+mod zeros;
 
 pub use ledgerline_node::Gauges;
 pub use program::{Program, WaitWrapper};

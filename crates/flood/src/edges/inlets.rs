@@ -1,7 +1,7 @@
 //! The cells of an inflow, and how its water is shared among them.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Inflow, Scenario, Window};
+use ledgerline_flood_io::{Cell, Face, Inflow, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::GRAVITY;
@@ -45,13 +45,17 @@ pub fn most(scenario: &Scenario, inflow: &Inflow) -> usize {
 /// How many rings of cells around a point share its inflow. In one cell, a large river would pile up higher than the
 /// cell is wide, which is no shallow water, and that cell alone would set the time step.
 fn rings(scenario: &Scenario, inflow: &Inflow) -> usize {
-    let (&[_], cell_m) = (&inflow.cells[..], scenario.terrain.grid().cell_m()) else { return 0 };
+    let (&[(point, _)], cell_m) = (&inflow.cells[..], scenario.terrain.grid().cell_m()) else { return 0 };
     let peak_m3_s = inflow.m3_s.points().iter().map(|point| point.1).fold(0.0, f64::max);
     let critical_head_m = |rings: usize| {
         let m2_s = peak_m3_s / (4.0 * (2 * rings + 1) as f64 * cell_m);
         1.5 * libm::cbrt(m2_s * m2_s / GRAVITY)
     };
-    (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS)
+    let rings = (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS);
+    // The rings stop short of a weir, so that no water is poured in behind it.
+    let faces = scenario.weirs.iter().flat_map(|weir| &weir.faces);
+    let apart = |face: &Face| face.row.abs_diff(point.row as isize).max(face.col.abs_diff(point.col as isize));
+    faces.map(|face| apart(face).saturating_sub(1)).fold(rings, usize::min)
 }
 
 /// The cells within some rings of a point that water reaches from it without climbing a bank.
