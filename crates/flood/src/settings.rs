@@ -10,6 +10,10 @@ use crate::kernel::{CHUNK, LAYERS, soil};
 
 /// Seven steps reach 8 cells, so the halos of a row add up to one vector.
 const STEPS_PER_TASK: usize = 7;
+/// A grid with this many cells is likely to run on several machines, where each task waits for a trip between them.
+const LARGE_CELLS: usize = 16_000_000;
+/// So it takes half as many tasks, whose halos add up to two vectors.
+const STEPS_PER_LARGE_TASK: usize = 15;
 const MOST_STEPS_PER_TASK: usize = 63;
 /// The default α. Past it a step leaves no room for the flow to quicken before the next one is chosen.
 const MOST_ALPHA: f64 = 0.9;
@@ -43,7 +47,7 @@ impl Settings {
     /// The scenario's settings, or why it can't be solved with them.
     pub fn of(scenario: &Scenario) -> Result<Self> {
         let (given, grid) = (&scenario.solver, scenario.terrain.grid());
-        let steps_per_task = given.steps_per_task.unwrap_or(STEPS_PER_TASK);
+        let steps_per_task = given.steps_per_task.unwrap_or(usual_steps_per_task(grid.rows * grid.cols));
         let alpha = given.alpha.unwrap_or(MOST_ALPHA);
         within("steps_per_task", steps_per_task as f64, 1.0, MOST_STEPS_PER_TASK as f64)?;
         within("alpha", alpha, 0.01, MOST_ALPHA)?;
@@ -110,18 +114,16 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
 fn block_for_rivers(grid: &Grid) -> (usize, usize) {
     match grid.rows * grid.cols {
         ..8_000_000 => (64, 128),
-        8_000_000..32_000_000 => (128, 128),
-        32_000_000..128_000_000 => (128, 256),
-        _ => (256, 256),
+        8_000_000..128_000_000 => (128, 128),
+        _ => (128, 256),
     }
+}
+
+fn usual_steps_per_task(cells: usize) -> usize {
+    if cells < LARGE_CELLS { STEPS_PER_TASK } else { STEPS_PER_LARGE_TASK }
 }
 
 /// Every node hears the result of each batch. Large grids run on many nodes, where that takes longer.
 fn steps_per_batch(cells: usize) -> usize {
-    STEPS_PER_TASK
-        * match cells {
-            ..16_000_000 => 4,
-            16_000_000..128_000_000 => 8,
-            _ => 16,
-        }
+    usual_steps_per_task(cells) * if cells < 128_000_000 { 4 } else { 8 }
 }

@@ -12,6 +12,8 @@ use super::vector::{Line, larger, load, smaller, store, vectors};
 use super::{Constants, FILM_M, U, V};
 use crate::GRAVITY;
 
+/// How many stages [`step`] has.
+const STAGES: usize = 5;
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 const ROUNDING: f32 = 2.4e-7;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
@@ -155,26 +157,57 @@ pub struct FedFace {
 /// Writes the new flows through some faces, given the depths at the end of the step.
 ///
 /// One face is a chain of operations too long for a CPU to overlap with the next by itself. So each turn of the loop takes
-/// four vectors through one stage each.
+/// five vectors through one stage each.
 #[inline(always)]
 pub fn step<S: Simd>(row: Row<'_, S>, new: &mut Faces, cols: &Range<usize>) {
     let (velocities, fluxes) = (new.velocity.part_mut(cols), new.flux.part_mut(cols));
-    let (len, lanes, zero) = (cols.len(), S::f32s::LEN, S::f32s::splat(row.simd, 0.0));
-    let mut advected = Advected { brought: zero, sideways: zero };
-    let mut driven = Driven { velocity: zero, sideways: zero, depth: zero, most2: zero };
-    let (mut weighed, mut drag) = (driven, zero);
-    for at in vectors::<S>(len + 3 * lanes) {
-        if let Some(at) = at.checked_sub(3 * lanes) {
-            row.resist(weighed, drag, velocities, fluxes, at);
+    let (count, zero) = (cols.len() / S::f32s::LEN, S::f32s::splat(row.simd, 0.0));
+    let driven = Driven { velocity: zero, sideways: zero, depth: zero, most2: zero };
+    let advected = Advected { brought: zero, sideways: zero };
+    let slowed = Slowed { velocity: zero, depth: zero, most2: zero };
+    let mut pipeline = Pipeline { row, velocities, fluxes, advected, driven, weighed: (driven, zero), slowed };
+    let mut turn = 0;
+    while turn < count + STAGES - 1 {
+        // Most turns have work for every stage, and need no tests.
+        while (STAGES - 1..count).contains(&turn) {
+            pipeline.turn(turn, [true; STAGES]);
+            turn += 1;
         }
-        if let Some(at) = at.checked_sub(2 * lanes).filter(|&at| at < len) {
-            (weighed, drag) = (driven, row.drag(driven.depth, at));
+        pipeline.turn(turn, std::array::from_fn(|stage| turn.wrapping_sub(stage) < count));
+        turn += 1;
+    }
+}
+
+/// What each stage of [`step`] has left for the next.
+struct Pipeline<'a, S: Simd> {
+    row: Row<'a, S>,
+    velocities: &'a mut [f32],
+    fluxes: &'a mut [f32],
+    advected: Advected<S>,
+    driven: Driven<S>,
+    weighed: (Driven<S>, S::f32s),
+    slowed: Slowed<S>,
+}
+
+impl<S: Simd> Pipeline<'_, S> {
+    /// Runs the stages that have work. Each is one vector behind the one before it.
+    #[inline(always)]
+    fn turn(&mut self, turn: usize, has_work: [bool; STAGES]) {
+        let at = |stage: usize| (turn - stage) * S::f32s::LEN;
+        if has_work[4] {
+            self.row.finish(self.slowed, self.velocities, self.fluxes, at(4));
         }
-        if let Some(at) = at.checked_sub(lanes).filter(|&at| at < len) {
-            driven = row.drive(advected, at);
+        if has_work[3] {
+            self.slowed = self.row.resist(self.weighed.0, self.weighed.1);
         }
-        if at < len {
-            advected = row.advect(at);
+        if has_work[2] {
+            self.weighed = (self.driven, self.row.drag(self.driven.depth, at(2)));
+        }
+        if has_work[1] {
+            self.driven = self.row.drive(self.advected, at(1));
+        }
+        if has_work[0] {
+            self.advected = self.row.advect(at(0));
         }
     }
 }
@@ -247,7 +280,8 @@ impl Special {
                 depth: load(*simd, self.depth.part(cols), at),
                 most2: load(*simd, self.most2.part(cols), at),
             };
-            row.resist(driven, row.drag(driven.depth, at), new.velocity.part_mut(cols), new.flux.part_mut(cols), at);
+            let slowed = row.resist(driven, row.drag(driven.depth, at));
+            row.finish(slowed, new.velocity.part_mut(cols), new.flux.part_mut(cols), at);
         }
     }
 }
@@ -271,6 +305,14 @@ struct Driven<S: Simd> {
     /// The depth that flows.
     depth: S::f32s,
     /// The square of the greatest flux that can pass.
+    most2: S::f32s,
+}
+
+/// A vector of faces, after friction. The last two fields are those of [`Driven`].
+#[derive(Clone, Copy)]
+struct Slowed<S: Simd> {
+    velocity: S::f32s,
+    depth: S::f32s,
     most2: S::f32s,
 }
 
@@ -334,11 +376,18 @@ impl<S: Simd> Row<'_, S> {
 
     /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven.
     #[inline(always)]
-    fn resist(&self, driven: Driven<S>, drag: S::f32s, velocities: &mut [f32], fluxes: &mut [f32], at: usize) {
-        let Driven { velocity: driven, sideways, depth, most2 } = driven;
+    fn resist(&self, driven: Driven<S>, drag: S::f32s) -> Slowed<S> {
+        let Driven { velocity, sideways, depth, most2 } = driven;
         let half = drag.mul_add_precise(sideways, 0.5);
-        let slowed = driven / (half + half.mul_add_precise(half, drag * driven.abs()).sqrt());
-        let mut velocity = depth.simd_gt(0.0).select(slowed, S::f32s::splat(self.simd, 0.0));
+        let slowed = velocity / (half + half.mul_add_precise(half, drag * velocity.abs()).sqrt());
+        Slowed { velocity: depth.simd_gt(0.0).select(slowed, S::f32s::splat(self.simd, 0.0)), depth, most2 }
+    }
+
+    /// Holds the flux to its limit, and writes it. The CPU often guesses this branch wrongly, so it must not have to
+    /// wait for a division to find out.
+    #[inline(always)]
+    fn finish(&self, slowed: Slowed<S>, velocities: &mut [f32], fluxes: &mut [f32], at: usize) {
+        let Slowed { mut velocity, depth, most2 } = slowed;
         let per_velocity = depth * self.constants.spread;
         let mut flux = velocity * per_velocity;
         let choked = (flux * flux).simd_gt(most2) & depth.simd_gt(0.0);
