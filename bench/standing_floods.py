@@ -18,7 +18,7 @@ from flood_tables import check_volume
 from harness import RELEASE, Status, header, row, spread
 from standing import Timer
 
-ONE_MACHINE = "--nodes 1 --workers 7 --copies 1"
+ONE_MACHINE = "--nodes 1 --workers 7"
 
 
 def measure(command: Path, options: str, scenario: Path) -> tuple[dict[str, float], Status]:

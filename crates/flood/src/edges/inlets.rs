@@ -4,7 +4,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Face, Inflow, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::GRAVITY;
+use crate::{GRAVITY, MOST_DEPTH_M};
 
 /// How many cells of a line one read of the terrain covers.
 const CELLS_A_READ: usize = 256;
@@ -51,6 +51,10 @@ fn rings(scenario: &Scenario, inflow: &Inflow) -> usize {
         let m2_s = peak_m3_s / (4.0 * (2 * rings + 1) as f64 * cell_m);
         1.5 * libm::cbrt(m2_s * m2_s / GRAVITY)
     };
+    // A discharge that no flood could have stays in its cell, which the run's error will name.
+    if critical_head_m(MOST_RINGS) > MOST_DEPTH_M {
+        return 0;
+    }
     let rings = (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS);
     // The rings stop short of a weir, so that no water is poured in behind it.
     let faces = scenario.weirs.iter().flat_map(|weir| &weir.faces);
