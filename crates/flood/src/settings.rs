@@ -99,8 +99,11 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
     const FEWEST_ROWS: usize = 64;
     const FEWEST_ROWS_IN_32: usize = 56;
     let (down, across) = (rows.div_ceil(LARGEST.0), cols.div_ceil(LARGEST.1));
-    if down * across >= 128 {
-        return LARGEST;
+    match down * across {
+        512.. => return LARGEST,
+        // On a dozen machines, a worker needs a few blocks to have one ready while the others wait for rims.
+        128.. => return (LARGEST.0, LARGEST.1 / 2),
+        _ => {}
     }
     let even = (down..down + 16).find(|down| (down * across).is_multiple_of(16)).unwrap_or(down);
     // Twice as many have a tenth more halo to compute, and keep 32 threads busy.
