@@ -9,7 +9,7 @@ const WET_CELLS_A_CORE: f64 = 32_000.0;
 /// About two seconds of one core. Starting the nodes and storing the results take as long.
 const UPDATES_A_CORE: f64 = 4e8;
 /// The depth at which inflows are taken to spread.
-const USUAL_DEPTH_M: f64 = 1.0;
+const USUAL_DEPTH_M: f64 = 2.0;
 /// The part of the grid that a lake or the sea is taken to cover.
 const STANDING_SHARE: f64 = 0.25;
 /// The speed of the fastest signal in most floods.
