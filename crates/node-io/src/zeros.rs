@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn sparse_words_come_back_whole_and_dense_ones_are_left_alone() {
         for (len, one_in) in [(32, 2), (33, 3), (1000, 2), (100_003, 7), (4096, 5000)] {
-            let words = Vec::from_iter((1..=len).map(|index: u32| if index % one_in == 0 { index << 7 } else { 0 }));
+            let words = Vec::from_iter((1..=len).map(|index: u32| u32::from(index.is_multiple_of(one_in)) * index));
             let packed = Buffer::copy_of(&pack(bytemuck::cast_slice(&words)).unwrap(), 0);
             assert_eq!(packed.bytes().len() as u32, 4 * (len / one_in + len.div_ceil(32)));
             let mut back = vec![1_u32; words.len() + 32];
