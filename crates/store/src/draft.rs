@@ -23,6 +23,8 @@ pub type Item = engine::Item<Arc<Spilled>>;
 const SEGMENTS_CHECKED: u64 = 64;
 /// The kernel drops only whole pages from its cache, and its largest are of this size.
 const CACHE_REGION: u64 = 2 << 20;
+/// The disk writes what has been received in steps of this size, while the network brings more.
+const SYNC_AHEAD: usize = 8 << 20;
 
 /// A blob that is arriving in pieces.
 struct Arriving {
@@ -47,6 +49,10 @@ pub struct Draft {
     scratch: Vec<u8>,
     /// The regions of the tiles file that this save has dropped from the page cache.
     uncached: BTreeSet<u64>,
+    /// Whether it checks the disk's bytes as the page cache has them.
+    trusts_cache: bool,
+    /// Bytes received since the disk was last told to write.
+    unsynced: usize,
 }
 
 impl Draft {
@@ -63,7 +69,15 @@ impl Draft {
             arriving: None,
             scratch: Vec::new(),
             uncached: BTreeSet::new(),
+            trusts_cache: false,
+            unsynced: 0,
         }
+    }
+
+    /// For a node that the run is waiting for. The bytes are still checked, and its next save finds rot under the cache.
+    pub(crate) fn trusting_cache(mut self) -> Self {
+        self.trusts_cache = true;
+        self
     }
 
     /// Writes an item's bytes unless the disk has them, and lets go of them.
@@ -118,7 +132,9 @@ impl Draft {
         if self.blobs.contains_key(&key) || key.is_zeros() {
             return true;
         }
-        self.uncache(key);
+        if !self.trusts_cache {
+            self.uncache(key);
+        }
         let found = self.shelf.verified(key, &mut self.scratch);
         found.map(|blob| self.blobs.insert(key, blob)).is_some()
     }
@@ -138,6 +154,11 @@ impl Draft {
     /// Writes pieces from another disk, whose bytes are `data` end to end. A blob counts once all of its pieces have
     /// come in order and match its digest; any other is dropped, and is then still lacking.
     pub(crate) fn receive(&mut self, pieces: &[Piece], mut data: &[u8]) -> Result<(), StoreError> {
+        self.unsynced += data.len();
+        if self.unsynced >= SYNC_AHEAD {
+            self.unsynced = 0;
+            self.shelf.heap.fs.begin_sync(&self.shelf.heap.name);
+        }
         for piece in pieces {
             let bytes = data.split_off(..piece.len as usize).filter(|_| piece.is_sound());
             self.receive_piece(piece, bytes.ok_or(StoreError::OutOfPlace)?).map_err(|error| self.fail(error))?;

@@ -42,6 +42,9 @@ pub trait Fs: Send + Sync {
         self.write_at(name, offset, bytes)
     }
 
+    /// Starts to write a file's new bytes to the disk, so that a later [`Fs::sync`] has less to wait for.
+    fn begin_sync(&self, _name: &str) {}
+
     /// Makes a file's bytes durable. After a failure the writes since the last success may be lost, even if they can
     /// still be read and a later call succeeds.
     fn sync(&self, name: &str) -> io::Result<()>;

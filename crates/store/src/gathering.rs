@@ -25,7 +25,7 @@ pub struct Gathering {
 impl Gathering {
     /// Checks what the own disk has of `manifest`. `sources` has the old owner of each of its entries.
     pub fn new(store: &Store, manifest: Manifest, sources: &[NodeId]) -> Self {
-        let mut draft = store.draft();
+        let mut draft = store.draft().trusting_cache();
         let keys = manifest.entries.iter().zip(sources).filter_map(|(entry, &source)| Some((Key::of(entry)?, source)));
         let mut by_source = BTreeMap::<NodeId, Vec<Key>>::new();
         for (key, source) in keys.collect::<BTreeMap<_, _>>() {

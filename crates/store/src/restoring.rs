@@ -43,7 +43,7 @@ impl Restoring {
             holders,
             silent: BTreeSet::new(),
             manifest: None,
-            draft: store.draft(),
+            draft: store.draft().trusting_cache(),
             lacking: Vec::new(),
             chunks: Chunks::default(),
             open_requests: 0,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -98,6 +99,13 @@ impl Fs for RealFs {
             file.write_all_at(head, offset)?;
             file.write_all_at(tail, start + blocks.len() as u64)
         })
+    }
+
+    fn begin_sync(&self, name: &str) {
+        if let Ok(file) = self.file(name, false) {
+            // SAFETY: the descriptor is open. The call waits for no write, so it leaves their errors to the sync.
+            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+        }
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
