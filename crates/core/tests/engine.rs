@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_core::control::{Role, RunLayout, Start};
-use ledgerline_core::engine::{Action, Config, Message, Route, Work};
+use ledgerline_core::engine::{Action, Config, Message, Pin, Route, Work};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::walk::{Batch, Group, Lane, Step, Walk};
@@ -46,8 +46,12 @@ fn config(me: NodeId, nodes: NodeId) -> Config {
 impl Cluster {
     /// Tile n, of `bytes`, is on node n.
     fn new(nodes: NodeId, bytes: usize) -> Self {
+        Self::with(nodes, bytes, |config| config)
+    }
+
+    fn with(nodes: NodeId, bytes: usize, change: impl Fn(Config) -> Config) -> Self {
         let node = |me| {
-            let config = config(me, nodes);
+            let config = change(config(me, nodes));
             let (mut walk, mut batch) = (Walk::new(me, nodes, None), Batch::default());
             for group in 0..u64::from(nodes) {
                 walk.declare(bytes, group.into(), 0, &mut batch, || None).unwrap();
@@ -112,7 +116,7 @@ fn add_up(mut sum: u8, views: &mut [View]) -> Result<(), ()> {
     for view in views {
         match view {
             View::Input(bytes) => sum += bytes[0],
-            View::Output(bytes) => bytes[0] += sum,
+            View::Output(bytes) => bytes[0] = bytes[0].wrapping_add(sum),
         }
     }
     Ok(())
@@ -252,4 +256,38 @@ fn a_saved_task_may_have_read_what_unsaved_tasks_beyond_the_window_write_again()
     engine.collect(Name { tile: 1, version: 22 });
     let Some(Work::Collect(.., total)) = engine.next_work() else { panic!("tile 1 is not held") };
     assert_eq!((total.bytes()[0], engine.counters().tasks_executed), (40, 21));
+}
+
+const REPLAY_MEMORY: u64 = 1 << 20;
+
+/// Node 0 sends node 1 a hundred versions, six times its memory for replay. `disk` is given each one that it spills.
+fn keep_many(mut disk: impl FnMut(&mut Engine<u8, ()>, Pin)) -> Engine<u8, ()> {
+    let ample = |config| Config { replay_budget: 1 << 30, replay_memory: REPLAY_MEMORY, ..config };
+    let mut cluster = Cluster::with(2, 64 << 10, ample);
+    for _ in 0..100 {
+        cluster.task(1, &[], 0);
+        cluster.task(0, &[0], 1);
+        for Node { walk, batch, engine } in &mut cluster.nodes {
+            walk.stop(batch);
+            engine.apply(batch);
+        }
+        cluster.run_workers();
+        let owner = &mut cluster.nodes[0].engine;
+        while let Some(Action::Spill(pin, _)) = owner.poll_action() {
+            disk(owner, pin);
+        }
+    }
+    assert_eq!(cluster.finish()[0], (199, 100));
+    let owner = cluster.nodes.swap_remove(0).engine;
+    assert!(owner.counters().peak_memory_bytes < REPLAY_MEMORY * 3 / 2, "{:?}", owner.counters());
+    owner
+}
+
+#[test]
+fn versions_kept_for_replay_go_to_the_disk_and_are_dropped_only_if_it_is_full_or_hangs() {
+    let spilling = keep_many(|engine, pin| engine.spilled(pin, ()));
+    assert!(!spilling.replay_is_broken() && spilling.replay_bytes() > 6 * REPLAY_MEMORY);
+    let full = keep_many(|engine, pin| assert!(engine.spill_failed(pin)));
+    let hung = keep_many(|_, _| {});
+    assert!([full, hung].iter().all(|engine| engine.replay_is_broken() && engine.replay_bytes() == 0));
 }
