@@ -2,13 +2,16 @@
 //! none.
 
 mod send_file;
+mod stripes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ledgerline_core::NodeId;
+use ledgerline_core::control::Peer;
+use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_node::{ChannelId, Conversation, Input};
 use ledgerline_store::{Caller, Exchange, FileChunk, Piece, Request, Response, Session, Step, chunk_len};
 use ledgerline_wire::frame;
@@ -16,11 +19,16 @@ use ledgerline_wire::node::{self as wire, Hello, Identity, Purpose, Stream};
 use send_file::send_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stripes::{Opening, Stripes};
 
 use crate::process::Process;
 
 /// Bounds a manifest, at about 40 bytes an entry. Memory follows the bytes that really arrive.
 const FRAME_LIMIT: usize = 1 << 30;
+/// A conversation that has carried this much is worth the handshakes of more connections.
+const STRIPE_AFTER: usize = 4 << 20;
+/// Networks choose a flow's path by a hash. With this many, two paths are nearly always both in use.
+const STRIPES: u8 = 6;
 
 /// A message that may be followed by tiles' bytes.
 trait Message: Serialize + DeserializeOwned {
@@ -39,11 +47,16 @@ impl Message for Response {
     }
 }
 
+/// Who dialled, and its [`Opening::conversation`].
+type SessionName = (NodeId, Incarnation, u64);
+
 /// How the node's actions reach the threads that are blocked on its channels.
 #[derive(Default)]
 pub struct Channels {
-    /// A second handle on each channel's connection.
-    sockets: BTreeMap<ChannelId, TcpStream>,
+    /// A second handle on each of a channel's sockets.
+    sockets: BTreeMap<ChannelId, Vec<TcpStream>>,
+    /// For each session, the stripes that have been added and that it has yet to take.
+    joined: BTreeMap<SessionName, BTreeMap<u8, Stream>>,
     /// The sessions that may answer the offers that they hold.
     admitted: BTreeSet<ChannelId>,
 }
@@ -56,7 +69,13 @@ impl Channels {
     /// Breaks a connection, which wakes the thread that is blocked on it.
     pub fn hang_up(&self, channel: ChannelId) {
         // It fails only if the connection has already ended.
-        _ = self.sockets.get(&channel).map(|socket| socket.shutdown(Shutdown::Both));
+        self.sockets.get(&channel).into_iter().flatten().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
+    }
+
+    fn register(&mut self, channel: ChannelId, streams: &[Stream]) -> io::Result<()> {
+        let sockets: io::Result<Vec<_>> = streams.iter().map(|stream| stream.socket().try_clone()).collect();
+        self.sockets.entry(channel).or_default().extend(sockets?);
+        Ok(())
     }
 }
 
@@ -64,22 +83,51 @@ impl Channels {
 struct Connection {
     process: &'static Process,
     channel: ChannelId,
-    peer: NodeId,
-    stream: Stream,
+    end: End,
+    stripes: Stripes,
+    /// The payload so far, in both directions.
+    carried: usize,
+}
+
+enum End {
+    Dialled(Dial),
+    Answered(SessionName),
+}
+
+/// How to open each of a conversation's stripes.
+#[derive(Clone, Copy)]
+struct Dial {
+    peer: Peer,
+    conversation: u64,
+    time_limit: Option<Duration>,
 }
 
 impl Process {
     /// Answers a peer's requests until the connection ends. It is for the peer to notice how, and to try again.
-    pub fn serve(&'static self, Hello { node, incarnation, .. }: Hello, stream: Stream) {
-        let Ok(socket) = stream.socket().try_clone() else { return };
+    pub fn serve(&'static self, Hello { node, incarnation, .. }: Hello, mut stream: Stream) {
+        let Ok(Opening { conversation, stripe }) = frame::read(&mut stream, FRAME_LIMIT) else { return };
+        let (name, Ok(socket)) = ((node, incarnation, conversation), stream.socket().try_clone()) else { return };
+        if stripe > 0 {
+            return self.join(name, stripe, stream);
+        }
         let channel = self.update(|state| {
             let channel = state.node.open_session(node, incarnation);
-            state.channels.sockets.insert(channel, socket);
+            state.channels.sockets.insert(channel, vec![socket]);
+            state.channels.joined.insert(name, BTreeMap::new());
             channel
         });
         let session = Session::new(Caller { epoch: self.launch.epoch, node, incarnation });
-        _ = Connection { process: self, channel, peer: node, stream }.answer(session);
+        _ = Connection::new(self, channel, End::Answered(name), stream).answer(session);
         self.tell(Input::SessionEnded(channel));
+    }
+
+    /// Leaves a further stripe for its session. The lock is held, so that it is there before the peer can use it.
+    fn join(&self, session: SessionName, stripe: u8, mut stream: Stream) {
+        if let Some(joined) = self.lock().channels.joined.get_mut(&session)
+            && frame::write(&mut stream, &()).and_then(|()| stream.flush()).is_ok()
+        {
+            joined.insert(stripe, stream);
+        }
     }
 
     /// Carries a conversation to its end.
@@ -91,7 +139,7 @@ impl Process {
                 Step::Wait(_) => connection.as_mut().and_then(|connection| connection.receive().ok()),
                 Step::Send(peer, request) => {
                     let dial = || self.dial_disk(channel, peer, conversation.time_limit());
-                    connection = connection.filter(|connection| connection.peer == peer).or_else(dial);
+                    connection = connection.filter(|connection| connection.is_to(peer)).or_else(dial);
                     if connection.as_mut().is_some_and(|connection| connection.ask(request).is_ok()) {
                         continue;
                     }
@@ -106,19 +154,43 @@ impl Process {
     }
 
     fn dial_disk(&'static self, channel: ChannelId, node: NodeId, time_limit: Option<Duration>) -> Option<Connection> {
+        static CONVERSATIONS: AtomicU64 = AtomicU64::new(0);
         let peer = self.lock().node.route(channel, node)?;
-        let stream = wire::dial(&Identity::from(&self.launch), peer, Purpose::Saves).ok()?;
-        stream.socket().set_read_timeout(time_limit).ok()?;
-        let socket = stream.socket().try_clone().ok()?;
+        let dial = Dial { peer, conversation: CONVERSATIONS.fetch_add(1, Ordering::Relaxed), time_limit };
+        let stream = self.open_stripe(dial, 0).ok()?;
+        self.register_dialled(channel, peer, std::slice::from_ref(&stream)).ok()?;
+        Some(Connection::new(self, channel, End::Dialled(dial), stream))
+    }
+
+    fn open_stripe(&self, Dial { peer, conversation, time_limit }: Dial, stripe: u8) -> io::Result<Stream> {
+        let mut stream = wire::dial(&Identity::from(&self.launch), peer, Purpose::Saves)?;
+        frame::write(&mut stream, &Opening { conversation, stripe })?;
+        stream.flush()?;
+        if stripe > 0 {
+            stream.socket().set_read_timeout(Some(wire::HANDSHAKE_TIMEOUT))?;
+            frame::read::<()>(&mut stream, FRAME_LIMIT)?;
+        }
+        stream.socket().set_read_timeout(time_limit)?;
+        Ok(stream)
+    }
+
+    fn register_dialled(&self, channel: ChannelId, peer: Peer, streams: &[Stream]) -> io::Result<()> {
         let mut state = self.lock();
         // During the handshake there was nothing to hang up, so a move or a cancellation would have been missed.
-        state.node.route(channel, node).filter(|&now| now == peer)?;
-        state.channels.sockets.insert(channel, socket);
-        Some(Connection { process: self, channel, peer: node, stream })
+        state.node.route(channel, peer.node).filter(|&now| now == peer).ok_or(ErrorKind::ConnectionAborted)?;
+        state.channels.register(channel, streams)
     }
 }
 
 impl Connection {
+    fn new(process: &'static Process, channel: ChannelId, end: End, stream: Stream) -> Self {
+        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0 }
+    }
+
+    fn is_to(&self, node: NodeId) -> bool {
+        matches!(self.end, End::Dialled(dial) if dial.peer.node == node)
+    }
+
     fn answer(&mut self, mut session: Session) -> io::Result<()> {
         let process = self.process;
         loop {
@@ -133,33 +205,64 @@ impl Connection {
     }
 
     fn ask(&mut self, mut request: Request) -> io::Result<()> {
+        self.widen_if_due()?;
         let store = &self.process.disk.store;
         if let Request::Put(pieces, _) = &request
-            && !self.stream.is_encrypted()
-            && let Some(chunk) = FileChunk::find(store, pieces)
+            && !self.stripes.is_encrypted()
+            && let Some((chunk, len)) = FileChunk::find(store, pieces).zip(chunk_len(pieces))
         {
-            frame::write(&mut self.stream, &request)?;
-            self.process.gauges.add_backup_bytes(send_file(&chunk.file, &chunk.runs, self.stream.socket())?);
+            let stream = self.stripes.send(&request, len)?;
+            self.process.gauges.add_backup_bytes(send_file(&chunk.file, &chunk.runs, stream.socket())?);
+            self.carried += len;
             return Ok(());
         }
         store.fill(&mut request);
         self.send(request)
     }
 
-    fn send(&mut self, mut message: impl Message) -> io::Result<()> {
-        frame::write(&mut self.stream, &message)?;
-        if let Some((_, data)) = message.payload() {
-            self.stream.write_all(data)?;
-            self.process.gauges.add_backup_bytes(data.len() as u64);
+    /// Opens the other stripes of a conversation that has turned out to be long, all at once.
+    fn widen_if_due(&mut self) -> io::Result<()> {
+        let (process, End::Dialled(dial)) = (self.process, &self.end) else { return Ok(()) };
+        if self.carried < STRIPE_AFTER || self.stripes.count() > 1 {
+            return Ok(());
         }
-        self.stream.flush()
+        let more = std::thread::scope(|scope| {
+            let open =
+                |stripe| std::thread::Builder::new().spawn_scoped(scope, move || process.open_stripe(*dial, stripe));
+            let opening: Vec<_> = (1..STRIPES).map(open).collect();
+            opening
+                .into_iter()
+                .map(|thread| thread?.join().map_err(|_| ErrorKind::Other)?)
+                .collect::<io::Result<Vec<_>>>()
+        })?;
+        process.register_dialled(self.channel, dial.peer, &more)?;
+        self.stripes.add(more);
+        Ok(())
+    }
+
+    fn send(&mut self, mut message: impl Message) -> io::Result<()> {
+        let len = message.payload().map_or(0, |(_, data)| data.len());
+        let stream = self.stripes.send(&message, len)?;
+        if let Some((_, data)) = message.payload() {
+            stream.write_all(data)?;
+            self.process.gauges.add_backup_bytes(len as u64);
+        }
+        self.carried += len;
+        stream.flush()
     }
 
     fn receive<M: Message>(&mut self) -> io::Result<M> {
-        let mut message: M = frame::read(&mut self.stream, FRAME_LIMIT)?;
+        let joined = || {
+            let End::Answered(name) = &self.end else { return Vec::new() };
+            let channels = &mut self.process.lock().channels;
+            let more = Vec::from_iter(channels.joined.remove(name).unwrap_or_default().into_values());
+            channels.register(self.channel, &more).map(|()| more).unwrap_or_default()
+        };
+        let (mut message, stream) = self.stripes.receive::<M>(FRAME_LIMIT, joined)?;
         if let Some((pieces, data)) = message.payload() {
             *data = vec![0; chunk_len(pieces).ok_or(ErrorKind::InvalidData)?];
-            self.stream.read_exact(data)?;
+            stream.read_exact(data)?;
+            self.carried += data.len();
         }
         Ok(message)
     }
@@ -167,6 +270,10 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        let _second_handle = self.process.lock().channels.sockets.remove(&self.channel);
+        let channels = &mut self.process.lock().channels;
+        channels.sockets.remove(&self.channel);
+        if let End::Answered(name) = &self.end {
+            channels.joined.remove(name);
+        }
     }
 }
