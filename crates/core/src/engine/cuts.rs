@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use super::records::{Backing, Key, Kind, State, Version};
-use super::{Action, Config, Engine, Pin};
+use super::{Action, Config, Engine, Pin, Pinned};
 use crate::control::Start;
 use crate::manifest::{Cut, Entry, Manifest};
 use crate::{Buffer, Name, NodeId, Position, Rule};
+
+/// The most that the copy budget grows by during a save.
+const MOST_COPY_BUDGETS: u64 = 64;
 
 /// One version of a save, or one segment of its log of reads.
 #[derive(Debug)]
@@ -49,6 +52,8 @@ pub(super) struct Cuts {
     /// The number of the newest cut.
     pub newest: u64,
     open: Option<Open>,
+    /// How many versions are waiting to be written to a save.
+    pub pinned: usize,
     /// The last few cuts that may yet commit, with the prefixes heard at each.
     pub uncommitted: Vec<(u64, Vec<(NodeId, Position)>)>,
 }
@@ -57,7 +62,7 @@ impl Cuts {
     pub fn new(restored: &Cut, announced: u64) -> Self {
         let (pending, heard) = (restored.pending.clone(), restored.heard.clone());
         let restored = Cut { pending, heard, layout: None, log_tail: Vec::new(), ..*restored };
-        Self { restored, newest: announced, open: None, uncommitted: Vec::new() }
+        Self { restored, newest: announced, open: None, pinned: 0, uncommitted: Vec::new() }
     }
 }
 
@@ -151,6 +156,17 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.reserve();
     }
 
+    /// How many bytes of old versions tasks may leave behind by copying. Workers go over a node's tiles far faster than
+    /// one thread writes them to a save, so meanwhile they may copy until the node holds nearly three times its working set.
+    pub(super) fn copy_budget(&self) -> u64 {
+        let usual = self.config.copy_budget;
+        if self.cuts.pinned == 0 && self.cuts.open.is_none() {
+            return usual;
+        }
+        let spare = (self.working_set() * 7 / 4).saturating_sub(self.keeping.in_memory);
+        spare.clamp(usual, usual.saturating_mul(MOST_COPY_BUDGETS))
+    }
+
     /// Save `number` has committed.
     pub fn committed(&mut self, number: u64) {
         let done: Vec<_> = self.cuts.uncommitted.extract_if(.., |(cut, _)| *cut <= number).collect();
@@ -236,7 +252,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             (None, Backing::Spilled(place)) if with_bytes => Content::Spilled(place.clone()),
             _ => Content::Stamp,
         };
-        let pin = matches!(content, Content::Memory(_)).then(|| self.lend(key));
+        let pin = matches!(content, Content::Memory(_)).then(|| {
+            let Pin(_) = self.lend(key);
+            self.cuts.pinned += 1;
+            Pin(Pinned::InSave(key))
+        });
         self.unpin(key);
         (Item { name, stamp, bytes, content }, pin)
     }

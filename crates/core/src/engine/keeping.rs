@@ -207,9 +207,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if self.keeps_too_much() { self.give_up_replay() } else { self.spill_kept() }
     }
 
-    /// The bytes of the versions in memory that are not there just for replay.
-    fn working_set(&self) -> u64 {
-        self.memory.held - self.keeping.in_memory
+    /// The bytes of the versions in memory that are not there just for replay, or as leftovers.
+    pub(super) fn working_set(&self) -> u64 {
+        (self.memory.held - self.keeping.in_memory).saturating_sub(self.memory.leftovers)
     }
 
     fn replay_memory(&self) -> u64 {
@@ -224,7 +224,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Spills the oldest kept versions once two thirds of the memory for them is used. The rest is for the disk's delays.
     fn spill_kept(&mut self) {
-        let free = self.config.memory.saturating_sub(self.working_set() + self.memory.in_flight);
+        let free =
+            (self.config.memory + self.keeping.in_memory).saturating_sub(self.memory.held + self.memory.in_flight);
         let records = self.keeping.kept.len() as u64 * RECORD_BYTES;
         let allowed = (self.replay_memory().saturating_sub(records).min(free) / 3) * 2;
         while self.keeping.unspilled > allowed {

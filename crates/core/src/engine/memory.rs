@@ -64,7 +64,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// An [`Action::Spill`] is done.
     pub fn spilled(&mut self, pin: Pin, place: S) {
         let key = match self.take_back(pin) {
-            Pinned::Version(key) => key,
+            Pinned::Version(key) | Pinned::InSave(key) => key,
             Pinned::LogSegment(index) => return self.log_segment_spilled(index, place),
         };
         let version = &mut self.versions[key];
@@ -94,7 +94,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// An [`Action::Load`] is done.
     pub fn loaded(&mut self, pin: Pin, buffer: Arc<Buffer>) {
         match self.take_back(pin) {
-            Pinned::Version(key) => self.finish_load(key, buffer),
+            Pinned::Version(key) | Pinned::InSave(key) => self.finish_load(key, buffer),
             Pinned::LogSegment(index) => self.log_segment_loaded(index, buffer),
         }
         self.reserve();

@@ -49,7 +49,7 @@ pub struct Config {
     /// The bound on all tile data in memory.
     pub memory: u64,
     /// Copy-on-write budget: a task copies an old version that others still need, instead of waiting for them, while
-    /// such old versions total less than this.
+    /// such old versions total less than this. It is larger while a save is being written.
     pub copy_budget: u64,
     /// The bound on versions kept only so that a lost reader can replay.
     pub replay_budget: u64,
@@ -75,13 +75,15 @@ pub struct Pin(Pinned);
 #[derive(Debug)]
 enum Pinned {
     Version(Key),
+    /// A version that is being written to a save.
+    InSave(Key),
     LogSegment(usize),
 }
 
 impl Pin {
     /// Whether its buffer is a version, and so counts against the memory bound, or else part of the log of reads.
     pub fn is_version(&self) -> bool {
-        matches!(self.0, Pinned::Version(_))
+        !matches!(self.0, Pinned::LogSegment(_))
     }
 }
 
@@ -185,8 +187,13 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Takes back the pin of a version that has been sent, or saved, or given up on.
     pub fn release(&mut self, pin: Pin) {
-        if let Pinned::Version(key) = self.take_back(pin) {
-            self.unpin(key);
+        match self.take_back(pin) {
+            Pinned::Version(key) => self.unpin(key),
+            Pinned::InSave(key) => {
+                self.cuts.pinned -= 1;
+                self.unpin(key);
+            }
+            Pinned::LogSegment(_) => {}
         }
         self.reserve();
     }

@@ -315,7 +315,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
         need.fresh += for_others;
         let leftovers = self.memory.leftovers;
-        let over_budget = leftovers > 0 && leftovers + for_others > self.config.copy_budget;
+        let over_budget = leftovers > 0 && leftovers + for_others > self.copy_budget();
         if for_others > 0 && (over_budget || !self.has_room(need.loads + need.fresh)) {
             return None;
         }
