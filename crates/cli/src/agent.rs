@@ -56,6 +56,10 @@ pub struct Args {
     policy: Policy,
 }
 
+/// The time-outs for a silent machine when `--silence` is not given.
+const SILENCE: Duration = Duration::from_secs(4);
+const LEAST_SILENCE: Duration = Duration::from_secs(2);
+
 /// The options that the agent which leads the registry applies.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The same on every machine")]
@@ -64,8 +68,9 @@ pub struct Policy {
     #[arg(long, value_name = "N", default_value = "5", value_parser = voters())]
     pub voters: usize,
     /// How long a machine may be silent, or a node paused, before it is replaced. False alarms double it
-    #[arg(long, value_name = "SECONDS", default_value = "4", value_parser = silence)]
-    silence: Duration,
+    /// [default: 4, or 2 for a machine that has been punctual]
+    #[arg(long, value_name = "SECONDS", value_parser = silence)]
+    silence: Option<Duration>,
     /// How long a voter may be lost before another machine gets its vote
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     replace_voter: Duration,
@@ -76,13 +81,14 @@ pub struct Policy {
 
 impl Policy {
     /// The options that give another agent this policy.
-    pub fn words(&self) -> [String; 4] {
-        [
+    pub fn words(&self) -> Vec<String> {
+        let mut words = vec![
             format!("--voters={}", self.voters),
-            format!("--silence={}", self.silence.as_secs_f64()),
             format!("--replace-voter={}", self.replace_voter.as_secs_f64()),
             format!("--keep-files={}", self.keep_files.as_secs_f64()),
-        ]
+        ];
+        words.extend(self.silence.map(|silence| format!("--silence={}", silence.as_secs_f64())));
+        words
     }
 }
 
@@ -123,6 +129,7 @@ async fn configure(args: Args) -> Result<Config> {
     }
     let machine = Size::of_this_machine();
     let Policy { voters, silence, replace_voter, keep_files } = args.policy;
+    let (silence, least_silence) = (silence.unwrap_or(SILENCE), silence.unwrap_or(LEAST_SILENCE));
     Ok(Config {
         name: args.name.unwrap_or(if listen.port() == PORT {
             host.clone()
@@ -138,7 +145,7 @@ async fn configure(args: Args) -> Result<Config> {
         found: args.found,
         trust_disk: args.trust_disk,
         size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
-        policy: ledgerline_leader::Policy { voters, silence, replace_voter, keep_files },
+        policy: ledgerline_leader::Policy { voters, silence, least_silence, replace_voter, keep_files },
     })
 }
 

@@ -50,6 +50,8 @@ pub struct Policy {
     pub voters: usize,
     /// How long a machine may be silent, or a node paused, before it is replaced.
     pub silence: Duration,
+    /// The same for a machine that has always been on time, while the others still are.
+    pub least_silence: Duration,
     /// How long a voter may be lost before another machine gets its vote.
     pub replace_voter: Duration,
     /// How long a file that no run needs is kept, in case it is submitted again.

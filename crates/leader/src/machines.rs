@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::runner::Input;
 use super::sessions::Session;
-use super::{Leader, Live, TICK};
+use super::{Leader, Live, Policy, TICK};
 use crate::{log, voters_among};
 
 /// The time-out doubles at most this often.
@@ -21,6 +21,11 @@ const DOUBLINGS: u32 = 3;
 const FORGIVENESS: Duration = Duration::from_secs(300);
 /// If all other machines are silent for at least this long, the leader takes itself to be the one that is cut off.
 const DESERTED_AFTER: Duration = Duration::from_secs(3);
+/// A machine that was heard within this time is on time. One that is busy sends a frame only every second heartbeat.
+const ON_TIME: Duration = Duration::from_millis(1250);
+/// How long a machine must have been on time in a new session, and after it was late, to count as punctual.
+const PUNCTUAL_AT_FIRST: Duration = Duration::from_secs(5);
+const PUNCTUAL_AGAIN: Duration = Duration::from_secs(300);
 
 /// What the leader has heard from one machine. Its times are counts of the leader's own ticks, so neither a clock
 /// that jumps nor a pause of the leader makes anyone look silent.
@@ -34,6 +39,8 @@ pub struct Member {
     lost: Option<Duration>,
     false_alarms: u32,
     calm: Duration,
+    /// For how much longer it must be on time to count as punctual.
+    probation: Duration,
 }
 
 impl Member {
@@ -47,7 +54,7 @@ impl Member {
             (self.false_alarms, self.calm) = ((self.false_alarms + 1).min(DOUBLINGS), Duration::ZERO);
         }
         log(format_args!("{} is up", session.profile.name));
-        self.quiet = Duration::ZERO;
+        (self.quiet, self.probation) = (Duration::ZERO, self.probation.max(PUNCTUAL_AT_FIRST));
         self.hang_up();
         self.session = Some(session);
     }
@@ -58,6 +65,18 @@ impl Member {
 
     pub fn is_lost(&self) -> bool {
         self.lost.is_some()
+    }
+
+    fn heard(&mut self) {
+        let gap = std::mem::take(&mut self.quiet);
+        self.probation = if gap > ON_TIME { PUNCTUAL_AGAIN } else { self.probation.saturating_sub(gap) };
+    }
+
+    /// How long it may be silent now. If its frames have come like clockwork, and most others' still do, then neither
+    /// its load nor the leader's own link explains a silence.
+    fn patience(&self, policy: &Policy, most_are_on_time: bool) -> Duration {
+        let is_punctual = self.probation.is_zero() && self.false_alarms == 0;
+        if is_punctual && most_are_on_time { policy.least_silence } else { policy.silence }
     }
 
     /// Counts one tick, and says whether the machine is lost from now on.
@@ -99,9 +118,13 @@ impl Live {
     }
 
     pub fn heard_from(&mut self, machine: MachineId) {
-        if let Some(member) = self.members.get_mut(&machine) {
-            member.quiet = Duration::ZERO;
-        }
+        self.members.get_mut(&machine).map(Member::heard);
+    }
+
+    /// Whether most of the machines in session, other than the leader's own, have been heard lately.
+    fn most_are_on_time(&self, leader: MachineId) -> bool {
+        let others = self.members.iter().filter(|&(&id, member)| id != leader && member.session.is_some());
+        others.clone().filter(|(_, member)| member.quiet <= ON_TIME).count() * 2 > others.count()
     }
 
     /// Whether no run, file or vote depends on this machine.
@@ -142,8 +165,9 @@ impl Leader {
                 return self.confirm().await;
             }
             self.with(|live, registry| {
+                let most_are_on_time = live.most_are_on_time(self.id);
                 for (&id, member) in &mut live.members {
-                    if member.tick(self.policy.silence) {
+                    if member.tick(member.patience(&self.policy, most_are_on_time && member.session.is_some())) {
                         let name = registry.machines.get(&id).map_or("a machine", |machine| &machine.profile.name);
                         log(format_args!("{name} is lost"));
                         live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
@@ -302,6 +326,24 @@ mod tests {
         assert_eq!(choose(&[Gone, Sitting, Sitting, New], 5), [1, 2, 3]);
         assert_eq!(choose(&[Gone, Sitting, Sitting], 5), [1, 2, 0]);
         assert_eq!(choose(&[Gone, Sitting, Sitting, Sitting, Sitting], 5), [1, 2, 3]);
+    }
+
+    #[test]
+    fn only_a_punctual_machine_that_alone_falls_silent_is_given_up_early() {
+        let (least_silence, silence, unused) = (TICK * 8, TICK * 16, Duration::ZERO);
+        let policy = Policy { voters: 3, silence, least_silence, replace_voter: unused, keep_files: unused };
+        let after = |gaps: &[u32], most_are_on_time| {
+            let mut member = Member { probation: PUNCTUAL_AT_FIRST, ..Member::default() };
+            for &ticks in gaps {
+                assert!((0..ticks).all(|_| !member.tick(silence)));
+                member.heard();
+            }
+            member.patience(&policy, most_are_on_time)
+        };
+        assert_eq!(after(&[4; 10], true), least_silence);
+        assert_eq!([after(&[4; 10], false), after(&[4; 2], true)], [silence; 2]);
+        let late_and_then = |gaps| after(&[vec![6], vec![4; gaps]].concat(), true);
+        assert_eq!([late_and_then(200), late_and_then(300)], [silence, least_silence]);
     }
 
     #[test]
