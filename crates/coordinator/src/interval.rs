@@ -37,6 +37,8 @@ pub(crate) struct Situation {
     /// The same in tasks.
     pub saved_tasks: u64,
     pub unsaved_tasks: u64,
+    /// How far the program says that it has got, from 0 to 1.
+    pub progress: Option<f64>,
     /// Whether some node's memory is mostly versions kept for replay.
     pub replay_heavy: bool,
     /// Whether some node has used half of its replay budget.
@@ -58,6 +60,11 @@ impl Situation {
     fn by_default(&self) -> Duration {
         let usual = self.duration.map_or(FIRST_AFTER, |duration| {
             let affordable = (self.price * IN_PRICES).max(duration + PAUSE).max(self.saved_time / IN_AGE);
+            // A save that commits as the run ends protects nothing. Progress may be wrong, so the rule of half still holds.
+            let age = (self.saved_time + self.unsaved_time).as_secs_f64();
+            let ends_soon =
+                self.progress.is_some_and(|done| age * (1.0 - done) < done * (duration + PAUSE).as_secs_f64());
+            let affordable = if ends_soon { LONGEST } else { affordable };
             affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved(duration))
         });
         // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
@@ -121,6 +128,17 @@ mod tests {
             (starts[starts.len() - 1] - starts[starts.len() - 2]).round()
         };
         assert_eq!([(3.0, 0.25), (0.25, 0.25), (7.0, 0.01)].map(|(d, p)| last_interval(d, p)), [10.0, 10.0, 8.0]);
+    }
+
+    #[test]
+    fn a_save_that_would_commit_as_the_run_ends_is_put_off_but_not_for_ever() {
+        let seconds = Duration::from_secs;
+        let (duration, saved_time, unsaved_time) = (Some(seconds(4)), seconds(45), seconds(5));
+        let at = |progress| {
+            let tasks = Situation { saved_tasks: 450, unsaved_tasks: 50, ..Situation::default() };
+            Situation { duration, saved_time, unsaved_time, progress, ..tasks }.interval(SaveEvery::Auto)
+        };
+        assert_eq!([None, Some(0.8), Some(0.95)].map(at), [5, 5, 31].map(|it| Some(seconds(it))));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::clock::doubled;
 use crate::interval::Situation;
 use crate::run::{Change, Destination, Run};
 use crate::walks::ADVICE;
-use crate::{Action, Time};
+use crate::{Action, Time, view};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -125,10 +125,10 @@ impl Saves {
             self.overruns += 1;
             self.interrupt();
         }
-        let Some(interval) = self.interval(run) else { return };
         let worthwhile =
             (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding()) && self.behind.is_empty();
-        if !worthwhile || !run.clock.due(self.not_before.max(self.since + interval)) {
+        // Progress can only put a save off, and finding it takes a look at every node.
+        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, view::fraction_done(run, None)) {
             return;
         }
         if self.settle(run) {
@@ -155,7 +155,11 @@ impl Saves {
         run.is_probed()
     }
 
-    fn interval(&self, run: &Run) -> Option<Duration> {
+    fn is_due(&self, run: &mut Run, progress: Option<f64>) -> bool {
+        self.interval(run, progress).is_some_and(|interval| run.clock.due(self.not_before.max(self.since + interval)))
+    }
+
+    fn interval(&self, run: &Run, progress: Option<f64>) -> Option<Duration> {
         if self.hurried || run.is_resharding() {
             return Some(Duration::ZERO);
         }
@@ -168,6 +172,7 @@ impl Saves {
             unsaved_time: self.unsaved_for(run.now()),
             saved_tasks,
             unsaved_tasks: tally.tasks_done.saturating_sub(saved_tasks),
+            progress,
             replay_heavy: replays && tally.replay_heavy > 0,
             near_budget: replays && tally.near_budget > 0,
         };

@@ -73,7 +73,10 @@ impl<K: Named> Node<K> {
     /// Says when an order came, by any steady clock, so that the node can price its saves.
     pub fn time_order(&mut self, order: &Order, at: Duration) {
         let Reporting { price, kernel_time, pace, .. } = &mut self.reporting;
-        price.note(order, Reading { at, kernel_time: *kernel_time, pace: *pace });
+        price.note(
+            order,
+            Reading { at, tasks: self.engine.counters().tasks_executed, kernel_time: *kernel_time, pace: *pace },
+        );
     }
 
     pub(crate) fn look_at_status(&mut self) {
