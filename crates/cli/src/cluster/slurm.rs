@@ -158,8 +158,7 @@ async fn brief(
         }
     }
     tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
-    let briefing =
-        Briefing { addresses, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words().into() };
+    let briefing = Briefing { addresses, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words() };
     input.write_all((serde_json::to_string(&briefing)? + "\n").as_bytes()).await?;
     Ok(briefing)
 }
