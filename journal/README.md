@@ -63,6 +63,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-placement](flood-placement.md) | the size and owners of blocks, and the bytes of their rims |
 | [sections-and-weirs](sections-and-weirs.md) | lines on the faces between cells, and a weir as a cap on the flux, and culverts between nodes |
 | [continuing](continuing.md) | making a short run take the steps of a long one |
+| [flood-ensembles](flood-ensembles.md) | many floods in one list, and where their blocks go |
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
 | [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |

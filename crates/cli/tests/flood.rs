@@ -31,14 +31,14 @@ const FILES: [&str; 12] = [
     "volume.json",
 ];
 
-fn files(scene: &Scene) -> [Vec<u8>; FILES.len()] {
-    FILES.map(|file| fs::read(scene.path("out").join(file)).unwrap())
+fn files(scene: &Scene, names: &[&str]) -> Vec<Vec<u8>> {
+    names.iter().map(|file| fs::read(scene.path("out").join(file)).unwrap()).collect()
 }
 
 /// Solves a scenario sequentially, and then on three nodes of which one is lost, with the same results.
-fn assert_outlasts_a_loss(scene: &Scene, scenario: &str) {
+fn assert_outlasts_a_loss(scene: &Scene, scenario: &str, names: &[&str]) {
     let reference = scene.run("--sequential", &format!("flood {scenario}")).complete();
-    let expected = files(scene);
+    let expected = files(scene, names);
     for recovery in ["replay", "roll-back"] {
         _ = fs::remove_dir_all(scene.path("state"));
         // The loss most often comes at full speed. However late it is, the brake keeps it within the solve.
@@ -53,7 +53,7 @@ fn assert_outlasts_a_loss(scene: &Scene, scenario: &str) {
         assert_eq!(ended.count("recoveries"), 1);
         assert_eq!(ended.values(), reference.values());
         assert_eq!(ended.count("cell_updates"), reference.count("cell_updates"));
-        assert!(files(scene) == expected, "a file differs after {recovery}");
+        assert!(files(scene, names) == expected, "a file differs after {recovery}");
     }
 }
 
@@ -61,7 +61,7 @@ fn assert_outlasts_a_loss(scene: &Scene, scenario: &str) {
 fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
     let scene = Scene::new();
     fs::write(scene.path("river.toml"), RIVER).unwrap();
-    assert_outlasts_a_loss(&scene, "river.toml");
+    assert_outlasts_a_loss(&scene, "river.toml", &FILES);
 }
 
 #[test]
@@ -72,10 +72,20 @@ fn a_flood_that_is_continued_on_other_nodes_through_a_loss_has_the_bytes_of_one_
     write("first.toml", format!("keep_state = true\n{}", RIVER.replace("duration_s = 10000", "duration_s = 1000")));
     write("rest.toml", format!("keep_state = true\ncontinue_from = 'yesterday'\n{RIVER}"));
     scene.run("--sequential", "flood whole.toml").complete();
-    let expected = files(&scene);
+    let expected = files(&scene, &FILES);
     scene.run("--nodes 2", "flood first.toml").complete();
     fs::rename(scene.path("out"), scene.path("yesterday")).unwrap();
     _ = fs::remove_dir_all(scene.path("state"));
-    assert_outlasts_a_loss(&scene, "rest.toml");
-    assert!(files(&scene) == expected);
+    assert_outlasts_a_loss(&scene, "rest.toml", &FILES);
+    assert!(files(&scene, &FILES) == expected);
+}
+
+#[test]
+fn an_ensemble_that_loses_a_node_has_the_sequential_bytes() {
+    let scene = Scene::new();
+    let members =
+        "[[member]]\nname = 'a'\nduration_s = 4000\n[[member]]\nname = 'b'\nduration_s = 5000\nmanning = 0.1\n";
+    fs::write(scene.path("both.toml"), format!("{RIVER}{members}")).unwrap();
+    let names = ["max_depth.tif", "flooded_share.tif", "a/depth.tif", "a/volume.json", "b/depth.tif", "b/sections.csv"];
+    assert_outlasts_a_loss(&scene, "both.toml", &names);
 }

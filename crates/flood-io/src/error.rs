@@ -16,6 +16,10 @@ impl Error {
         Error(format!("{}: {what}", path.display()))
     }
 
+    pub(crate) fn in_member(self, name: &str) -> Error {
+        Error(format!("{} (in member {name:?})", self.0))
+    }
+
     pub(crate) fn unreadable(path: &Path, error: std::io::Error) -> Error {
         Error::in_file(path, format_args!("can't read it: {error}"))
     }

@@ -182,7 +182,7 @@ impl Window {
     }
 
     /// For each row of `part`, which lies inside this window, where it is among values with `stride` to a row.
-    pub(crate) fn spans(&self, part: Window, stride: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+    pub fn spans(&self, part: Window, stride: usize) -> impl Iterator<Item = Range<usize>> + use<> {
         let first = self.offset(part.row, part.col, stride);
         (0..part.rows).map(move |row| first + row * stride..first + row * stride + part.cols)
     }

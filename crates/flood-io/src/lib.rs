@@ -19,7 +19,7 @@ pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{ByEdge, Glances, Map, Plane, Readings, Volume, snapshot_file, write_maps};
 pub use raster::{Field, Raster};
 pub use scenario::{
-    Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Placement, Rain,
+    Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member, Placement, Rain,
     Scenario, Section, Settings, Soil, SoilLaw, Weir,
 };
 pub use series::Series;

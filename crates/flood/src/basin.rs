@@ -68,7 +68,8 @@ impl Basin {
         let (scenario, layout) = (&model.scenario, model.settings.layout);
         let mut basin = Self {
             model: Arc::clone(model),
-            water: Grid::empty(flow, "water", layout).reaching(&kernel::reach(model.settings.steps_per_task)),
+            water: Grid::empty(flow, &model.own("water"), layout)
+                .reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
             culverts: None,
@@ -249,7 +250,7 @@ impl Basin {
 
     fn wake(&mut self, flow: &mut Flow, block: Block, group: Group) {
         let (scenario, index) = (&self.model.scenario, block.index);
-        let name = |part: &str| format!("{part} {},{}", block.row, block.col);
+        let name = |part: &str| self.model.own(&format!("{part} {},{}", block.row, block.col));
 
         let model = Arc::clone(&self.model);
         self.water.add(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));

@@ -11,11 +11,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline::{Arg, Error, Flow, Result};
+use ledgerline::{Arg, Error, Result};
 use ledgerline_flood_io::{Cell, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::edges::Spread;
+use crate::solve::Figures;
 use crate::survey::Survey;
 use crate::tally::Fault;
 use crate::{GRAVITY, Model};
@@ -229,11 +230,9 @@ impl Clock {
         self.sound = 0;
     }
 
-    /// Adds its figures to the report.
-    pub fn report(&self, flow: &mut Flow) {
-        flow.report("steps", self.steps);
-        flow.report("steps_redone", self.steps_redone);
-        flow.report("courant", (self.courant * 1e3).round() / 1e3);
+    /// The figures that it knows.
+    pub fn figures(&self) -> Figures {
+        Figures { steps: self.steps, steps_redone: self.steps_redone, courant: self.courant, ..Figures::default() }
     }
 
     fn for_signal(&self, m_s: f64) -> f64 {

@@ -1,7 +1,7 @@
 //! Choosing the blocks' nodes. Each node has one compact patch, and the patches follow the water.
 
 use ledgerline::grid::{Block, Grid, Layout};
-use ledgerline::{Flow, Group};
+use ledgerline::{Arg, Flow, Group, Shares};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
@@ -11,11 +11,15 @@ use crate::survey::Survey;
 const DRY_LOAD: f64 = 0.06;
 /// The patches are cut again whenever a block wakes, and otherwise after this many batches.
 const BATCHES_A_CUT: usize = 16;
+/// A member with no more blocks than this gains nothing from a patch on every node.
+const SMALL_MEMBER_BLOCKS: usize = 256;
 
 /// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
 pub struct Dealer {
     layout: Layout,
     placement: Placement,
+    /// Its place among the members of an ensemble, and their number, if it is to keep to its part of the nodes.
+    part: Option<(usize, usize)>,
     /// The cells that each block computes in a step, or 0 while it is asleep.
     costs: Vec<f64>,
     /// The batches until the next cut.
@@ -26,7 +30,9 @@ impl Dealer {
     /// A dealer for the model's placement.
     pub fn new(model: &Model) -> Self {
         let (layout, placement) = (model.settings.layout, model.settings.placement);
-        Self { layout, placement, costs: vec![0.0; layout.blocks().len()], wait: 0 }
+        let is_even = model.settings.rains || layout.blocks().len() <= SMALL_MEMBER_BLOCKS;
+        let part = model.membership.as_ref().filter(|_| is_even).map(|member| (member.place, member.count));
+        Self { layout, placement, part, costs: vec![0.0; layout.blocks().len()], wait: 0 }
     }
 
     /// Notes that a block has to be awake, and computes at least this share of its cells.
@@ -54,13 +60,26 @@ impl Dealer {
             return Vec::new();
         }
         self.wait = BATCHES_A_CUT;
-        match self.placement {
-            Placement::Compact => water.extend(flow, &self.costs),
-            Placement::Scattered => {
-                let waking = |block: &Block| self.costs[block.index] > 0.0 && water.tile(block).is_none();
-                self.layout.blocks().filter(waking).map(|block| (block, Group::from(block.index as u64))).collect()
+        let waking = self.layout.blocks().filter(|block| self.costs[block.index] > 0.0 && water.tile(block).is_none());
+        match (self.placement, self.part) {
+            (Placement::Compact, None) => water.extend(flow, &self.costs),
+            (Placement::Compact, Some(part)) => {
+                let shares = flow.shares();
+                waking.map(|block| (block, self.in_line(&shares, block.index, part))).collect()
             }
+            (Placement::Scattered, _) => waking.map(|block| (block, Group::from(block.index as u64))).collect(),
         }
+    }
+
+    /// The blocks of all members lie in one line, which is cut into the nodes' shares.
+    fn in_line(&self, shares: &Shares, block: usize, (place, count): (usize, usize)) -> Group {
+        let all: f64 = (0..shares.nodes()).map(|node| shares.of_node(node)).sum();
+        let mut left = all * (place as f64 + (block as f64 + 0.5) / self.costs.len() as f64) / count as f64;
+        let node = (0..shares.nodes()).position(|node| {
+            left -= shares.of_node(node);
+            left < 0.0
+        });
+        shares.group(("member", place, block).fold(0), node.unwrap_or(0))
     }
 
     fn cost(&self, block: usize, load: f64) -> f64 {

@@ -29,6 +29,11 @@ pub struct Effort {
 impl Model {
     /// Estimates what the flood can put to use.
     pub fn effort(&self) -> Effort {
+        if !self.members.is_empty() {
+            let sum =
+                |all: Effort, one: Effort| Effort { cores: all.cores + one.cores, memory: all.memory + one.memory };
+            return self.members.iter().map(Model::effort).fold(Effort { cores: 0, memory: 0 }, sum);
+        }
         let Self { scenario, settings, .. } = self;
         let wet = self.expected_wet_cells();
         let dt_s = settings.max_dt_s.min(settings.alpha * self.cell_m() / USUAL_SIGNAL_M_S);

@@ -9,20 +9,21 @@ mod culverts;
 mod dealer;
 mod edges;
 mod effort;
+mod ensemble;
 mod ground;
 mod kernel;
 mod readings;
 mod recorder;
 mod settings;
+mod solve;
 mod state;
 mod stock;
 mod survey;
 mod tally;
 mod watch;
 
-use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 pub use fearless_simd::Level;
 use ledgerline::grid::Block;
@@ -30,15 +31,13 @@ use ledgerline::{Arg, Flow, Result, bad_input};
 pub use ledgerline_flood_io as io;
 use ledgerline_flood_io::{Field, Scenario};
 
-use basin::Basin;
 use boundary::Boundary;
-use clock::{Clock, Verdict};
 use edges::Edges;
 pub use effort::Effort;
 use ground::Ground;
-use recorder::Recorder;
 use settings::Settings;
-use state::{Keeper, Resumed};
+use solve::Solve;
+use state::Resumed;
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
 pub const SCHEME: u32 = 2;
@@ -52,7 +51,9 @@ const MOST_SPEED_M_S: f64 = 300.0;
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
     let mut model = Model::new(Scenario::open(scenario.as_ref()).map_err(bad_input)?)?.with_level(level_from_env()?);
-    model.fingerprint = std::fs::read(scenario)?.fold(model.fingerprint);
+    let text = std::fs::read(scenario)?;
+    model.fingerprint = text.fold(model.fingerprint);
+    model.members.iter_mut().for_each(|member| member.fingerprint = text.fold(member.fingerprint));
     solve(flow, model)
 }
 
@@ -74,56 +75,19 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 
 /// Like [`solve`], and gives `watch` the share of the duration that is known to be solved, after each batch of steps.
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
-    let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
-    let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
-    let mut shown = watch::Watch::new(&model.scenario);
-    recorder.record(flow, &basin, model.start_s())?;
-    let first = basin.survey(flow).read(flow)?;
-    basin.follow(flow, &first);
-
-    let (mut clock, mut surveys) = (Clock::new(&model, &first), VecDeque::new());
-    let mut keeper = Keeper::new(&model);
-    keeper.record(flow, &basin, &clock)?;
-    'batches: while let Some(batch) = clock.plan() {
-        basin.advance(flow, batch);
-        surveys.push_back(basin.survey(flow));
-        // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
-        // or a restart point is made only of water that is known to be sound.
-        let is_final =
-            recorder.is_due(batch.end_s) || keeper.is_due(&clock) || batch.end_s == model.scenario.duration_s;
-        let late = usize::from(!is_final && !clock.wants_restart_point());
-        for pending in surveys.drain(..surveys.len() - late).collect::<Vec<_>>() {
-            let survey = pending.read(flow)?;
-            if clock.judge(&survey)? == Verdict::Broken {
-                surveys.clear();
-                basin.restore(flow);
-                clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
-                move_restart_point(flow, &mut clock, &mut basin);
-                continue 'batches;
-            }
-            basin.follow(flow, &survey);
-            shown.ledger(flow, &survey);
-            watch(survey.time_s / model.scenario.duration_s);
-        }
-        recorder.record(flow, &basin, batch.end_s)?;
-        keeper.record(flow, &basin, &clock)?;
-        shown.glance(flow, &model, &basin, batch.end_s);
-        move_restart_point(flow, &mut clock, &mut basin);
+    if !model.members.is_empty() {
+        return ensemble::solve(flow, &model.scenario.terrain, model.members, watch);
     }
-
-    let mut last = basin.measure(flow).read(flow)?;
-    last.tally.stored_m3 += basin.transit(flow)?.iter().map(|(_, m3)| m3).sum::<f64>();
-    clock.report(flow);
-    let tables = readings::gather(flow, &model, &basin)?;
-    recorder.finish(flow, &basin, &last.tally, &tables)?;
-    keeper.finish(flow, &basin, &clock, tables)
-}
-
-fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {
-    if clock.wants_restart_point() {
-        basin.keep(flow);
-        clock.move_restart_point();
+    let (mut shown, duration_s) = (watch::Watch::new(&model.scenario), model.scenario.duration_s);
+    let mut solve = Solve::start(flow, model)?;
+    while let Some(time_s) = solve.advance(flow, |flow, survey| {
+        shown.ledger(flow, survey);
+        watch(survey.time_s / duration_s);
+    })? {
+        shown.glance(flow, &solve.model, &solve.basin, time_s);
     }
+    solve.finish(flow)?.report(flow);
+    Ok(())
 }
 
 /// A scenario, and how to solve it.
@@ -134,6 +98,10 @@ pub struct Model {
     /// Goes into the list's hash, so that results can't be verified against another scenario.
     fingerprint: u64,
     gauge_times_s: Vec<f64>,
+    /// The floods to solve in its place, if it is an ensemble.
+    members: Vec<Model>,
+    /// Its part in an ensemble, if it has one.
+    membership: Option<Membership>,
     /// Where it starts, unless that is time 0.
     resumed: Option<Resumed>,
     /// Empty until the solve has found them.
@@ -143,9 +111,22 @@ pub struct Model {
     verdicts: edges::nodata::Verdicts,
 }
 
+/// Which member of an ensemble a model is.
+struct Membership {
+    name: String,
+    place: usize,
+    count: usize,
+}
+
 impl Model {
     /// Chooses the settings that a scenario leaves out, and refuses those that can't work.
-    pub fn new(scenario: Scenario) -> Result<Self> {
+    pub fn new(mut scenario: Scenario) -> Result<Self> {
+        let count = scenario.members.len();
+        let member = |(place, io::Member { name, scenario })| {
+            let model = Model::new(scenario).map_err(ensemble::named(&name))?;
+            Ok(Model { membership: Some(Membership { name, place, count }), ..model })
+        };
+        let members = scenario.members.drain(..).enumerate().map(member).collect::<Result<_>>()?;
         // These may come from files beside the scenario's own.
         let inflows = scenario.inflows.iter().map(|inflow| &inflow.m3_s);
         let series = inflows.chain(scenario.levels.iter().map(|level| &level.level_m));
@@ -159,6 +140,8 @@ impl Model {
         let resumed = scenario.continue_from.as_ref().map(open).transpose()?;
         let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));
         Ok(Self {
+            members,
+            membership: None,
             resumed,
             gauge_times_s: scenario.gauge_times_s(),
             edges: Edges::default(),
@@ -173,7 +156,7 @@ impl Model {
 
     /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.
     pub fn with_level(self, level: Level) -> Self {
-        Self { level, ..self }
+        Self { level, members: self.members.into_iter().map(|member| member.with_level(level)).collect(), ..self }
     }
 
     fn boundary(&self, block: &Block, ground: Ground<'_>) -> Result<&Boundary> {
@@ -183,6 +166,16 @@ impl Model {
         }
         let boundary = Box::new(Boundary::of(self, block, ground)?);
         Ok(known.get_or_init(|| boundary))
+    }
+
+    /// Its name as a member.
+    fn name(&self) -> &str {
+        self.membership.as_ref().map_or("", |member| &member.name)
+    }
+
+    /// What one of its files or tiles is called in the whole run.
+    fn own(&self, name: &str) -> String {
+        self.membership.as_ref().map_or_else(|| name.to_owned(), |member| format!("{}/{name}", member.name))
     }
 
     fn start_s(&self) -> f64 {

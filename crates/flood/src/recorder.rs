@@ -9,7 +9,7 @@ use ledgerline_flood_io::{Map, Plane, Readings, snapshot_file, write_maps};
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
-use crate::{Model, edges, ground};
+use crate::{Model, ground};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
@@ -48,11 +48,9 @@ impl Recorder {
         if !balances {
             return Err(Error::msg(format!("the volumes don't balance: {volume:?}. Check the scenario's units")));
         }
-        flow.write_file("volume.json", volume.to_json());
-        flow.report("notes", edges::notes::of(&self.model, tally.walls));
-        flow.report("cell_updates", tally.cell_updates);
+        flow.write_file(&self.model.own("volume.json"), volume.to_json());
         for (file, table) in tables {
-            flow.write_file(file, table.to_csv());
+            flow.write_file(&self.model.own(file), table.to_csv());
         }
 
         let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
@@ -60,7 +58,7 @@ impl Recorder {
         let if_wet = |m| if m > 0.0 { m } else { f32::NAN };
         let maps = [
             water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
-            Map { picture: Some("max_depth.png".to_owned()), ..record("max_depth.tif", records::DEPTH) },
+            Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
             Map { on_terrain: true, convert: if_wet, ..record("max_level.tif", records::DEPTH) },
             Map { unit: "m/s", convert: f32::sqrt, ..record("max_speed.tif", records::SPEED2) },
             Map { unit: "m2/s", convert: f32::sqrt, ..record("max_hazard.tif", records::HAZARD2) },
@@ -98,5 +96,14 @@ fn map(
         Some(Plane { tile, group, cells: ground::own_window(&block), start, stride })
     };
     let planes = model.settings.layout.blocks().filter_map(plane).collect();
-    Map { file, planes, absent: 0.0, convert: |value| value, on_terrain: false, unit: "m", time_s, picture: None }
+    Map {
+        file: model.own(&file),
+        planes,
+        absent: 0.0,
+        convert: |value| value,
+        on_terrain: false,
+        unit: "m",
+        time_s,
+        picture: None,
+    }
 }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
+use toml::de::{DeTable, Deserializer};
 use toml::{Spanned, Value};
 
 use super::culverts::CulvertKeys;
@@ -190,24 +191,31 @@ impl Document {
         Ok(Document { path: path.to_owned(), text, line_starts })
     }
 
-    pub fn keys(&self) -> Result<Keys> {
+    /// Its top table, which keeps the place of each value.
+    pub fn table(&self) -> Result<Spanned<DeTable<'_>>> {
         if let Some(at) = self.text.find(char::REPLACEMENT_CHARACTER) {
             let what = "this is not UTF-8 text. A scenario is a TOML file, saved as UTF-8";
             return Err(Error::on_line(&self.path, self.line_at(at), what));
         }
-        toml::from_str(&self.text).map_err(|error: toml::de::Error| {
-            let Some(span) = error.span().filter(|span| span.end > 0) else {
-                return Error::in_file(&self.path, format_args!("{}, above the first [table]", error.message()));
-            };
-            let line = self.line_at(span.start);
-            let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
-            if error.message().starts_with("unknown field `theta`") {
-                return Error::on_line(&self.path, line, THETA);
-            }
-            let misplaced = is_unknown_key(&error) && belongs_at_the_top(text);
-            let fix = if misplaced { ". Move it above the first [table]".to_owned() } else { hint(text) };
-            Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{fix}", error.message()))
-        })
+        DeTable::parse(&self.text).map_err(|error| self.explain(error))
+    }
+
+    pub fn keys(&self, table: Spanned<DeTable>) -> Result<Keys> {
+        Keys::deserialize(Deserializer::from(table)).map_err(|error| self.explain(error))
+    }
+
+    fn explain(&self, error: toml::de::Error) -> Error {
+        let Some(span) = error.span().filter(|span| span.end > 0) else {
+            return Error::in_file(&self.path, format_args!("{}, above the first [table]", error.message()));
+        };
+        let line = self.line_at(span.start);
+        let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
+        if error.message().starts_with("unknown field `theta`") {
+            return Error::on_line(&self.path, line, THETA);
+        }
+        let misplaced = is_unknown_key(&error) && belongs_at_the_top(text);
+        let fix = if misplaced { ". Move it above the first [table]".to_owned() } else { hint(text) };
+        Error::on_line(&self.path, line, format_args!("{}, in `{text:.80}`{fix}", error.message()))
     }
 
     pub fn path(&self) -> &Path {

@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use toml::Spanned;
+use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, LevelKeys, Number};
 use super::inputs::Inputs;
-use super::{Gauge, Inflow, Initial, LevelBoundary, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
+use super::{Gauge, Inflow, Initial, LevelBoundary, Member, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result, Window};
 
@@ -23,27 +24,35 @@ impl Scenario {
     /// What is wrong with a cell, such as a gauge on nodata, is an error when a window with that cell is read.
     pub fn open(path: &Path) -> Result<Scenario> {
         let document = Document::read(path)?;
-        let mut keys = document.keys()?;
+        let mut table = document.table()?;
+        match table.get_mut().remove("member") {
+            Some(members) => Scenario::of_ensemble(&document, &table, &members),
+            None => Scenario::read(&document, table),
+        }
+    }
+
+    pub(super) fn read(document: &Document, table: Spanned<DeTable>) -> Result<Scenario> {
+        let mut keys = document.keys(table)?;
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
         let duration_s =
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
-        let mut inputs = Inputs::new(&document, keys.start.as_ref(), duration_s)?;
+        let mut inputs = Inputs::new(document, keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
         scenario.keep_state = keys.keep_state;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
-        scenario.read_ground(&document, &keys, &mut inputs)?;
-        scenario.read_points(&document, &keys, &mut inputs)?;
-        scenario.read_levels(&document, &keys.level, &mut inputs)?;
-        scenario.read_boundaries(&document, &keys.boundary)?;
+        scenario.read_ground(document, &keys, &mut inputs)?;
+        scenario.read_points(document, &keys, &mut inputs)?;
+        scenario.read_levels(document, &keys.level, &mut inputs)?;
+        scenario.read_boundaries(document, &keys.boundary)?;
         scenario.requirements = std::mem::take(&mut inputs.requirements);
-        scenario.read_lines(&document, &keys)?;
-        scenario.read_culverts(&document, &keys.culvert)?;
-        scenario.read_outputs(&document, &keys)?;
+        scenario.read_lines(document, &keys)?;
+        scenario.read_culverts(document, &keys.culvert)?;
+        scenario.read_outputs(document, &keys)?;
         if let Some(solver) = &keys.solver {
-            scenario.solver = settings(&document, solver)?;
+            scenario.solver = settings(document, solver)?;
         }
         scenario.inputs = inputs.paths;
         Ok(scenario)
@@ -52,6 +61,10 @@ impl Scenario {
     /// Reads the cells of the gauges and inflows, and small rasters whole, so that a fault in them refuses a run before
     /// it starts. For the launcher to call once.
     pub fn check(&self) -> Result<()> {
+        if !self.members.is_empty() {
+            let check = |member: &Member| member.scenario.check().map_err(|error| error.in_member(&member.name));
+            return self.members.iter().try_for_each(check);
+        }
         for Requirement { is_met, error } in &self.requirements {
             if !is_met()? {
                 return Err(error.clone());

@@ -9,6 +9,7 @@ mod kept;
 mod layers;
 mod lines;
 mod load;
+mod members;
 mod terrain;
 
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub use culverts::Culvert;
 pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
+pub use members::Member;
 
 use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
 
@@ -65,6 +67,8 @@ pub struct Scenario {
     pub arrival_depth_m: f64,
     /// How to solve it.
     pub solver: Settings,
+    /// The floods to solve in place of this one, if it is an ensemble. They have its terrain.
+    pub members: Vec<Member>,
     inputs: Vec<PathBuf>,
     requirements: Vec<Requirement>,
 }
@@ -225,6 +229,7 @@ impl Scenario {
             snapshots_s: Vec::new(),
             arrival_depth_m: 0.05,
             solver: Settings::default(),
+            members: Vec::new(),
             inputs: Vec::new(),
             requirements: Vec::new(),
         }

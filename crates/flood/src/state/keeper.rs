@@ -62,9 +62,9 @@ impl Keeper {
             transit: [0, 1].map(|moment| self.transit[moment].clone()),
             tables,
         };
-        flow.write_file(&file, postcard::to_stdvec(&(SCHEME, summary))?);
+        flow.write_file(&self.model.own(&file), postcard::to_stdvec(&(SCHEME, summary))?);
         let (file, index) = KeptState::index(scenario.duration_s, self.files);
-        flow.write_file(&file, index);
+        flow.write_file(&self.model.own(&file), index);
         Ok(())
     }
 
@@ -90,7 +90,7 @@ impl Keeper {
         }
         write_maps(flow, &model.scenario.terrain, &maps)?;
 
-        let file = self.name(format!("{moment}/{ACCOUNTS}"));
+        let file = model.own(&self.name(format!("{moment}/{ACCOUNTS}")));
         for (index, part) in basin.tallies().chunks(ACCOUNTS_A_TASK).enumerate() {
             let (blocks, tallies): (Vec<_>, Vec<_>) = part.iter().map(|(block, tally)| (*block, tally.read())).unzip();
             let tile = flow.tile::<Account>(&format!("{file} {index}"), part.len(), 0);

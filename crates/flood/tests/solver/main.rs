@@ -4,6 +4,7 @@ mod calibration;
 mod continuing;
 mod culverts;
 mod edges;
+mod ensembles;
 mod known_answers;
 mod ledger;
 mod releases;

@@ -1,0 +1,123 @@
+//! Several floods on one terrain, and the maps of all of them together.
+//!
+//! The members take turns to add a batch, so the nodes always have the others' work while one's survey is on its way.
+
+use std::collections::BTreeMap;
+
+use ledgerline::{Error, Flow, Group, Result, Tile};
+use ledgerline_flood_io::{Map, Plane, Raster, Window, write_maps};
+
+use crate::kernel::records;
+use crate::solve::{Figures, Solve};
+use crate::{Model, recorder};
+
+/// The side of the envelope's pieces. Members may have different blocks.
+const SIDE: usize = 256;
+
+/// Solves all members, and gives `watch` the mean of the shares that they have solved.
+pub fn solve(flow: &mut Flow, terrain: &Raster, members: Vec<Model>, mut watch: impl FnMut(f64)) -> Result<()> {
+    let count = members.len();
+    let end_s = members.iter().map(|member| member.scenario.duration_s).fold(0.0, f64::max);
+    let mut running = Vec::new();
+    for member in members {
+        let name = member.name().to_owned();
+        running.push(Solve::start(flow, member).map_err(named(&name))?);
+    }
+    let (mut ended, mut shares) = (Vec::new(), vec![0.0; count]);
+    let mut running = Vec::from_iter(running.into_iter().enumerate());
+    while !running.is_empty() {
+        for (place, mut solve) in std::mem::take(&mut running) {
+            let duration_s = solve.model.scenario.duration_s;
+            let advanced = solve.advance(flow, |_, survey| shares[place] = survey.time_s / duration_s);
+            match advanced.map_err(named(solve.model.name()))? {
+                Some(_) => running.push((place, solve)),
+                None => ended.push((place, solve)),
+            }
+        }
+        let share = shares.iter().sum::<f64>() / count as f64;
+        flow.progress(share);
+        flow.show("members solved", format_args!("{} of {count}", ended.len()));
+        watch(share);
+    }
+
+    ended.sort_by_key(|(place, _)| *place);
+    let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
+    ended.iter().for_each(|(_, solve)| envelope.add(flow, solve));
+    for (_, solve) in ended {
+        let name = solve.model.name().to_owned();
+        let Figures { steps, steps_redone, courant, cell_updates, notes } = solve.finish(flow).map_err(named(&name))?;
+        (all.steps, all.steps_redone) = (all.steps + steps, all.steps_redone + steps_redone);
+        (all.courant, all.cell_updates) = (all.courant.max(courant), all.cell_updates + cell_updates);
+        all.notes.extend(notes.into_iter().map(|note| format!("member {name:?}: {note}")));
+    }
+    all.report(flow);
+    envelope.write(flow, terrain, end_s)
+}
+
+/// Says which member an error is of.
+pub fn named(name: &str) -> impl Fn(Error) -> Error {
+    move |error| error.context(format!("member {name:?}"))
+}
+
+/// The greatest depths of all members, and how many of them flooded each cell.
+struct Envelope {
+    count: usize,
+    /// By its first row and column, each piece that a member's block touches. It has three layers: the depths, the
+    /// counts, and those as shares.
+    pieces: BTreeMap<(usize, usize), (Tile<f32>, Group)>,
+}
+
+impl Envelope {
+    fn add(&mut self, flow: &mut Flow, Solve { model, basin, .. }: &Solve) {
+        let (count, flooded_m) = (self.count as f32, model.scenario.arrival_depth_m as f32);
+        for plane in recorder::record_map(model, basin, String::new(), records::DEPTH, 0.0).planes {
+            let firsts =
+                |cells: std::ops::Range<isize>| (cells.start as usize / SIDE * SIDE..cells.end as usize).step_by(SIDE);
+            for (row, col) in firsts(plane.cells.row_range())
+                .flat_map(|row| firsts(plane.cells.col_range()).map(move |col| (row, col)))
+            {
+                let new = || (flow.tile(&format!("envelope {row},{col}"), 3 * SIDE * SIDE, plane.group), plane.group);
+                let (piece, cells) =
+                    (self.pieces.entry((row, col)).or_insert_with(new).0, Window::new(row, col, SIDE, SIDE));
+                let part = plane.cells.overlap(cells).expect("the piece was chosen for it");
+                flow.task("add to envelope", (plane.tile.read(), piece.update()), move |(records, piece)| {
+                    let (depths, rest) = piece.split_at_mut(SIDE * SIDE);
+                    let (counts, shares) = rest.split_at_mut(SIDE * SIDE);
+                    for (to, from) in cells.spans(part, SIDE).zip(plane.cells.spans(part, plane.stride)) {
+                        for (at, &depth) in to.zip(&records[plane.start..][from]) {
+                            depths[at] = depths[at].max(depth);
+                            counts[at] += f32::from(depth >= flooded_m);
+                            shares[at] = counts[at] / count;
+                        }
+                    }
+                });
+            }
+        }
+    }
+
+    fn write(self, flow: &mut Flow, terrain: &Raster, time_s: f64) -> Result<()> {
+        let map = |file: &str, layer: usize, unit, picture| {
+            let plane = |(&(row, col), &(tile, group))| Plane {
+                tile,
+                group,
+                cells: Window::new(row, col, SIDE, SIDE),
+                start: layer * SIDE * SIDE,
+                stride: SIDE,
+            };
+            let planes = self.pieces.iter().map(plane).collect();
+            Map {
+                file: file.to_owned(),
+                planes,
+                absent: 0.0,
+                convert: |value| value,
+                on_terrain: false,
+                unit,
+                time_s,
+                picture,
+            }
+        };
+        let maps =
+            [map("max_depth.tif", 0, "m", Some("max_depth.png".to_owned())), map("flooded_share.tif", 2, "1", None)];
+        write_maps(flow, terrain, &maps)
+    }
+}

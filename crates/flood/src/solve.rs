@@ -1,0 +1,118 @@
+//! One flood on its way from its start to its results, a batch at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline::{Flow, Result};
+
+use crate::basin::Basin;
+use crate::clock::{Clock, Verdict};
+use crate::edges::{self, Edges};
+use crate::recorder::Recorder;
+use crate::state::Keeper;
+use crate::survey::{Pending, Survey};
+use crate::{Model, readings};
+
+/// What `report.json` says of one flood, or of several together.
+#[derive(Default)]
+pub struct Figures {
+    /// The steps that were kept.
+    pub steps: usize,
+    /// The others.
+    pub steps_redone: usize,
+    /// The greatest Courant number of a step that was kept.
+    pub courant: f64,
+    /// The cells computed, summed over the steps.
+    pub cell_updates: u64,
+    /// The walls that were made for the user.
+    pub notes: Vec<String>,
+}
+
+impl Figures {
+    /// Adds them to the report.
+    pub fn report(self, flow: &mut Flow) {
+        flow.report("steps", self.steps);
+        flow.report("steps_redone", self.steps_redone);
+        flow.report("courant", (self.courant * 1e3).round() / 1e3);
+        flow.report("notes", self.notes);
+        flow.report("cell_updates", self.cell_updates);
+    }
+}
+
+/// A flood that is being solved.
+pub struct Solve {
+    /// What it is.
+    pub model: Arc<Model>,
+    /// Its tiles.
+    pub basin: Basin,
+    clock: Clock,
+    /// Those that have not been read.
+    surveys: VecDeque<Pending>,
+    recorder: Recorder,
+    keeper: Keeper,
+}
+
+impl Solve {
+    /// Puts the first water in.
+    pub fn start(flow: &mut Flow, model: Model) -> Result<Self> {
+        let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
+        let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
+        recorder.record(flow, &basin, model.start_s())?;
+        let first = basin.survey(flow).read(flow)?;
+        basin.follow(flow, &first);
+        let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
+        keeper.record(flow, &basin, &clock)?;
+        Ok(Self { model, basin, clock, surveys: VecDeque::new(), recorder, keeper })
+    }
+
+    /// Adds the next batch, and gives `watch` the surveys that it finds sound. Returns the basin's new time, or `None`
+    /// if the flood had already ended.
+    pub fn advance(&mut self, flow: &mut Flow, mut watch: impl FnMut(&mut Flow, &Survey)) -> Result<Option<f64>> {
+        let Self { model, basin, clock, surveys, recorder, keeper } = self;
+        let Some(batch) = clock.plan() else { return Ok(None) };
+        basin.advance(flow, batch);
+        surveys.push_back(basin.survey(flow));
+        // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
+        // or a restart point is made only of water that is known to be sound.
+        let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
+        let late = usize::from(!is_final && !clock.wants_restart_point());
+        for pending in surveys.drain(..surveys.len() - late).collect::<Vec<_>>() {
+            let survey = pending.read(flow)?;
+            if clock.judge(&survey)? == Verdict::Broken {
+                surveys.clear();
+                basin.restore(flow);
+                clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
+                move_restart_point(flow, clock, basin);
+                return Ok(Some(clock.memory().now_s));
+            }
+            basin.follow(flow, &survey);
+            watch(flow, &survey);
+        }
+        recorder.record(flow, basin, batch.end_s)?;
+        keeper.record(flow, basin, clock)?;
+        move_restart_point(flow, clock, basin);
+        Ok(Some(batch.end_s))
+    }
+
+    /// Writes the results, once the flood has ended.
+    pub fn finish(self, flow: &mut Flow) -> Result<Figures> {
+        let Self { model, basin, clock, recorder, keeper, .. } = self;
+        let mut tally = basin.measure(flow).read(flow)?.tally;
+        tally.stored_m3 += basin.transit(flow)?.iter().map(|(_, m3)| m3).sum::<f64>();
+        let tables = readings::gather(flow, &model, &basin)?;
+        recorder.finish(flow, &basin, &tally, &tables)?;
+        keeper.finish(flow, &basin, &clock, tables)?;
+        Ok(Figures {
+            cell_updates: tally.cell_updates,
+            notes: edges::notes::of(&model, tally.walls),
+            ..clock.figures()
+        })
+    }
+}
+
+fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {
+    if clock.wants_restart_point() {
+        basin.keep(flow);
+        clock.move_restart_point();
+    }
+}

@@ -1,0 +1,61 @@
+//! An ensemble's members have the bits of runs of their own, and its maps follow from theirs.
+
+use crate::*;
+
+const BASE: &str = "terrain = { seed = 1, rows = 270, cols = 300, cell_m = 20 }\n";
+const INFLOW: &str = "inflow = [{ x = 10, y = 2700, m3_s = 400 }]\ngauge = [{ name = 'g', x = 300, y = 2700 }]\n";
+
+fn run(text: &str) -> Result<Run> {
+    let (run, folder) = (Run(tempfile::tempdir()?), tempfile::tempdir()?);
+    std::fs::write(folder.path().join("s.toml"), text)?;
+    let mut flow = Flow::sequential(Some(run.0.path()));
+    let outcome = ledgerline_flood::program(&mut flow, folder.path().join("s.toml"));
+    flow.close(outcome).map(|()| run)
+}
+
+#[test]
+fn members_are_their_own_runs_and_the_envelope_covers_them() {
+    let members = [
+        ("river", "duration_s = 600\nmanning = 0.04\nsnapshots_s = [100]\nkeep_state = true\n"),
+        ("storm 1.5", "duration_s = 300\nmanning = 0.04\nrain_mm_h = 300\n"),
+        ("rough", "duration_s = 600\nmanning = 0.1\nsolver = { block = 48 }\n"),
+    ];
+    let table =
+        |(name, keys): &(&str, &str)| format!("[[member]]\nname = '{name}'\n{}", keys.replace("manning = 0.04\n", ""));
+    let all = run(&format!("{BASE}{INFLOW}manning = 0.04\n{}", members.iter().map(table).collect::<String>())).unwrap();
+    let alone = members.map(|(_, keys)| run(&format!("{BASE}{INFLOW}{keys}")).unwrap());
+    for ((name, _), alone) in members.iter().zip(&alone) {
+        for file in MAPS.iter().chain(&["gauges.csv", "levels.csv", "volume.json", "max_depth.png"]) {
+            assert!(all.bytes(&format!("{name}/{file}")) == alone.bytes(file), "{name}/{file}");
+        }
+    }
+    for file in ["depth_000100s.tif", "state/state.json", "state/fork/u.tif", "state/end/blocks.bin"] {
+        assert!(all.bytes(&format!("river/{file}")) == alone[0].bytes(file), "{file}");
+    }
+    assert_eq!(
+        all.number("report.json", "steps"),
+        alone.iter().map(|run| run.number("report.json", "steps")).sum::<f64>()
+    );
+
+    let (depths, shares) = (alone.map(|run| run.map("max_depth.tif")), all.map("flooded_share.tif"));
+    for (at, (most_m, share)) in all.map("max_depth.tif").into_iter().zip(&shares).enumerate() {
+        assert_eq!(most_m, greatest(depths.iter().map(|depths| depths[at])));
+        assert_eq!(*share as f32, depths.iter().filter(|depths| depths[at] as f32 >= 0.05).count() as f32 / 3.0);
+    }
+    assert!([0.0, 1.0, 2.0, 3.0].iter().all(|count| shares.iter().any(|share| (3.0 * share - count).abs() < 1e-6)));
+}
+
+#[test]
+fn a_bad_member_is_refused_by_name() {
+    for (keys, words) in [
+        ("name = '../up'", r#"`name` "../up" is unfit"#),
+        ("name = 'A'", r#"`name` "A" is unfit or taken"#),
+        ("name = 'b'\nterrain = 'other.tif'", r#"member "b" has `terrain`"#),
+        ("name = 'b'\nrain = 3", "line 7: unknown field `rain`"),
+        ("name = 'b'\n[[member.gauge]]\nname = 'g'\nx = -5\ny = 0", r#"(in member "b")"#),
+        ("name = 'b'\nsolver = { alpha = 3 }", r#"member "b": [solver] alpha"#),
+    ] {
+        let error = run(&format!("{BASE}duration_s = 1\n[[member]]\nname = 'a'\n[[member]]\n{keys}")).unwrap_err();
+        assert!(format!("{error:#}").contains(words), "{error:#}");
+    }
+}
