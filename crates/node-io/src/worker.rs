@@ -27,6 +27,8 @@ const LONGEST_POLL: Duration = Duration::from_millis(10);
 
 /// With this much to send, a worker that has more to do leaves the copying to the pump's thread.
 const SEND_HERE_UP_TO: u64 = 256 << 10;
+/// Beside tasks this long a send costs a worker little, and the pump's thread might first have to wait for a core.
+const SEND_HERE_FROM: Duration = Duration::from_millis(1);
 
 /// What a thread that runs kernels keeps between them.
 pub struct Hand {
@@ -204,7 +206,7 @@ impl Process {
         self.dispatch(&mut state);
         let to_send = state.node.has_link_actions().then(|| state.node.engine().bytes_to_send());
         let backlog = state.task_time * state.node.engine().ready_tasks().min(1000) as u32;
-        let leave_to_pump = backlog > GATHER && self.pump_has_core(&state);
+        let leave_to_pump = backlog > GATHER && hand.task_time < SEND_HERE_FROM && self.pump_has_core(&state);
         drop(state);
         match (to_send, &work) {
             (None, _) => {}
