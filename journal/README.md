@@ -11,6 +11,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [moves](moves.md) | groups that move, tasks that write several, and saves that stay ordered across them |
 | [memory-outside-tiles](memory-outside-tiles.md) | bounding the log of reads, and the arguments of waiting tasks |
 | [node-threads](node-threads.md) | which thread walks, sends and polls, and where tiles' memory comes from |
+| [waiting](waiting.md) | what a flood's step waits for on separate machines, and the default nodes and workers |
+| [loans](loans.md) | passing large tiles between nodes of one machine without a copy |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |
 | [task-list-format](task-list-format.md) | parsing a list once, its compiled form, and the `mix` kernel |
 | [arrays-and-reductions](arrays-and-reductions.md) | groups, patches and sums that don't depend on the node count |
