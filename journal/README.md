@@ -18,6 +18,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [arrays-and-reductions](arrays-and-reductions.md) | groups, patches and sums that don't depend on the node count |
 | [python-and-the-gil](python-and-the-gil.md) | when the script lets go of the GIL, and what bulk calls gain |
 | [python-safety](python-safety.md) | how a Python kernel could be silently wrong, and the first guards against it |
+| [python-maps](python-maps.md) | the format of maps with coordinates, and tasks on one block of a grid |
 | [kernels-at-the-call](kernels-at-the-call.md) | why Python, C and Fortran kernels run when they are called, and what that costs |
 
 ## Saves and recovery

@@ -15,13 +15,16 @@
 `python model.py` is the sequential reference, and `ledgerline run --nodes 32 --out out model.py` is the cluster.
 """
 
+from ._dataset import Dataset
 from ._flow import Flow, Reduction
 from ._kernel import Fill, Mode, Read, Update, Write, compiled, each, kernel
-from ._native import Array, Each, Error, Grid, Kernel, Placement, Tile, Tiles, __version__
+from ._native import Array, Cell, Each, Error, Grid, Kernel, Placement, Tile, Tiles, __version__
 from ._results import Results, load
 
 __all__ = [
     "Array",
+    "Cell",
+    "Dataset",
     "Each",
     "Error",
     "Fill",

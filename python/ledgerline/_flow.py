@@ -6,14 +6,15 @@ import json
 import operator
 import os
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _effects, _outputs, _process, _script, _values
-from ._native import Array, Error, Grid, Placement, Session, Tile, Tiles
+from ._dataset import Crs, Dataset
+from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
 from ._source import number_of
 
 Shape: TypeAlias = SupportsIndex | Sequence[SupportsIndex]
@@ -48,6 +49,7 @@ class Flow:
     def __init__(self) -> None:
         self._opened: Session | None = None
         self._settings = contextlib.ExitStack()
+        self._datasets: dict[str, Dataset] = {}
 
     def __enter__(self) -> Self:
         if self._opened is not None:
@@ -64,12 +66,18 @@ class Flow:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         sys.stdout.flush()
+        succeeded = error is None or (isinstance(error, SystemExit) and not error.code)
+        if succeeded:
+            # A failure spends the flow, so closing it reports that.
+            with contextlib.suppress(Error):
+                for dataset in self._datasets.values():
+                    dataset._finish()
         if error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1)):
             # To end here might pass the first of several flows off as the whole script.
             atexit.register(self._close_at_exit)
             return
         with self._settings:
-            if error is None or (isinstance(error, SystemExit) and not error.code):
+            if error is None or succeeded:
                 self._session.close(None)
                 if _process.LAUNCHED:
                     raise SystemExit
@@ -103,10 +111,10 @@ class Flow:
         shape: Shape,
         dtype: DTypeLike = np.float64,
         *,
-        group: int | Tile = 0,
+        group: int | Tile | Cell = 0,
         init: ArrayLike | Callable[[NDArray[Any]], None] | None = None,
     ) -> Tile:
-        """Declares one tile, on node `group` mod N, or in the group of another tile.
+        """Declares one tile, on node `group` mod N, or in the group of another tile or of a grid's cell.
 
         It starts as zeros, as the value `init`, or as what `init(tile)` writes on its owner.
         """
@@ -181,7 +189,7 @@ class Flow:
         """Declares a small part beside each of some tiles, and the tree that combines them. Reuse it in loops."""
         return Reduction(self, self._session.reduction(name, beside, _sizes(shape), _dtype(dtype)))
 
-    def place(self, group: int | Tile, node: int) -> None:
+    def place(self, group: int | Tile | Cell, node: int) -> None:
         """Moves a group, or a tile's group, to `node` mod N. Later tasks whose first output is in it run there.
 
         Results don't change. Every node must make the same moves: work them out from `read`, and never from a clock.
@@ -226,6 +234,19 @@ class Flow:
     def _export(self, data: Tile | Array | Grid, name: str, now: bool) -> None:
         file = name.removesuffix(".npy") + ".npy"
         self._session.export(data, ascii(np.lib.format.dtype_to_descr(data.dtype)), file, now)
+
+    def dataset(
+        self, name: str, transform: Sequence[float], crs: Crs | str | None = None, units: Mapping[str, str] = {}
+    ) -> Dataset:
+        """Begins the result `name`.zarr, for maps that xarray and GDAL open with their coordinates.
+
+        `transform` is (cell width, 0, left edge, 0, -cell height, top edge), as in rasterio. `crs` is WKT or has
+        `to_wkt`. `units` has those of any fields, and of `time`, `x` and `y`.
+        """
+        dataset = Dataset(self._session, name, transform, crs, units)
+        if self._datasets.setdefault(dataset.folder, dataset) is not dataset:
+            raise ValueError(f"there is a dataset `{dataset.folder}` already")
+        return dataset
 
     def write_file(self, name: str, content: bytes | str) -> None:
         """Writes a small result file that the script itself has made, the same on every node."""

@@ -84,6 +84,19 @@ def test_a_known_signature_is_checked():
         kernel(flow.tile("x", 2, np.float32), 2, 2)
 
 
+def test_a_compiled_kernel_reads_one_block():
+    @numba.cfunc(types.void(DOUBLES, types.int64, DOUBLES))
+    def pick(cells, at, found):
+        found[0] = cells[at]
+
+    kernel = ll.compiled(pick, cells=ll.Read, at=ctypes.c_int64, found=ll.Fill)
+    with ll.Flow() as flow:
+        grid = flow.grid("grid", (6, 6), block=3, init=np.arange(36.0).reshape(6, 6))
+        gauge, found = grid.cell(4, 2), flow.tile("found", 1)
+        gauge.visit(kernel, gauge.index[0] * grid.strides[gauge.block] + gauge.index[1], found)
+        assert flow.read(found) == 26
+
+
 def test_a_compiled_kernel_sweeps_a_grid():
     @numba.cfunc(types.void(DOUBLES, types.int64, types.int64))
     def pull_up(cells, side, stride):

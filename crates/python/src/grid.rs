@@ -5,16 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use ledgerline::grid::{self, Block, Layout};
-use ledgerline::raw::{Access, TileId, View};
+use ledgerline::raw::{Access, Mode, Rows, TileId, View};
 use ledgerline::{Arg, Flow, Placement, Pod, Result};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use smallvec::SmallVec;
 
 use crate::call::{self, Call, Cells, Operand, Operands, describe, give};
+use crate::cell::Cell;
 use crate::kernel::Kernel;
 use crate::session::Code;
 use crate::tiles::slices;
@@ -59,7 +60,9 @@ type Dtype = Arc<Py<PyArrayDescr>>;
 /// A grid of items of some size. Halos are only copied, so the size is all that the grid needs to know.
 trait AnyGrid: Send {
     fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype);
-    fn fill_halos(&mut self, flow: &mut Flow);
+    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, dtype: Dtype);
+    /// Fills one block's halo, or all.
+    fn fill_halos(&mut self, flow: &mut Flow, only: Option<&Block>);
     fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()>;
     fn tile(&self, block: &Block) -> TileId;
 }
@@ -77,8 +80,21 @@ impl<T: Pod> AnyGrid for grid::Grid<T> {
         });
     }
 
-    fn fill_halos(&mut self, flow: &mut Flow) {
-        grid::Grid::sweep(self, flow, "halo", (), |_| None::<ledgerline::Read<T>>, |(), _, _, _| ());
+    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, dtype: Dtype) {
+        let mut accesses = call::Accesses::new();
+        let arguments = describe(&call.operands, block.index, 0, &mut accesses);
+        grid::Grid::visit(self, flow, name, arguments, block, Listed(accesses), move |_, block, items, mut views| {
+            call.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &dtype)), &mut views)
+        });
+    }
+
+    fn fill_halos(&mut self, flow: &mut Flow, only: Option<&Block>) {
+        match only {
+            Some(block) => {
+                grid::Grid::visit(self, flow, "halo", (), block, None::<ledgerline::Read<T>>, |(), _, _, _| ())
+            }
+            None => grid::Grid::fill_halos(self, flow),
+        }
     }
 
     fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
@@ -162,10 +178,58 @@ impl Grid {
     }
 
     /// A sweep leaves each halo as the neighbours were before it, so readers need one more sweep that changes nothing.
-    fn renew_halos(&self, flow: &mut Flow) {
-        if self.halos_are_old.swap(false, Ordering::Relaxed) {
-            self.inner.lock().fill_halos(flow);
+    fn renew_halos(&self, flow: &mut Flow, only: Option<&Block>) {
+        if self.halos_are_old.fetch_and(only.is_some(), Ordering::Relaxed) {
+            self.inner.lock().fill_halos(flow, only);
         }
+    }
+
+    /// Adds a task for one block, or for each.
+    pub fn add_tasks(
+        grid: &Bound<Self>,
+        only: Option<&Block>,
+        kernel: &Kernel,
+        args: &Bound<PyTuple>,
+        keywords: Option<&Bound<PyDict>>,
+    ) -> PyResult<()> {
+        let (py, this, mut operands) = (args.py(), grid.get(), Operands::new());
+        let reads = kernel.block_mode(this.dtype.bind(py))? == Mode::Read;
+        operands.extend(reads.then(|| Operand::Blocks(grid.clone().unbind())));
+        kernel.parse(args, keywords, 1, only.is_none(), &mut operands)?;
+        kernel.walker(&operands, Some(&this.walker))?;
+        operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(this))?;
+        let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
+        give(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
+        let call = Arc::new(kernel.call(operands));
+        this.walker.patiently(py, |flow| {
+            call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow, only));
+            this.halos_are_old.fetch_or(!reads, Ordering::Relaxed);
+            flow.call_foreign(kernel.code, |flow| {
+                match only {
+                    _ if reads => return blocks.try_for_each(|at| kernel.add(flow, &call, at)),
+                    Some(block) => this.inner.lock().visit(flow, kernel.name, block, call, this.dtype.clone()),
+                    None => this.inner.lock().sweep(flow, kernel.name, call, this.dtype.clone()),
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Exports a layer of each block to a file of its own, row by row. Smaller blocks are padded to the first's shape.
+    pub fn export_chunks(&self, flow: &mut Flow, layer: usize, size: usize, prefix: &str) -> Result<()> {
+        let (full, across) = (self.layout.nth(0), self.layout.counts().1);
+        for (block, tile) in self.layout.blocks().zip(&self.tiles) {
+            let file = format!("{prefix}{}.{}", block.index / across, block.index % across);
+            let (start, bytes, stride) = (block.at(layer, 0, 0) * size, block.cols * size, block.pitch() * size);
+            let rows = Rows { start, count: block.rows, bytes, stride, file_stride: full.cols * size };
+            flow.export_rows_raw(*tile, rows, &file, 0)?;
+            if (block.rows, block.cols) != (full.rows, full.cols) {
+                // Any byte in the last place gives the file its length. Readers ignore the padding.
+                let last = (full.rows * full.cols * size - 1) as u64;
+                flow.export_rows_raw(*tile, Rows::whole(start, 1), &file, last)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
@@ -177,24 +241,27 @@ impl Grid {
 impl Grid {
     /// Adds one task for each block. The kernel gets the block with its halo, then the arguments as in `Kernel.map`.
     ///
-    /// For a grid that is given as a `Read`, it gets the matching block with its halo.
+    /// For a grid that is given as a `Read`, it gets the matching block with its halo. If its first parameter is a
+    /// `Read`, this grid is only read too.
     #[pyo3(signature = (kernel, /, *args, **keywords))]
-    fn sweep(&self, kernel: &Kernel, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<()> {
-        let (py, mut operands) = (args.py(), Operands::new());
-        kernel.check_sweeps(self.dtype.bind(py))?;
-        kernel.parse(args, keywords, 1, true, &mut operands)?;
-        kernel.walker(&operands, Some(&self.walker))?;
-        operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(self))?;
-        give(py, &operands, kernel.count(&operands, Some(self.layout.blocks().len()))?)?;
-        let call = Arc::new(kernel.call(operands));
-        self.walker.patiently(py, |flow| {
-            call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow));
-            self.halos_are_old.store(true, Ordering::Relaxed);
-            flow.call_foreign(kernel.code, |flow| {
-                self.inner.lock().sweep(flow, kernel.name, call, self.dtype.clone());
-                Ok(())
-            })
-        })
+    fn sweep(
+        this: &Bound<Self>,
+        kernel: &Kernel,
+        args: &Bound<PyTuple>,
+        keywords: Option<&Bound<PyDict>>,
+    ) -> PyResult<()> {
+        Self::add_tasks(this, None, kernel, args, keywords)
+    }
+
+    /// The cell in a row and a column, through which tasks reach the one block that holds it.
+    fn cell(this: &Bound<Self>, row: isize, col: isize) -> PyResult<Cell> {
+        let Self { layout, name, .. } = this.get();
+        let (rows, cols) = layout.cells;
+        if !(0..rows as isize).contains(&row) || !(0..cols as isize).contains(&col) {
+            let size = format!("which has {rows} rows and {cols} columns");
+            return Err(PyIndexError::new_err(format!("the cell ({row}, {col}) is outside `{name}`, {size}")));
+        }
+        Ok(Cell::new(this, row as usize, col as usize))
     }
 
     /// The shape of the whole grid, with layers first if there are several.

@@ -78,14 +78,8 @@ impl Kernel {
         self.parse(args, keywords, 0, true, &mut operands)?;
         let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
         give(py, &operands, count)?;
-        let (call, mut accesses) = (Arc::new(self.call(operands)), Accesses::new());
-        let mut add = |flow: &mut Flow, at| {
-            let fingerprint = describe(&call.operands, at, self.fingerprint, &mut accesses);
-            flow.task_raw(self.name, fingerprint, &accesses, || {
-                let call = call.clone();
-                raw::Kernel::new(self.name, move |views| call.run(at, None, views))
-            })
-        };
+        let call = Arc::new(self.call(operands));
+        let add = |flow: &mut Flow, at| self.add(flow, &call, at);
         for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
             let mut tasks = first..count.min(first + TASKS_BETWEEN_SIGNALS);
             walker.patiently(py, |flow| flow.call_foreign(self.code, |flow| tasks.try_for_each(|at| add(flow, at))))?;
@@ -128,12 +122,24 @@ impl Kernel {
         Ok(())
     }
 
-    /// Checks that the first parameter can take a grid's block.
-    pub fn check_sweeps(&self, dtype: &Bound<PyArrayDescr>) -> PyResult<()> {
+    /// What the first parameter does with a grid's block, if it can take one.
+    pub fn block_mode(&self, dtype: &Bound<PyArrayDescr>) -> PyResult<Mode> {
+        let rule = "the first parameter gets a grid's block, so it must be an `Update` or a `Read`";
         match self.parameters.first() {
-            Some((_, Some(Mode::Update))) => self.check_dtype(0, dtype),
-            _ => Err(PyTypeError::new_err(format!("{}: a sweep's first parameter must be an `Update`", self.name))),
+            Some(&(_, Some(mode @ (Mode::Update | Mode::Read)))) => self.check_dtype(0, dtype).map(|()| mode),
+            _ => Err(PyTypeError::new_err(format!("{}: {rule}", self.name))),
         }
+    }
+
+    /// Adds task `at` of a call.
+    #[inline]
+    pub fn add(&self, flow: &mut Flow, call: &Arc<Call>, at: usize) -> anyhow::Result<()> {
+        let mut accesses = Accesses::new();
+        let fingerprint = describe(&call.operands, at, self.fingerprint, &mut accesses);
+        flow.task_raw(self.name, fingerprint, &accesses, || {
+            let call = call.clone();
+            raw::Kernel::new(self.name, move |views| call.run(at, None, views))
+        })
     }
 
     /// The one flow that all the tiles belong to.
@@ -177,7 +183,7 @@ impl Kernel {
         if arg.is_instance_of::<Grid>() {
             return Err(self.wrong(
                 index,
-                "is given a grid, which only a sweep takes, as a `Read`. To change two values a cell in one sweep, \
+                "is given a grid, which only a sweep or a visit takes, as a `Read`. To change two values a cell in one sweep, \
                                            give one grid two layers",
             ));
         }

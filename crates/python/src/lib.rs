@@ -2,6 +2,7 @@
 //! classes are in `python/ledgerline`.
 
 mod call;
+mod cell;
 mod compiled;
 mod grid;
 mod kernel;
@@ -23,6 +24,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("DEFAULT_OUT", ledgerline::DEFAULT_OUT)?;
     module.add("OUT_ENV", ledgerline::OUT_ENV)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<cell::Cell>()?;
     module.add_class::<grid::Grid>()?;
     module.add_class::<kernel::Kernel>()?;
     module.add_class::<session::Placement>()?;

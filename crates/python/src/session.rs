@@ -12,6 +12,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
+use crate::cell::Cell;
 use crate::grid::{Grid, GridSpec};
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
 use crate::total::{Newest, Round};
@@ -162,8 +163,12 @@ impl Session {
         tile.family.note_use().and_then(|()| self.id(tile))
     }
 
-    /// The group with this number, or that of this tile.
+    /// The group with this number, or that of this tile or cell.
     fn group(&self, group: &Bound<PyAny>) -> PyResult<Group> {
+        if let Ok(cell) = group.cast::<Cell>().map(Bound::get) {
+            self.own(&cell.grid.get().walker)?;
+            return self.walker.quickly(|flow| flow.group_raw(cell.tile()));
+        }
         match group.cast::<Tile>() {
             Ok(tile) => self.id(tile.get()).and_then(|id| self.walker.quickly(|flow| flow.group_raw(id))),
             Err(_) => Ok(group.extract::<u64>()?.into()),
@@ -342,6 +347,13 @@ impl Session {
         }
         let array = self.raw_array(data, "a reduction's parts can't be exported; export its total")?;
         export(&|flow| flow.export_npy_raw(array, descr, file))
+    }
+
+    fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, now: bool) -> PyResult<()> {
+        self.own(&grid.walker)?;
+        let size = grid.dtype.bind(py).itemsize();
+        let add = |flow: &mut Flow| grid.export_chunks(flow, layer, size, prefix);
+        self.walker.patiently(py, |flow| if now { flow.snapshot(add) } else { add(flow) })
     }
 
     fn note_data(&self, digest: u64) -> PyResult<()> {

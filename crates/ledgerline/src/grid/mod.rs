@@ -27,7 +27,7 @@ use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 
 use crate::raw::{Rows, TileId};
-use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Result, Tile, npy};
+use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Read, Result, Tile, Written, npy};
 use layout::RimLine;
 pub use layout::{Block, Layout};
 
@@ -56,6 +56,17 @@ struct Member<T> {
     own: [Rims<T>; 2],
     /// What its neighbours write in even and in odd sweeps.
     theirs: [Rims<T>; 2],
+}
+
+type BlockAccesses<T, A> = ([Option<Read<T>>; 8], A, Written<T>, [Option<Written<T>>; 8]);
+
+impl<T: Pod> Member<T> {
+    /// What a task declares to fill its halo from one set of rims, and to write its own in another or the same.
+    #[inline]
+    fn accesses<A>(&self, from: usize, with: A, to: usize) -> BlockAccesses<T, A> {
+        let halo = self.theirs[from].map(|rim| rim.map(Tile::read));
+        (halo, with, self.tile.update(), self.own[to].map(|rim| rim.map(Tile::fill)))
+    }
 }
 
 impl<T: Pod> Grid<T> {
@@ -142,7 +153,7 @@ impl<T: Pod> Grid<T> {
     }
 
     /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date, and changes
-    /// to its cells reach the neighbours only if they are made in a sweep.
+    /// to its cells reach the neighbours only if they are made in a sweep or a [visit](Grid::visit).
     pub fn tile(&self, block: &Block) -> Option<(Tile<T>, Group)> {
         self.places[block.index].map(|place| (self.members[place].tile, self.members[place].group))
     }
@@ -178,28 +189,70 @@ impl<T: Pod> Grid<T> {
         mut with: impl FnMut(&Block) -> A,
         kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
     ) {
-        let (layout, turn) = (self.layout, self.sweeps % 2);
+        let turn = self.sweeps % 2;
         // A block that is new needs its older neighbours' rims at once, and they need its rims one sweep later.
         let new = self.swept..self.members.len();
         new.clone().for_each(|place| self.link(place, |neighbour| neighbour < new.start));
         for member in &self.members {
-            let (block, kernel, reach) = (member.block, kernel.clone(), self.reach.clone());
-            let halo = member.theirs[1 - turn].map(|rim| rim.map(Tile::read));
-            let rims = member.own[turn].map(|rim| rim.map(Tile::fill));
-            let accesses = (halo, with(&block), member.tile.update(), rims);
-            flow.task_with(name, arg.clone(), accesses, move |arg, (halo, others, cells, rims)| {
-                let reach = reach.as_deref().unwrap_or_default();
-                fill_halo(&layout, &block, reach, halo, cells);
-                let outcome = kernel(arg, &block, cells, others);
-                fill_rims(&block, reach, cells, rims);
-                outcome
-            });
+            let accesses = member.accesses(1 - turn, with(&member.block), turn);
+            self.task(flow, name, arg.clone(), member.block, accesses, kernel.clone());
         }
         for place in new {
             self.link(place, |_| true);
             self.neighbours(place).into_iter().flatten().for_each(|neighbour| self.link(neighbour, |_| true));
         }
         (self.swept, self.sweeps) = (self.members.len(), self.sweeps + 1);
+    }
+
+    /// Like [`Grid::sweep`] for one block, such as the one that holds a source. Its halo is as the neighbours are now,
+    /// and later tasks see its changes in theirs.
+    pub fn visit<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        name: &'static str,
+        arg: P,
+        block: &Block,
+        with: A,
+        kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let Some(place) = self.places[block.index] else {
+            return flow.refuse(anyhow!(
+                "grid `{}` has no block at {},{}; add it first",
+                self.name,
+                block.row,
+                block.col
+            ));
+        };
+        if self.swept < self.members.len() {
+            self.fill_halos(flow);
+        }
+        let (member, last) = (&self.members[place], 1 - self.sweeps % 2);
+        self.task(flow, name, arg, member.block, member.accesses(last, with, last), kernel);
+    }
+
+    /// A sweep that changes no cell, and so leaves every halo up to date.
+    pub fn fill_halos(&mut self, flow: &mut Flow) {
+        self.sweep(flow, "halo", (), |_| None::<Read<T>>, |(), _, _, _| ());
+    }
+
+    #[inline]
+    fn task<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &self,
+        flow: &mut Flow,
+        name: &'static str,
+        arg: P,
+        block: Block,
+        accesses: BlockAccesses<T, A>,
+        kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let (layout, reach) = (self.layout, self.reach.clone());
+        flow.task_with(name, arg, accesses, move |arg, (halo, others, cells, rims)| {
+            let reach = reach.as_deref().unwrap_or_default();
+            fill_halo(&layout, &block, reach, halo, cells);
+            let outcome = kernel(arg, &block, cells, others);
+            fill_rims(&block, reach, cells, rims);
+            outcome
+        });
     }
 
     /// Replaces every value by `rule` of the values around it in its layer, all at once.
@@ -209,7 +262,7 @@ impl<T: Pod> Grid<T> {
         name: &'static str,
         rule: impl Fn(Around<'_, T>) -> T + Clone + Send + Sync + 'static,
     ) {
-        self.sweep(flow, name, (), |_| None::<crate::Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
+        self.sweep(flow, name, (), |_| None::<Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
     }
 
     /// The first layer of the whole grid, row by row, on every node: for small grids. Blocks not added read as zeros.

@@ -1,0 +1,205 @@
+"""Tasks on one block, sweeps that only read, and maps with coordinates."""
+
+import json
+import subprocess
+import sys
+
+import ledgerline as ll
+import numpy as np
+import pytest
+import rasterio
+import xarray as xr
+from conftest import ROOT, assert_same_bits, started
+
+PLACE = (10, 0, 500, 0, -20, 9000)
+
+GAUGES_AND_SOURCES = """
+    @ll.kernel(pure={pure})
+    def blur(u: ll.Update):
+        u[1:-1, 1:-1] = (u[:-2, :-2] + u[2:, 1:-1] + u[1:-1, 2:] + u[1:-1, 1:-1]) / 4
+
+    @ll.kernel(pure={pure})
+    def pour(u: ll.Update, at, scale: ll.Read):
+        row, col = at
+        u[at] += scale[at] + u[row - 1 : row + 2, col - 1 : col + 2].max() / 2
+
+    @ll.kernel(pure={pure})
+    def record(u: ll.Read, at, seen: ll.Update, step):
+        row, col = at
+        seen[step] = u[row - 1 : row + 2, col - 1 : col + 2]
+
+    @ll.kernel(pure={pure})
+    def peak(u: ll.Read, part: ll.Fill):
+        part[0] = (u[:-2, :-2] - u[2:, 2:]).max()
+
+    with ll.Flow() as flow:
+        u, scale = (flow.grid(name, (7, 10), block=4, init=np.arange(70.0).reshape(7, 10)) for name in "us")
+        gauge, steepest, peaks = u.cell(4, 3), flow.reduction("steepest", u), []
+        seen = flow.tile("seen", (6, 3, 3), group=gauge)
+        for step in range(6):
+            for cell in u.cell(3, 3), u.cell(4, 4), u.cell(6, 9):
+                cell.visit(pour, cell.index, scale)
+            gauge.visit(record, gauge.index, seen, step)
+            if step % 2:
+                u.sweep(peak, steepest.parts)
+                peaks.append(flow.read(steepest.max()).item())
+            for _ in range(step % 3):
+                u.sweep(blur)
+        flow.export(u)
+        flow.export(seen)
+        flow.report("peaks", peaks)
+"""
+
+
+@pytest.mark.parametrize("pure", [False, True])
+def test_visits_and_reading_sweeps_see_all_earlier_changes_across_blocks(scene, pure):
+    u, seen, peaks = np.pad(np.arange(70.0).reshape(7, 10), 1), [], []
+    for step in range(6):
+        for row, col in (3, 3), (4, 4), (6, 9):
+            u[row + 1, col + 1] += 10 * row + col + u[row : row + 3, col : col + 3].max() / 2
+        seen.append(u[4:7, 3:6].copy())
+        peaks += [(u[:-2, :-2] - u[2:, 2:]).max()] * (step % 2)
+        for _ in range(step % 3):
+            u[1:-1, 1:-1] = (u[:-2, :-2] + u[2:, 1:-1] + u[1:-1, 2:] + u[1:-1, 1:-1]) / 4
+    script = scene.script(GAUGES_AND_SOURCES.format(pure=pure))
+    results = scene.run("--nodes", 4, script)
+    np.testing.assert_array_equal(results["u"], u[1:-1, 1:-1])
+    np.testing.assert_array_equal(results["seen"], seen)
+    assert results.report["peaks"] == peaks
+    assert_same_bits(results, scene.run("--sequential", script, out="reference"))
+
+
+def test_a_reading_sweep_cannot_change_its_grid():
+    @ll.kernel
+    def scribble(u: ll.Read, part: ll.Fill):
+        u[1, 1] = part[0] = 1
+
+    with pytest.raises(ll.Error, match="read-only"), ll.Flow() as flow:
+        u = flow.grid("u", (4, 4))
+        u.sweep(scribble, flow.reduction("parts", u).parts)
+
+
+def test_a_reading_sweep_fills_halos_once_and_leaves_the_cells_alone():
+    @ll.kernel
+    def lift(u: ll.Update):
+        u[1:-1, 1:-1] += 1
+
+    @ll.kernel
+    def add(u: ll.Read, part: ll.Fill):
+        part[0] = u.sum()
+
+    def tasks(readings, visits):
+        with ll.Flow() as flow:
+            u = flow.grid("u", (4, 4), block=2)
+            total = flow.reduction("total", u)
+            u.sweep(lift)
+            for _ in range(readings):
+                u.sweep(add, total.parts)
+            for _ in range(visits):
+                u.cell(0, 0).visit(lift)
+            flow.export(u)
+            assert flow.read(u).sum() == 16 + 4 * visits
+            assert flow.read(total.parts[0, 0]) == (9 if readings else 0)
+        return ll.load().report["tasks"]
+
+    assert [tasks(0, 0), tasks(1, 0), tasks(2, 0), tasks(0, 3)] == [4, 12, 16, 7]
+
+
+@pytest.mark.parametrize("cell", [(-1, 0), (0, -1), (4, 0), (0, 6)])
+def test_a_cell_outside_the_grid_is_refused(cell):
+    with ll.Flow() as flow, pytest.raises(IndexError, match="outside `lake`, which has 4 rows and 6 columns"):
+        flow.grid("lake", (4, 6)).cell(*cell)
+
+
+def test_a_dataset_holds_each_field_as_it_was_at_its_time():
+    @ll.kernel
+    def double(u: ll.Update):
+        u *= 2
+
+    values = np.arange(70).reshape(2, 5, 7)
+    with ll.Flow() as flow:
+        u = flow.grid("u", values.shape, np.float32, block=(2, 3), init=values)
+        classes = flow.grid("classes", (5, 7), np.uint8, init=values[0])
+        maps = flow.dataset("maps", PLACE, units={"time": "hours since 2024-05-01", "second": "m"})
+        maps.export(last=(u, 0), classes=classes)
+        for hour in range(3):
+            maps.snapshot(hour, second=(u, 1))
+            u.sweep(double)
+    found = xr.open_dataset(ll.load().folder / "maps.zarr", engine="zarr")
+    np.testing.assert_array_equal(found.second, [values[1] * 2**hour for hour in range(3)])
+    np.testing.assert_array_equal(found["last"], values[0] * 8)
+    np.testing.assert_array_equal(found.classes, values[0].astype(np.uint8), strict=True)
+    assert found.second.units == "m" and found.time[2] == np.datetime64("2024-05-01T02")
+    assert found.x.values.tolist() == list(range(505, 570, 10))
+    assert found.y.values.tolist() == list(range(8990, 8900, -20))
+
+
+@pytest.mark.parametrize(
+    ("mistake", "told"),
+    [
+        (lambda flow, maps, u: flow.dataset("a", (10, 1, 0, 1, -10, 0)), "`a.zarr`.*rotated"),
+        (lambda flow, maps, u: flow.dataset("a", (500, 10, 0, 9000, 0, -10)), "as rasterio does"),
+        (lambda flow, maps, u: flow.dataset("a", (10, 0, np.nan, 0, -10, 0)), "six finite"),
+        (lambda flow, maps, u: flow.dataset("a", PLACE, "Montana"), "`crs` 'Montana'"),
+        (lambda flow, maps, u: flow.dataset("maps.zarr", PLACE), "already"),
+        (lambda flow, maps, u: maps.export(small=flow.grid("v", (3, 4))), r"\(4, 4\) cells, and `small` has \(3, 4\)"),
+        (lambda flow, maps, u: maps.export(a=u), "`a` as .* from 0 to 1"),
+        (lambda flow, maps, u: maps.export(a=(u, 2)), "`a` as .* from 0 to 1"),
+        (lambda flow, maps, u: maps.export(depth=(u, 0)), "`depth`: the name is taken"),
+        (lambda flow, maps, u: maps.export(x=(u, 0)), "`x`: the name is taken"),
+        (lambda flow, maps, u: maps.snapshot(0, depth=(u, 0)), "must increase"),
+        (lambda flow, maps, u: maps.snapshot(1, other=(u, 0)), "same fields"),
+    ],
+)
+def test_a_dataset_refuses_by_name(mistake, told):
+    with ll.Flow() as flow:
+        u, maps = flow.grid("u", (2, 4, 4)), flow.dataset("maps", PLACE)
+        maps.snapshot(0, depth=(u, 0))
+        with pytest.raises(ValueError, match=told):
+            mistake(flow, maps, u)
+
+
+def test_the_runoff_example_survives_a_loss_and_opens_in_xarray_and_gdal(scene):
+    words = ROOT / "examples/python/runoff.py", scene.folder / "valley.tif"
+    subprocess.run([sys.executable, *words, "--make-terrain"], check=True)
+    reference, survivor = scene.run("--sequential", *words), scene.run_and_lose_a_node(*words)
+    assert survivor.report["recoveries"] >= 1
+    assert_same_bits(reference, survivor)
+    # Only tiles.jsonl names nodes.
+    one, other = (results.report["checksums"] | {"tiles.jsonl": None} for results in (reference, survivor))
+    assert one == other
+    scene.command("verify", survivor.folder, *words)
+
+    store = survivor.folder / "maps.zarr"
+    maps = xr.open_dataset(store, engine="zarr", decode_timedelta=False)
+    times, depths, volumes = np.loadtxt(survivor.folder / "series.csv", delimiter=",", skiprows=1).T
+    np.testing.assert_allclose(volumes, 10 * times, rtol=1e-12)
+    np.testing.assert_allclose(maps.depth.sum(["y", "x"]) * 100, 10 * maps.time, rtol=1e-12)
+    np.testing.assert_array_equal(maps.depth.sel(x=270_455, y=5_194_745), depths[9::10])
+    assert depths[0] == 0 and 0.1 < depths[-1] < 1 and maps.depth.min() >= 0
+
+    with rasterio.open(words[1]) as terrain, rasterio.open(f'ZARR:"{store}":/bed') as bed:
+        assert (bed.crs, bed.transform) == (terrain.crs, terrain.transform)
+        assert rasterio.CRS.from_wkt(maps.crs.crs_wkt) == terrain.crs
+        np.testing.assert_array_equal(bed.read(), terrain.read())
+    subprocess.run(["gdal_translate", "-q", f'ZARR:"{store}":/depth:2', "last.tif"], check=True)
+    info = json.loads(subprocess.check_output(["gdalinfo", "-json", "last.tif"]))
+    assert info["geoTransform"] == [270_000, 10, 0, 5_195_000, 0, -10]
+    with rasterio.open("last.tif") as last:
+        assert last.crs.to_epsg() == 32612
+        np.testing.assert_array_equal(last.read(1), maps.depth[2])
+
+    (store / "depth/2.1.2").write_bytes(b"\1" * 32 * 32 * 8)
+    assert "maps.zarr/depth/2.1.2" in scene.command("verify", survivor.folder, *words, code=1)
+
+
+def test_a_dataset_is_fetched_from_a_standing_cluster(scene, monkeypatch):
+    words = ROOT / "examples/python/runoff.py", "valley.tif", "--minutes", "2"
+    subprocess.run([sys.executable, *words, "--make-terrain"], check=True)
+    with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 2, "--memory", "1GiB") as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        scene.command("submit", "--nodes", 4, "--out", "fetched", *words)
+    scene.command("verify", "fetched", *words)
+    scene.run("--sequential", *words)
+    xr.testing.assert_identical(*(xr.open_zarr(f"{out}/maps.zarr") for out in ("fetched", "out")))
