@@ -62,3 +62,6 @@ What is left is the kernels' own traffic. `exchange` passes over 27 GB, which is
 GB/s on 8 cores. Going past 2 times StarPU on `basin` and `cholesky` would take an order of tasks that reuses the cache more.
 
 A process's resident size counts a mapped tile again, so the sum over nodes now overstates the memory in use.
+
+Three runs of `exchange` on 6 nodes, with nodes killed and paused at random and one under `--memory 12MiB`, each had 3 recoveries
+and the right answer. The simulator does not model loans.

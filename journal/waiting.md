@@ -48,8 +48,9 @@ two tasks and a trip, so only fewer sweeps or fewer machines can help it.
   did not change.
 - Wrong guess: that priorities mattered. Nearly every block of so small a patch is on its edge.
 - Wrong guess: that reads were on the path. The flood reads each survey a batch late, which hides them.
-- With more blocks, 6 workers lose (5.76 against 5.25) and 8 tie (5.24). On *storm* 8 gave 11.9 s against 12.6, but the latter was traced.
-  The default stays at 7 of 8, which leaves a core to saves and the network.
+- With more blocks, 6 workers lose (5.76 against 5.25) and 8 tie (5.24). On *storm* with saves, 8 gave 13.6 and 13.4 s
+  against 13.7 and 14.2, for 7% more time in kernels. The default stays at 7 of 8, which leaves a core to saves and the network.
+- A third of *river* on 4 nodes took 7.0 to 12.3 s, drifting over three rounds. Neither who sends nor the scheduler's slices showed in it.
 - Several streams to a peer were not built, since no flood here fills one. TLS within a machine was dropped without being timed.
 
 ## Sizes
