@@ -215,7 +215,7 @@ fn announce(run: &mut Run, proposal: &Proposal) -> RunLayout {
 }
 
 /// Two starts of the program, and a save in the new layout.
-fn reshard_cost(run: &Run, saves: &Saves) -> Duration {
+pub(crate) fn reshard_cost(run: &Run, saves: &Saves) -> Duration {
     run.config.patience * 2 / WINDOWS + saves.last_duration().unwrap_or_default()
 }
 

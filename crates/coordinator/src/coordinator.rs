@@ -9,6 +9,7 @@ use ledgerline_core::{NodeId, Rule, TileId};
 
 use crate::balance::Balance;
 use crate::collection::Collection;
+use crate::crowding::Crowding;
 use crate::deadlock::Deadlock;
 use crate::disk_search::DiskSearch;
 use crate::failures::Failures;
@@ -43,6 +44,7 @@ pub struct Coordinator {
     stall: Stall,
     partition: Partition,
     balance: Balance,
+    crowding: Crowding,
     lossy: LossyLinks,
     deadlock: Deadlock,
     walks: Walks,
@@ -74,6 +76,7 @@ impl Coordinator {
             stall: Stall::default(),
             partition: Partition::default(),
             balance: Balance::default(),
+            crowding: Crowding::default(),
             lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
             walks: Walks::default(),
@@ -278,7 +281,10 @@ impl Coordinator {
 
     fn rebalance(&mut self) {
         let (run, walk) = (&mut self.run, self.walks.end());
-        if let Some(layout) = self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk)) {
+        let spread = self.crowding.poll(run, &self.saves);
+        if let Some(layout) =
+            spread.or_else(|| self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk)))
+        {
             self.search.change_layout(run, layout);
         } else if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
             run.hosts.evacuate(machine, run.now());
@@ -350,6 +356,7 @@ impl Coordinator {
         let nodes = run.hosts.disconnect(machine);
         if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
             self.balance.machine_gone();
+            self.crowding.machine_lost(run);
             run.log(format!("machine {} is lost, with {} of the run's nodes", run.hosts.name_of(machine), nodes.len()));
         }
         nodes.into_iter().for_each(|node| run.restart(node, Destination::Here));

@@ -25,6 +25,7 @@ mod clock;
 mod collection;
 mod config;
 mod coordinator;
+mod crowding;
 mod deadlock;
 mod disk_search;
 mod failures;

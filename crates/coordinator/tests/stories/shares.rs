@@ -187,3 +187,26 @@ fn loss_during_a_recovery_empties_no_machine() {
     stage.wait(20);
     assert!(!machines(&stage).contains(&"m2".into()));
 }
+
+#[test]
+fn a_lost_machines_work_is_spread_at_once_if_no_cores_are_free_and_the_run_has_far_to_go() {
+    let shares_after_loss = |room: u32, progress: f64| {
+        let mut stage = under_way(|_| {});
+        (0..6).for_each(|machine| stage.happen(Event::Room(machine, room)));
+        compute(&mut stage, 30, progress, |_| (1.0, 1.0));
+        stage.happen(Event::MachineLost(2));
+        stage.wait(1);
+        let machines = machines(&stage);
+        let is_crowded = |machine: &String| machines.iter().filter(|other| *other == machine).count() > 2;
+        machines.iter().map(is_crowded).zip(stage.layout().shares()).collect::<Vec<_>>()
+    };
+    let spread = shares_after_loss(2, 0.5);
+    let usual = spread.iter().map(|&(_, share)| share).fold(0.0, f64::max);
+    assert!(spread.iter().any(|&(crowded, _)| crowded));
+    assert!(
+        spread.iter().all(|&(crowded, share)| (share / usual - if crowded { 2.0 / 3.0 } else { 1.0 }).abs() < 0.01)
+    );
+    for (room, progress) in [(3, 0.5), (2, 0.95)] {
+        assert!(shares_after_loss(room, progress).iter().all(|&(_, share)| share == 1.0), "{room}, {progress}");
+    }
+}
