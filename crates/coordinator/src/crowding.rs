@@ -21,7 +21,7 @@ const LEAST_PAYBACK: f64 = 1.5;
 
 #[derive(Default)]
 pub(crate) struct Crowding {
-    /// From a loss until the nodes run again: the seconds that the run had to go.
+    /// From a loss until the nodes run again and have a save: the seconds that the run had to go.
     seconds_left: Option<f64>,
 }
 
@@ -38,7 +38,8 @@ impl Crowding {
 
     /// Returns the layout to change to, from the last save.
     pub fn poll(&mut self, run: &mut Run, saves: &Saves) -> Option<RunLayout> {
-        let seconds_left = self.seconds_left.take_if(|_| run.nodes.all_running())?;
+        // Until a save has committed, a restart searches the disks, and takes the shares of any save that it finds there.
+        let seconds_left = self.seconds_left.take_if(|_| run.nodes.all_running() && run.record.save.is_some())?;
         if !run.config.balance || run.config.save_every == SaveEvery::Never || run.is_resharding() {
             return None;
         }
