@@ -11,8 +11,9 @@ from typing import Any
 
 import numpy as np
 
+from . import _outer
 from ._script import Block
-from ._source import inner, name_of, nested, variables_of
+from ._source import inner, name_of, nested, variables_of, with_helpers
 
 # A function's runs are checked until the checks have taken this long.
 _SECONDS = 0.0005
@@ -45,10 +46,13 @@ def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..
         return body
     place = found.__code__.co_filename, found.__code__.co_firstlineno
     _GUARDED.add(found.__name__)
+    _outer.register(function)
 
     def checked(*args: Any) -> Any:
         if _SPENT[place] > _SECONDS:
             return body(*args)
+        if not _SPENT[place]:
+            _outer.refuse_handovers(found)
         began = time.perf_counter()
         before = _checksums(found)
         _SPENT[place] += 2 * (time.perf_counter() - began)
@@ -65,11 +69,9 @@ def guard(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..
 
 def _checksums(function: types.FunctionType) -> dict[str, int]:
     """Of the data that both the function, with its helpers, and the script name."""
-    functions, variables = [function], dict[str, object]()
+    functions, variables = with_helpers(function), dict[str, object]()
     for known in functions:
         variables = variables_of(known) | variables
-        helpers = {value for value in variables.values() if isinstance(value, types.FunctionType)} - set(functions)
-        functions += [helper for helper in helpers if helper.__globals__ is function.__globals__]
     named = {name for known in functions for code in nested(known.__code__) for name in code.co_names}
     # A helper that both call may keep a cache.
     skipped = _GUARDED | named | variables.keys()

@@ -12,7 +12,7 @@ from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, ov
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _effects, _outputs, _process, _script, _values
+from . import _effects, _outer, _outputs, _process, _script, _values
 from ._dataset import Crs, Dataset
 from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
 from ._source import number_of
@@ -72,6 +72,10 @@ class Flow:
             with contextlib.suppress(Error):
                 for dataset in self._datasets.values():
                     dataset._finish()
+        if error is None and _process.LAUNCHED:
+            with contextlib.suppress(Error):
+                for checksum in _outer.checksums_of_draws(_script.files_of(sys._getframe(1))):
+                    self._session.note_data(checksum)
         if error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1)):
             # To end here might pass the first of several flows off as the whole script.
             atexit.register(self._close_at_exit)

@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeAlias, overload
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _effects, _outputs
+from . import _effects, _outer, _outputs
 from ._native import Each, Kernel
 from ._source import inner, name_of, number_of
 from ._values import unmasked
@@ -60,6 +60,7 @@ def kernel(function: Callable[..., None] | None = None, *, pure: bool = False) -
     modes = {key: _mode(parameter.annotation, names) for key, parameter in signature.parameters.items()}
     outputs = {key: place for place, (key, mode) in enumerate(modes.items()) if mode not in (None, Mode.READ)}
     body = _outputs.guard(_by_position(function, signature), outputs)
+    _outer.register(function)
     made = _make(name, body if pure else _effects.guard(body, function), modes, signature, (number_of(function), pure))
     functools.update_wrapper(made, function, updated=())
     return made

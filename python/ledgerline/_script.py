@@ -59,7 +59,7 @@ def _reads(code: ast.AST) -> Reads:
 def may_open_another_flow(frame: types.FrameType) -> bool:
     """Whether the rest of the script might, after the `with` block that `frame` is leaving. In doubt, it might."""
     frames = list(_outwards(frame))
-    files = {frame.f_code.co_filename for frame in frames} | _own_files()
+    files = files_of(frame)
     leading = _leading_names(list(filter(None, map(tree_of, files))), {frame.f_code.co_name for frame in frames})
     for callee, frame in zip([None, *frames], frames, strict=False):
         around = nodes_around(frame.f_code, frame.f_lineno)
@@ -74,6 +74,11 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
         if callee and callee.f_code.co_name not in called:
             return True
     return False
+
+
+def files_of(frame: types.FrameType) -> set[str]:
+    """The script's source files: those that led to `frame`, and those imported from its folder."""
+    return {caller.f_code.co_filename for caller in _outwards(frame)} | _own_files()
 
 
 def _outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:

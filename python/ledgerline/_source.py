@@ -54,6 +54,15 @@ def variables_of(function: types.FunctionType) -> dict[str, object]:
     return values
 
 
+def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
+    """A function, and those of its module that it names, directly or through each other."""
+    functions = [function]
+    for known in functions:
+        named = [value for _, value in sorted(variables_of(known).items()) if isinstance(value, types.FunctionType)]
+        functions += [it for it in named if it.__globals__ is function.__globals__ and it not in functions]
+    return functions
+
+
 def nested(code: types.CodeType) -> Iterator[types.CodeType]:
     """A function's code, and that of the functions and comprehensions inside it."""
     yield code
@@ -93,9 +102,13 @@ def nodes_around(code: types.CodeType, line: int) -> list[ast.AST]:
     return around
 
 
+def first_line(node: ast.AST) -> int:
+    """Where a piece of code begins, with its decorators."""
+    return min(getattr(part, "lineno", 0) for part in [node, *getattr(node, "decorator_list", ())])
+
+
 def _spans(node: ast.AST, line: int) -> bool:
-    first = min(getattr(part, "lineno", 0) for part in [node, *getattr(node, "decorator_list", ())])
-    return bool(first <= line <= getattr(node, "end_lineno", line))
+    return bool(first_line(node) <= line <= getattr(node, "end_lineno", line))
 
 
 def names_in(node: ast.AST) -> Iterator[tuple[str, int]]:
