@@ -4,7 +4,7 @@
 
 use ledgerline::grid::Layout;
 use ledgerline::{Result, bad_input};
-use ledgerline_flood_io::{Field, Grid, Placement, Scenario};
+use ledgerline_flood_io::{Grid, Placement, Scenario};
 
 use crate::kernel::{CHUNK, LAYERS, soil};
 
@@ -55,7 +55,7 @@ impl Settings {
             return Err(bad_input(format!("a gauge takes at most {MOST_READINGS} readings; raise output_every_s")));
         }
 
-        let rains = scenario.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)));
+        let rains = scenario.has_rain();
         let halo = steps_per_task + 1;
         let (rows, cols) = given
             .block

@@ -205,6 +205,11 @@ pub enum Placement {
 }
 
 impl Scenario {
+    /// Whether rain may fall at any time.
+    pub fn has_rain(&self) -> bool {
+        self.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)))
+    }
+
     /// A dry scenario with free edges and n = 0.05, for programs that fill in the rest.
     pub fn new(terrain: Raster, duration_s: f64) -> Scenario {
         Scenario {

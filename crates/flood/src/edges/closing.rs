@@ -8,7 +8,7 @@ use ledgerline_flood_io::{Cell, Edge, Grid, Initial, LevelBoundary, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::profile::{self, Foot, extents, inward};
-use super::{ALL, Inlet, outward, place};
+use super::{ALL, Edges, FLAT_SLOPE, Inlet, along, outward, place};
 
 /// Ground that falls inward from an edge by more than this, on average, is a river's way in.
 const RIVER_SLOPE: f64 = 1e-4;
@@ -140,6 +140,33 @@ impl<'a> Outline<'a> {
             })
         };
         ALL.into_iter().filter_map(outlet).collect()
+    }
+
+    /// The edge by which inflows and rain would leave, if the wall under the initial level leaves them no way out.
+    pub fn sealed_outlet(&self, scenario: &Scenario, edges: &Edges) -> Option<Edge> {
+        let Initial::Level(level_m) = scenario.initial else { return None };
+        let is_fed = scenario.inflows.iter().any(|inflow| inflow.m3_s.peak() > 0.0) || scenario.has_rain();
+        let is_opened = scenario.boundaries.iter().any(|stretch| stretch.kind == ledgerline_flood_io::Edges::Free);
+        if !is_fed || is_opened || !scenario.levels.is_empty() {
+            return None;
+        }
+        let mut under = Vec::new();
+        for edge in ALL {
+            let is_open = |foot: &&Foot| {
+                let mut closed = scenario.boundaries.iter().filter(|stretch| stretch.edge == edge);
+                let is_outlet = edges.outlets.iter().any(|outlet| outlet.valley.has(edge, foot.cell));
+                (foot.slope >= -FLAT_SLOPE || is_outlet)
+                    && !edges.rivers.iter().any(|river| river.has(edge, foot.cell))
+                    && !closed.any(|stretch| along(edge, stretch.cells).contains(&place(edge, foot.cell)))
+            };
+            let beds = self.feet[edge as usize].iter().flatten().filter(is_open).map(|foot| foot.bed_m);
+            let beds: Vec<f64> = beds.filter(|&bed_m| bed_m < level_m + self.stage_m).collect();
+            if beds.iter().any(|&bed_m| bed_m >= level_m) {
+                return None;
+            }
+            under.extend((!beds.is_empty()).then(|| (edge, beds.iter().sum::<f64>() / beds.len() as f64)));
+        }
+        under.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(edge, _)| edge)
     }
 
     fn floor_m(&self, edge: Edge, place: usize) -> f64 {

@@ -35,6 +35,8 @@ pub struct Edges {
     rivers: Vec<River>,
     outlets: Vec<Outlet>,
     seas: Vec<Sea>,
+    /// The edge of an outlet that the initial level closes, if there is no other way out.
+    sealed: Option<usize>,
 }
 
 impl Edges {
@@ -61,7 +63,7 @@ impl Edges {
             Ok(())
         });
         let bytes = parts.into_iter().map(|part| flow.read(part)).collect::<Result<Vec<_>>>()?.concat();
-        postcard::from_bytes::<Self>(&bytes)?.refuse_sources_on_nodata()
+        postcard::from_bytes::<Self>(&bytes)?.refuse_sources_on_nodata()?.refuse_a_sealed_outlet()
     }
 
     fn of(scenario: &Scenario) -> Result<Self> {
@@ -75,6 +77,7 @@ impl Edges {
         if scenario.edges == ledgerline_flood_io::Edges::Free {
             let outline = Outline::of(scenario)?;
             (edges.rivers, edges.outlets) = (outline.rivers(&edges.inflows), outline.outlets());
+            edges.sealed = outline.sealed_outlet(scenario, &edges).map(|edge| edge as usize);
         }
         Ok(edges)
     }
@@ -88,6 +91,15 @@ impl Edges {
                 index + 1
             ))),
         }
+    }
+
+    fn refuse_a_sealed_outlet(self) -> Result<Self> {
+        let Some(edge) = self.sealed.map(|edge| notes::name(ALL[edge])) else { return Ok(self) };
+        Err(bad_input(format!(
+            "the inflows and rain have no way out: an edge is a wall where its ground is under initial_level_m, and \
+             that closes the outlet. For a lake that fills, write edges = \"closed\". For a sea, add a [[level]]. \
+             For a river, open its outlet:\n\n[[boundary]]\nedge = \"{edge}\"\nkind = \"free\""
+        )))
     }
 
     /// Every cell that an inflow or a level gives water to.

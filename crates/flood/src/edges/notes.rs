@@ -56,6 +56,7 @@ pub fn of(model: &Model, reached: u64) -> Vec<String> {
     notes
 }
 
-fn name(edge: Edge) -> &'static str {
+/// An edge as a scenario names it.
+pub fn name(edge: Edge) -> &'static str {
     ["north", "south", "west", "east"][edge as usize]
 }

@@ -216,6 +216,19 @@ fn a_sea_does_not_run_out_through_its_sides() {
 }
 
 #[test]
+fn a_reach_that_starts_wet_is_refused_until_its_outlet_is_opened() {
+    for turned in reaches() {
+        let mut scenario = reach(turned, |_, _| 0.0);
+        scenario.initial = Initial::Level(0.1);
+        let refusal = format!("{:#}", Run::try_model(Model::new(scenario.clone()).unwrap()).unwrap_err());
+        let edge = format!("{:?}", turned.end).to_lowercase();
+        assert!(refusal.contains(&format!("[[boundary]]\nedge = \"{edge}\"\nkind = \"free\"")), "{refusal}");
+        scenario.boundaries = vec![turned.boundary(turned.end, Edges::Free)];
+        assert_flows_through(turned, &scenario, 0.015);
+    }
+}
+
+#[test]
 fn a_level_holds_a_round_outline_without_stirring_it() {
     for turned in Turned::each(50, 50, 20.0) {
         let from_middle = |x: f64, y: f64| (x - 500.0).hypot(y - 500.0);
