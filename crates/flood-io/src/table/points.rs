@@ -74,9 +74,13 @@ pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> (&'a [Point], &'a [P
     (&points[first..=last], &points[last + 1..])
 }
 
+/// What gauges write for a faulty reading, besides nines.
+const GAUGE_MARKERS: [f32; 10] = [-77.0, -77.7, -77.77, -77.777, -88.0, -88.8, -88.88, -88.888, -777.0, -888.0];
+
 /// Makes NaN of the numbers that stand for missing ones: those that look like it, and are far from the rest.
 pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {
-    let plain = || points.iter().map(|point| point.value).filter(|value| !is_like_a_marker(*value));
+    let is_marker = |value: f64| is_like_a_marker(value) || GAUGE_MARKERS.contains(&(value as f32));
+    let plain = || points.iter().map(|point| point.value).filter(|value| !is_marker(*value));
     let (least, most) = (plain().fold(f64::INFINITY, f64::min), plain().fold(f64::NEG_INFINITY, f64::max));
     let is_far = |value: f64| match quantity.unit == Unit::M {
         true if least > most => value.abs() >= 9999.0 || value <= -99.0,
@@ -91,7 +95,7 @@ pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
     let median = sorted.get(sorted.len() / 2).filter(|_| quantity.unit == Unit::M);
     let is_wild = |value: f64| median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M);
     for point in points {
-        if is_wild(point.value) || (is_like_a_marker(point.value) && is_far(point.value)) {
+        if is_wild(point.value) || (is_marker(point.value) && is_far(point.value)) {
             point.value = f64::NAN;
         }
     }

@@ -208,7 +208,7 @@ fn keys_that_contradict_the_file_are_refused() {
 #[test]
 fn markers_of_missing_values_are_never_values() {
     for (key, markers) in [
-        (LEVEL, "-9999 -8888 -999 -99 -99.9 -9.99 99.99 999 9999 -32768 32767 -999999 NaN"),
+        (LEVEL, "-9999 -8888 -999 -99 -99.9 -88.8 -88 -77.7 -9.99 99.99 999 9999 -32768 32767 -999999 NaN"),
         (FLOW, "-9999 9999 999.9 99999 999999 65535"),
         (RAIN, "-99.9 999.9 9999"),
     ] {
