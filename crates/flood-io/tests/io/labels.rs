@@ -146,14 +146,15 @@ fn files_beside_a_raster_are_read_and_go_with_the_run() {
 fn notes_beside_a_raster_override_it() {
     let on = |raster: &str, notes: &str| {
         let folder = Folder::new().with_flat("t.tif", 3.0, "-a_scale 2");
-        folder.with(&format!("{raster}.aux.xml"), notes).scenario_on(raster, "").map(|it| it.terrain)
+        let folder = folder.with(&format!("{raster}.aux.xml"), notes);
+        folder.scenario_on(raster, "").map(|it| (extent(&it.terrain), it.terrain))
     };
-    assert_eq!(extent(&on("t.tif", &band("<Scale>10</Scale><Offset>1</Offset>")).unwrap())[1], 31.0);
-    assert_eq!(extent(&on("t.asc", &band("<NoDataValue>1.0E+00</NoDataValue>")).unwrap()), [400.0, 2.0, 6.5]);
-    assert_eq!(extent(&on("t.asc", &band("<Description>Height (cm)</Description>")).unwrap())[1], 0.01);
-    assert_eq!(extent(&on("t.asc", &band("<Description>Lidar at 50 cm</Description>")).unwrap())[1], 1.0);
+    assert_eq!(on("t.tif", &band("<Scale>10</Scale><Offset>1</Offset>")).unwrap().0[1], 31.0);
+    assert_eq!(on("t.asc", &band("<NoDataValue>1.0E+00</NoDataValue>")).unwrap().0, [400.0, 2.0, 6.5]);
+    assert_eq!(on("t.asc", &band("<Description>Height (cm)</Description>")).unwrap().0[1], 0.01);
+    assert_eq!(on("t.asc", &band("<Description>Lidar at 50 cm</Description>")).unwrap().0[1], 1.0);
     let placed = "<PAMDataset><GeoTransform> 0, 5, 0, 200, 0, -5</GeoTransform></PAMDataset>";
-    assert_eq!(*on("t.tif", placed).unwrap().grid(), Grid::new(40, 40, 5.0));
+    assert_eq!(*on("t.tif", placed).unwrap().1.grid(), Grid::new(40, 40, 5.0));
     assert_refused(on("t.asc", placed), "place it differently");
     assert_refused(on("t.tif", &band("<NoDataValue>3</NoDataValue>")), "every cell is nodata");
     assert_refused(on("t.tif", "<PAMDataset><Scale>"), "t.tif.aux.xml: ");
