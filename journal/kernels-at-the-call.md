@@ -68,9 +68,26 @@ declared pure. On a quiet one, with one worker a node, the unchanged scripts too
 workers, pure Cholesky took 1.54 s against 0.56 s at the call, and three times the processor time, as its workers fought over the GIL. The
 declarations came out again.
 
+## Outer variables that differ between nodes
+
+An independent check had a kernel read `noise = np.random.default_rng().random(8)`. The run completed, with other values on
+each node. Only the last of these options was built.
+
+| option | why not |
+| --- | --- |
+| compare every variable that a kernel names | it refuses start times and uninitialised work arrays |
+| the same, once the process has drawn without a seed | it needs hooks inside NumPy, and one harmless draw would bring those refusals back |
+| give all nodes one seed | every run of an unseeded ensemble would be the same, or else `verify` could not repeat it |
+| **compare what the source derives from any generator, and no kernel writes** | chosen. Seeded draws agree, so nothing has to know whether there was a seed |
+
+The comparison comes when the block ends, since only a task's owner runs Python at a call, and an array may be empty when
+the block begins. So the failure comes late. Names are followed without their scopes, which can only compare too much.
+
+A kernel that loads a global or a closure's variable, never stores it, and shares it with a kernel that does, is refused at its
+first run. A helper that both call may still keep a cache.
+
 ## Still open
 
-- A kernel that reads a variable which differs between nodes, or one that another kernel set. Comparing the variables that
-  a kernel names would refuse addresses, start times and uninitialised work arrays.
+- A kernel that reads a clock's time or a library's own draw from an outer variable, or what another kernel left in a container.
 - NumPy's `exp` and BLAS on unlike processors. Comparing a probe would refuse scripts that use neither.
 - A Rust program that calls `ledgerline::main` twice runs only the first on nodes.
