@@ -95,6 +95,16 @@ impl Coordinator {
         this
     }
 
+    /// Makes the lost copies of a stopped run's save again, and moves those on draining machines. The nodes run no
+    /// task and make no save. The outcome is [`Outcome::Complete`] once every copy is made.
+    pub fn repairing(config: Config, record: Record, now: Time) -> Self {
+        let record = record.with_layouts();
+        let config = Config { nodes: record.saved_layout.nodes(), time_limit: None, ..config };
+        let mut this = Self::new(config, Some(record), now);
+        this.run.repairs = true;
+        this
+    }
+
     /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come.
     pub fn name_machine(&mut self, machine: MachineId, name: &str) {
         self.run.hosts.set_name(machine, name);
@@ -149,7 +159,16 @@ impl Coordinator {
         if !self.run.hosts.unheard().is_empty() && self.run.outcome().is_none() {
             return self.run.outbox.drain_ready();
         }
-        let steps: [fn(&mut Self); _] = [
+        let repair: &[fn(&mut Self)] = &[
+            |this| this.partition.poll(&mut this.run),
+            |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
+            |this| this.relocation.poll(&mut this.run),
+            |this| this.recovery.decide(&mut this.run),
+            |this| this.recovery.spawn(&mut this.run),
+            Self::start_nodes,
+            |this| startup::end_repair(&mut this.run),
+        ];
+        let compute: &[fn(&mut Self)] = &[
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
@@ -167,7 +186,7 @@ impl Coordinator {
             },
             |this| this.collection.poll(&mut this.run),
         ];
-        for step in steps {
+        for step in if self.run.repairs { repair } else { compute } {
             if self.run.outcome().is_none() {
                 step(self);
                 self.pass_on_changes();
@@ -178,7 +197,10 @@ impl Coordinator {
         if run.outcome().is_some() {
             run.outbox.close();
         }
-        run.outbox.drain(|| run.record.clone())
+        run.outbox.drain(|| {
+            run.record.short_of_copies = run.nodes.tally.short_of_copies > 0;
+            run.record.clone()
+        })
     }
 
     /// When [`poll`](Self::poll) is next due if no event comes first. Polling more often is harmless.

@@ -38,6 +38,11 @@ impl Outbox {
         self.changed = true;
     }
 
+    /// Whether every change to the record is durable.
+    pub fn is_durable(&self) -> bool {
+        !self.changed && self.in_flight.is_none()
+    }
+
     pub fn persisted(&mut self) {
         if let Some((held, tasks_saved)) = self.in_flight.take() {
             self.ready.extend(held);

@@ -44,6 +44,9 @@ pub struct Record {
     /// How many reshards have committed.
     #[serde(default)]
     pub(crate) reshards: u64,
+    /// Whether some part of the save had yet to reach its node or its backups.
+    #[serde(default)]
+    pub(crate) short_of_copies: bool,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -96,6 +99,11 @@ impl Record {
     /// The save that lost nodes restart from.
     pub fn save(&self) -> Option<SaveId> {
         self.save
+    }
+
+    /// Whether that save may lack a copy on a disk that this record names.
+    pub fn is_short_of_copies(&self) -> bool {
+        self.short_of_copies
     }
 
     /// The layout of that save.

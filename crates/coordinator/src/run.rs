@@ -65,6 +65,8 @@ pub(crate) enum Change {
 
 pub(crate) struct Run {
     pub config: Config,
+    /// Whether the run is stopped, and its nodes only copy its save.
+    pub repairs: bool,
     pub clock: Clock,
     pub record: Record,
     pub outbox: Outbox,
@@ -82,6 +84,7 @@ pub(crate) struct Run {
 impl Run {
     pub fn new(config: Config, record: Record, now: Time) -> Self {
         let mut run = Self {
+            repairs: false,
             clock: Clock::new(now),
             outbox: Outbox::default(),
             hosts: Hosts::default(),

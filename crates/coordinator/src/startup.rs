@@ -6,9 +6,9 @@ use std::mem::take;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Peer, Role, Start};
 
-use crate::Action;
 use crate::nodes::Phase;
 use crate::run::{Change, Run};
+use crate::{Action, Outcome};
 
 #[derive(Default)]
 pub(crate) struct Startup {
@@ -72,6 +72,17 @@ pub(crate) fn go(run: &mut Run) {
     }
 }
 
+/// Ends a repair once the save has all its copies, and the durable record says so.
+pub(crate) fn end_repair(run: &mut Run) {
+    if run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 {
+        if run.record.short_of_copies {
+            run.outbox.record_changed();
+        } else if run.outbox.is_durable() {
+            run.end(Outcome::Complete);
+        }
+    }
+}
+
 /// Tells the new nodes where all are, and all where the new ones are.
 fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
     let peer = |node: NodeId| {
@@ -108,7 +119,7 @@ fn start(run: &mut Run, node: NodeId) {
 }
 
 fn role(run: &Run, node: NodeId) -> Role {
-    if !run.is_in_layout(node) {
+    if run.repairs || !run.is_in_layout(node) {
         Role::Serve
     } else if run.is_resharding() {
         let sources = run.nodes.ids().filter(|&source| run.assignment(source).tasks > 0).collect();

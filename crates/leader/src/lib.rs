@@ -10,6 +10,7 @@ mod losses;
 mod machines;
 mod names;
 mod reach;
+mod repair;
 mod requests;
 mod resume;
 mod runner;
@@ -38,6 +39,7 @@ use tokio_util::sync::CancellationToken;
 use self::files::Files;
 use self::machines::Member;
 use self::reach::Doubt;
+use self::repair::Repairs;
 use self::runner::Active;
 
 /// How often the leader checks its machines and runs.
@@ -95,6 +97,7 @@ struct Live {
     /// What the runs take of each machine. It is a cache, cleared on every change.
     used: OnceCell<Room>,
     files: Files,
+    repairs: Repairs,
     queue: Queue,
     load: Load,
 }

@@ -131,6 +131,7 @@ impl Live {
     fn is_empty(&self, registry: &Registry, voters: &[Voter], machine: MachineId) -> bool {
         voters.iter().all(|voter| voter.id != machine)
             && self.runs.values().all(|run| !run.uses(machine))
+            && !self.is_needed_for_saves(registry, machine)
             && !self.is_needed_for_files(registry, machine)
     }
 }

@@ -19,7 +19,7 @@ impl Leader {
         }
         let ask = async || {
             let (answer, names) = oneshot::channel();
-            self.live.lock().runs.get(&id)?.tell(Input::Names(tiles.to_vec(), answer));
+            self.live.lock().under_way(id)?.tell(Input::Names(tiles.to_vec(), answer));
             names.await.ok()
         };
         let mut names = ask().await;

@@ -162,7 +162,7 @@ impl Leader {
     async fn cancel(&self, role: &Role, id: RunId) -> Verdict {
         let queued = self.with_run(id, |live, _, run| {
             may_change(role, id, run)?;
-            Ok(live.runs.get(&id).map(|active| active.tell(Input::Cancel)).is_none() && run.ending().is_none())
+            Ok(live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none() && run.ending().is_none())
         })?;
         if queued {
             let ending = Ending::new(Outcome::Cancelled, View::default(), Vec::new());
@@ -193,8 +193,7 @@ impl Leader {
     fn move_node(&self, role: &Role, id: RunId, node: NodeId, incarnation: Incarnation) -> Verdict {
         self.with_run(id, |live, _, run| {
             may_change(role, id, run).and_then(|()| has_node(id, run, node))?;
-            live.runs
-                .get(&id)
+            live.under_way(id)
                 .ok_or_else(|| format!("run {id} is not under way"))?
                 .tell(Input::Move(node, incarnation));
             Ok(Reply::Done)
@@ -219,9 +218,11 @@ impl Leader {
         let (now, others) = self.with(|live, registry| {
             (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
         });
-        let needed_by = self.with(|live, registry| live.stopped_run_that_needs(registry, id));
+        let needed_by = self.with(|live, registry| live.stopped_run_that_keeps(registry, id));
         if let (Some(run), Standing::Draining | Standing::Leaving) = (needed_by, standing) {
-            return Err(format!("{name} holds the last copy of saves of run {run}, which is stopped: resume or rm it"));
+            return Err(format!(
+                "{name} holds the last copy of saves of run {run}, which can't be moved: resume or rm it"
+            ));
         }
         match (now, standing) {
             (None, _) => Err(format!("there is no machine {name:?}: `ledgerline cluster status` lists them")),
@@ -244,7 +245,7 @@ impl Leader {
 impl Live {
     fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
         let ending = run.ending();
-        let view = ending.map(|ending| &ending.view).or(self.runs.get(&id).map(|active| &active.view));
+        let view = ending.map(|ending| &ending.view).or(self.under_way(id).map(|active| &active.view));
         let mut view = view.cloned().unwrap_or_default();
         if !whole {
             (view.nodes, view.missing_tiles, view.readout.map) = Default::default();

@@ -5,15 +5,15 @@ use std::time::SystemTime;
 
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::{Line, Reply, RunId};
-use ledgerline_coordinator::{MachineId, Outcome, Record};
+use ledgerline_coordinator::{Outcome, Record};
 use ledgerline_core::NodeId;
 use ledgerline_queue::{Allotment, Demand};
-use ledgerline_registry::{Edit, Registry, Run};
+use ledgerline_registry::{Edit, Run};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
 use super::requests::may_change;
-use super::{Leader, Live, schedule, sizes};
+use super::{Leader, schedule, sizes};
 
 impl Leader {
     /// A run that has not ended is left as it is, which makes the request safe to repeat.
@@ -34,7 +34,7 @@ impl Leader {
                         let demand = Demand { nodes: nodes.into(), ..schedule::demand(id, run) };
                         sizes::check_fits(registry, &demand, "--nodes")?;
                     }
-                    Ok((true, live.runs.contains_key(&id), nodes))
+                    Ok((true, live.under_way(id).is_some(), nodes))
                 }
                 None if nodes != before => Err(format!(
                     "run {id} has not ended, so its node count stays {before}: `ledgerline cancel {id}` first"
@@ -53,10 +53,6 @@ impl Leader {
     }
 }
 
-fn kept_save(run: &Run) -> Option<&Record> {
-    run.kept.as_deref().filter(|record| record.save().is_some())
-}
-
 /// Whether the run has yet to commit a save with the node count that it has been given.
 pub(super) fn changes_count(record: &Record, options: &RunOptions) -> bool {
     record.saved_layout().nodes() != options.nodes
@@ -70,22 +66,4 @@ pub(super) fn saved_on(run: &Run) -> Allotment {
     }
     // A run that was stopped before all of its nodes had a machine is placed anew.
     if machines.values().sum::<u32>() == u32::from(options.nodes) { machines } else { Allotment::new() }
-}
-
-impl Live {
-    /// A stopped run that would lose part of its save if `machine`, which is up, were switched off. No node runs that
-    /// could copy it elsewhere.
-    pub(super) fn stopped_run_that_needs(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
-        let works = |id| id != machine && registry.is_active(id) && self.session(id).is_some();
-        let needs = |record: &Record| {
-            // A process that was added for a reshard that never committed has no part of the save.
-            let has_part = |&node: &NodeId| node < record.saved_layout().nodes() || !record.holders(node).is_empty();
-            (0..record.processes()).filter(has_part).any(|node| {
-                let disks = || [&node].into_iter().chain(record.holders(node)).flat_map(|&disk| record.machine(disk));
-                disks().any(|id| id == machine) && !disks().any(works)
-            })
-        };
-        self.session(machine)?;
-        registry.runs.iter().find(|(_, run)| kept_save(run).is_some_and(needs)).map(|(&id, _)| id)
-    }
 }

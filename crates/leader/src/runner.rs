@@ -41,6 +41,8 @@ pub struct Active {
     /// Where its nodes are, or are going.
     pub placed: Allotment,
     pub view: View,
+    /// Whether the run is stopped, and its nodes only copy its save.
+    pub repairs: bool,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
     pub made_way: bool,
     /// Its nodes' parts, once they are all stored on their own machines, until one must be made again.
@@ -76,6 +78,8 @@ impl Active {
 }
 
 /// Starts to drive a run. It goes on until the run ends, the handle is dropped, or this leader steps down.
+///
+/// A run that has ended is driven only to repair its save. Its nodes may then go to any machine in `allotment`.
 pub fn launch(
     leader: &Arc<Leader>,
     registry: &Registry,
@@ -89,12 +93,17 @@ pub fn launch(
     let mut config = spec.options.config(&spec.settings);
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
-    let mut coordinator = Coordinator::new(config, record.cloned(), now);
+    let repairs = run.ending().is_some();
+    let mut coordinator = match record.cloned() {
+        Some(record) if repairs => Coordinator::repairing(config, record, now),
+        record => Coordinator::new(config, record, now),
+    };
     registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
     let view = coordinator.view(now);
     let mut once = Once::default();
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
     let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
+    let places_nodes = record.is_none() || changes_count || repairs;
     let mut runner = Runner {
         leader: leader.clone(),
         id,
@@ -102,8 +111,9 @@ pub fn launch(
         spec,
         coordinator,
         allotment: allotment.clone(),
+        repairs,
         changes_count,
-        awaited: if record.is_none() || changes_count { allotment.keys().copied().collect() } else { HashSet::new() },
+        awaited: if places_nodes { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
         with_processes: HashSet::new(),
@@ -125,7 +135,8 @@ pub fn launch(
         demand: schedule::demand(id, run),
         placed: allotment.clone(),
         view,
-        made_way: false,
+        repairs,
+        made_way: repairs,
         delivered: None,
         inputs,
     }
@@ -137,6 +148,7 @@ struct Runner {
     spec: Arc<Spec>,
     coordinator: Coordinator,
     allotment: Allotment,
+    repairs: bool,
     /// Whether its nodes may still be on their way to the machines that were allotted for another node count.
     changes_count: bool,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
@@ -275,6 +287,9 @@ impl Runner {
                     let sessions = self.with_processes.iter().filter_map(|machine| self.sessions.get(machine));
                     sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
                 }
+                Step::Persist(record) if self.repairs => {
+                    self.persisting = Some(self.commit(Edit::Repair(self.id, record.into())));
+                }
                 Step::Persist(record) => {
                     self.changes_count = resume::changes_count(&record, &self.spec.options);
                     self.persisting = Some(self.commit(Edit::Record(self.id, record.into())));
@@ -306,7 +321,7 @@ impl Runner {
     }
 
     fn command(&mut self, machine: MachineId, command: Command) {
-        if matches!(command, Command::Spawn { .. }) {
+        if matches!(command, Command::Spawn { .. }) && !self.repairs {
             self.make_way(false);
             self.collection.announce(None);
         }
@@ -353,7 +368,7 @@ impl Runner {
         if each_second {
             self.measure_room();
         }
-        if each_second && self.logging.is_none() && !self.log.lines.is_empty() {
+        if each_second && !self.repairs && self.logging.is_none() && !self.log.lines.is_empty() {
             let lines = self.take_log();
             self.logging = Some(self.commit(Edit::Log(self.id, lines)));
         }
@@ -368,6 +383,9 @@ impl Runner {
     }
 
     async fn end(mut self, outcome: Outcome) {
+        if self.repairs {
+            return self.leader.repair_ended(self.id, &outcome);
+        }
         OptionFuture::from(self.logging.take()).await;
         // After a crash, the view may be what crashed.
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_api::RunId;
 use ledgerline_api::options::{LONGEST, Size};
-use ledgerline_coordinator::{MachineId, View};
+use ledgerline_coordinator::{MachineId, Record, View};
 use ledgerline_queue::{Allotment, Demand, Pace, Room, Situation};
 use ledgerline_registry::session::{Down, Keep};
 use ledgerline_registry::{Edit, Registry, Run, Stage};
@@ -40,6 +40,19 @@ impl Live {
         let room: Room = self.working(registry).map(|session| (session.id, session.profile.size)).collect();
         // A run that starts on a lone machine would be lost with it.
         if room.len() < COPIES { Room::new() } else { room }
+    }
+
+    /// The handle of a run that has a coordinator, other than for a repair.
+    pub(super) fn under_way(&self, run: RunId) -> Option<&runner::Active> {
+        self.runs.get(&run).filter(|active| !active.repairs)
+    }
+
+    /// Drops a run's handle, and has the machines stop its nodes.
+    pub(super) fn close(&mut self, registry: &Registry, run: RunId) {
+        self.runs.remove(&run);
+        self.used.take();
+        let keep = registry.runs.get(&run).map_or(Keep::Nothing, Run::closing);
+        self.sessions().for_each(|session| session.send(Down::Close(run, keep)));
     }
 
     /// The runs that take up room.
@@ -96,12 +109,15 @@ impl Leader {
             for edit in self.with(|live, registry| live.refits(registry)) {
                 self.commit(edit).await;
             }
+            self.with(|live, registry| self.tend_repairs(live, registry));
             let starts = self.with(|live, registry| {
                 // The first machines to dial a new leader would get all the runs.
                 if self.began.elapsed() < RECONSIDER && !live.is_settled() {
                     return Vec::new();
                 }
                 let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
+                // A resumed run waits for its repair to stop.
+                let queued = queued.filter(|(id, _)| !live.runs.contains_key(id));
                 let capacity = live.capacity(registry);
                 let situation = Situation {
                     waiting: queued.map(|(&id, run)| demand(id, run).at(resume::saved_on(run), &capacity)).collect(),
@@ -125,30 +141,41 @@ impl Leader {
         self.with(|live, registry| {
             for (&id, run) in &registry.runs {
                 if let (Stage::Started(allotment, record), false) = (&run.stage, live.runs.contains_key(&id)) {
-                    let active = runner::launch(self, registry, id, allotment, record.as_deref());
-                    live.sessions().for_each(|session| match record {
-                        Some(_) => session.send(Down::Recall(id)),
-                        None => active.introduce(session, Default::default(), registry),
-                    });
-                    let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
-                    let folders = record.iter().flat_map(|it| (0..it.processes()).flat_map(|node| it.machine(node)));
-                    let machines = BTreeSet::from_iter(allotment.keys().copied().chain(folders));
-                    machines.iter().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
-                    live.runs.insert(id, active);
-                    live.used.take();
+                    self.launch(live, registry, id, allotment, record.as_deref());
                 }
             }
         });
     }
 
+    /// Gives a run a coordinator, and tells that which machines are up and which are lost.
+    pub(super) fn launch(
+        self: &Arc<Self>,
+        live: &mut Live,
+        registry: &Registry,
+        id: RunId,
+        allotment: &Allotment,
+        record: Option<&Record>,
+    ) {
+        let active = runner::launch(self, registry, id, allotment, record);
+        live.sessions().for_each(|session| match record {
+            Some(_) => session.send(Down::Recall(id)),
+            None => active.introduce(session, Default::default(), registry),
+        });
+        let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
+        let folders = record.iter().flat_map(|it| (0..it.processes()).flat_map(|node| it.machine(node)));
+        let machines = BTreeSet::from_iter(allotment.keys().copied().chain(folders));
+        machines.iter().filter(|id| is_lost(id)).for_each(|&id| active.tell(runner::Input::Lost(id)));
+        live.runs.insert(id, active);
+        live.used.take();
+    }
+
     /// Frees all that a run had, once the registry says that it has ended.
     pub(super) fn retire(&self, run: RunId) {
-        let live = &mut *self.live.lock();
-        if live.runs.remove(&run).is_some() {
-            live.used.take();
-            let keep = self.group.peek(|registry| registry.runs.get(&run).map_or(Keep::Nothing, Run::closing));
-            live.sessions().for_each(|session| session.send(Down::Close(run, keep)));
-        }
+        self.with(|live, registry| {
+            if live.under_way(run).is_some() {
+                live.close(registry, run);
+            }
+        });
         self.endings.send_replace(());
         self.requeue.notify_one();
     }

@@ -155,6 +155,7 @@ impl Leader {
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
+        live.repairs.check_folders(registry, session.id, &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);
         }

@@ -321,6 +321,8 @@ pub enum Edit {
     Remove(RunId),
     /// Whether this modeler is shut out.
     Revoke(String, bool),
+    /// Stores the latest record of the coordinator that repairs a stopped run's save.
+    Repair(RunId, Box<Record>),
 }
 
 impl Registry {
@@ -375,6 +377,7 @@ impl Registry {
                     *record = Some(new);
                 }
             }
+            Edit::Repair(id, new) => **self.runs.get_mut(&id)?.kept.as_mut()? = new.resumed(),
             Edit::Log(id, more) => self.append(id, more)?,
             Edit::End(id, ending, more) => {
                 self.append(id, more)?;
