@@ -217,5 +217,5 @@ The price is that floods with only rain now read the outline too, in one task. I
 - Undeclared nodata of 0 around a terrain is land at 0 m. It can't be told from a flat bed between walls. A level of -88.8 passes.
 - Ground under `initial_level_m` is a wall at the outlet too, so a reach that starts wet in that way fills up. The summary says so.
 - Nodata that joins the border is an edge, so water leaves by a building that is cut out there.
-- A stopped run's lost copy is not made again, so two losses before `resume` can cost its saves.
+- A stopped run's lost copy was not made again, so two losses before `resume` could cost its saves. [It now is](resuming.md#repairing-a-stopped-runs-save).
 - A save that takes over 120 s is abandoned even if it is getting on, and the next gets twice as long.

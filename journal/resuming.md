@@ -58,3 +58,20 @@ A task list that is under way during an upgrade was shipped with the old command
 `resume` upload the new one was the first plan. The agent simply runs its own instead, so the run never stops. With real 0.1.0
 agents killed under a task list and a flood, the list went on from 99 saved tasks to the right result, and the flood failed with
 its message and its tiles file unchanged.
+
+## Repairing a stopped run's save
+
+At first nothing replaced a copy that a stopped run lost, so a second loss days later destroyed confirmed saves. The promise
+check listed it as a known fault.
+
+The leader now gives such a run a coordinator that skips saving, balancing and collecting, and starts every node in the role
+that a reshard's spare nodes already had: restore the part, copy it to the backups, walk nothing. Placement, the search of the
+disks and moves off draining machines are then those of a running run. Having the agents copy folders was the other design, and
+was not built: it needs no program, but would repeat the store's restore and the choice of backups. The price is that a program
+which no longer starts can't be repaired.
+
+A record names a node's new machine before the copy is there. A leader that took over in between would have seen nothing to do,
+so the record now says whether the save is short of a copy. That also covers a run that is cancelled in the middle of a recovery.
+
+A repair is started by the task that starts queued runs, so the two never overlap, and `resume` need not wait: the run is queued
+at once, and starts when its repair has stopped. What a repair costs on a large run has not been measured.
