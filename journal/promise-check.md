@@ -218,4 +218,5 @@ The price is that floods with only rain now read the outline too, in one task. I
 - Ground under `initial_level_m` is a wall at the outlet too, so a reach that starts wet in that way fills up. The summary says so.
 - Nodata that joins the border is an edge, so water leaves by a building that is cut out there.
 - A stopped run's lost copy was not made again, so two losses before `resume` could cost its saves. [It now is](resuming.md#repairing-a-stopped-runs-save).
-- A save that takes over 120 s is abandoned even if it is getting on, and the next gets twice as long.
+- A save that took over 120 s was abandoned even if it was getting on. Now that takes 120 s with no bytes sent to a backup and no
+  acknowledgement. Writes to a node's own disk still don't count as progress, so the next save still gets twice as long.

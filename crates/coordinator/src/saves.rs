@@ -16,7 +16,8 @@ use crate::{Action, Time, view};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A round that takes this long is given up for a new one, which may take twice as long.
+/// A round in which nothing moves for this long is given up for a new one. That gets twice as long, since a node
+/// that only writes to its own disk shows no progress.
 const ROUND_LIMIT: Duration = Duration::from_secs(120);
 /// For how many stall timeouts a run whose saves keep failing may try other machines.
 const MOVING_LIMITS: u32 = 4;
@@ -26,6 +27,14 @@ const LEAP_BITS: u32 = 32;
 struct Round {
     number: u64,
     acks: BTreeMap<NodeId, Ack>,
+    /// When it was last looked at, with how many acknowledgements it had and how many bytes the nodes had sent.
+    looked_at: Time,
+    progress: (usize, u64),
+}
+
+/// The bytes that the nodes have sent for saves.
+fn bytes_sent(run: &Run) -> u64 {
+    run.nodes.ids().map(|node| run.nodes[node].status.counters.backup_bytes).sum()
 }
 
 /// Saves that keep failing.
@@ -118,9 +127,15 @@ impl Saves {
         if !run.nodes.all_running() || run.all_computed() || !run.has_begun() {
             return;
         }
-        if self.round.is_some() {
-            if !run.clock.due(self.announced_at + doubled(ROUND_LIMIT, self.overruns)) {
+        if let Some(round) = &mut self.round {
+            let limit = doubled(ROUND_LIMIT, self.overruns);
+            if !run.clock.due(round.looked_at + limit) {
                 return;
+            }
+            let progress = (round.acks.len(), bytes_sent(run));
+            if progress != round.progress {
+                (round.looked_at, round.progress) = (run.now(), progress);
+                return run.clock.wake_at(run.now() + limit);
             }
             self.overruns += 1;
             self.interrupt();
@@ -194,7 +209,8 @@ impl Saves {
         run.note(Change::SaveAnnounced);
         run.outbox.record_changed();
         run.broadcast(Order::Save(number));
-        self.round = Some(Round { number, acks: BTreeMap::new() });
+        self.round =
+            Some(Round { number, acks: BTreeMap::new(), looked_at: run.now(), progress: (0, bytes_sent(run)) });
         self.announced_at = run.now();
         run.clock.wake_at(run.now() + doubled(ROUND_LIMIT, self.overruns));
     }

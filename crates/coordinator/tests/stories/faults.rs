@@ -21,6 +21,29 @@ fn a_save_of_a_thousand_nodes_takes_a_handful_of_actions() {
 }
 
 #[test]
+fn a_slow_save_is_given_up_only_once_nothing_moves() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    let crawl = |stage: &mut Stage, tasks| {
+        stage.work(tasks);
+        stage.wait(1);
+        let save = stage.announced();
+        for _ in 0..10 {
+            stage.set(1, |status| status.counters.backup_bytes += 1);
+            stage.wait(100);
+        }
+        assert_eq!(stage.announced(), save);
+        save
+    };
+    crawl(&mut stage, 5);
+    stage.acknowledge(5);
+    assert_eq!(stage.view().tasks_saved, 15);
+
+    let stuck = crawl(&mut stage, 8);
+    stage.wait(140);
+    assert_ne!(stage.announced(), stuck);
+}
+
+#[test]
 fn replay_restarts_one_node_and_keeps_its_counters() {
     let mut stage = Stage::new(3, 3, |_| {});
     stage.save(5);
