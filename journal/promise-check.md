@@ -212,10 +212,13 @@ The price is that floods with only rain now read the outline too, in one task. I
 ### Left as it is
 
 - A kernel that reads an outer variable which differs between nodes, such as an unseeded random field, or which another kernel
-  has set, completes with a wrong result. Only `verify --recompute` finds it.
+  has set, completed with a wrong result. [The plain forms are now refused](kernels-at-the-call.md#outer-variables-that-differ-between-nodes).
 - A file with no sign of its units, whose rows are 60 or more apart, is read as seconds, as release 0.1.0 promised.
-- Undeclared nodata of 0 around a terrain is land at 0 m. It can't be told from a flat bed between walls. A level of -88.8 passes.
-- Ground under `initial_level_m` is a wall at the outlet too, so a reach that starts wet in that way fills up. The summary says so.
+- Undeclared nodata of 0 around a terrain is land at 0 m. It can't be told from a flat bed between walls. A level of -88.8 passed,
+  and is now a missing value.
+- Ground under `initial_level_m` is a wall at the outlet too, so a reach that started wet in that way filled to 14.5 m. With no
+  other way out it is now refused, and the `[[boundary]]` in the message gives 1.063 m, the normal depth. Opening the outlet
+  unasked would drain a lake, which looks the same.
 - Nodata that joins the border is an edge, so water leaves by a building that is cut out there.
 - A stopped run's lost copy was not made again, so two losses before `resume` could cost its saves. [It now is](resuming.md#repairing-a-stopped-runs-save).
 - A save that took over 120 s was abandoned even if it was getting on. Now that takes 120 s with no bytes sent to a backup and no
