@@ -132,11 +132,11 @@ def mpi(bench: Bench) -> None:
     if not (bench.peers and bench.terrain):
         print("\nThe table `mpi` needs --peers and --terrain.")
         return
-    bench, peer = replace(bench, cores=bench.cores[:8]), bench.peers / "mpi_flood.py"
-    assert bench.terrain
-    large = mirrored(bench.terrain, 3900, 4300, bench.scratch / "mirrored.tif")
-    header("A storm on 8 cores, in seconds", "terrain", "steps", "run and verify", "run_seconds", "MPI", "MPI over ours")
-    for terrain, duration_s in (bench.terrain, 7200), (large, 2400):
+    peer, small = bench.peers / "mpi_flood.py", bench.terrain
+    bench = replace(bench, cores=bench.cores[:8])
+    large = mirrored(small, 3900, 4300, bench.scratch / "mirrored.tif")
+    header("A storm on 8 cores, in seconds", "terrain", "steps", "run and verify", "run_seconds", "MPI", "its ratio")
+    for terrain, duration_s in (small, 7200), (large, 2400):
         what = scenario(bench, "mpi", json.dumps(str(terrain)), duration_s, STORM.replace("3600", str(duration_s // 2)))
         runs, ours, theirs = [], [], []
         for _ in range(bench.repeats):
