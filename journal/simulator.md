@@ -131,6 +131,16 @@ Four guards of the coordinator have no switch. Taking each out by hand, over 30,
 
 The first is too rare for the tests' 10,000 seeds to be sure of. A change there needs a longer run.
 
+## What 1.45 million fresh seeds found after resharding
+
+The fixed seeds all passed. Of 1.1 million plain seeds and 350,000 with a focus, five failed, and none with a wrong result.
+
+| seeds | what happened | the change |
+| --- | --- | --- |
+| three, with the focus on layouts | A run that had shrunk before its first save keeps its surplus processes. One restarted after the last task, missed the probe for final counters, and the run never collected. | The probe waits until every process runs. |
+| one, with the focus on the registry | An old record had the epoch of the running nodes but equal shares. Their marks were kept, and those of the next epoch then differed, so a good program was blamed. | A stale record drops the marks. |
+| one plain | A node kept an abandoned save. I suspected the order of deletions. It was the simulator: a second halt of one disk revived it, so a deletion failed and the process lived on. | A second halt can only come sooner. |
+
 ## Not covered
 
 An old record can still give out an incarnation twice if no reachable node has seen anything newer than the record.

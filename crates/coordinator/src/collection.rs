@@ -47,7 +47,8 @@ impl Collection {
     }
 
     pub fn poll(&mut self, run: &mut Run) {
-        if self.collecting || !run.all_computed() {
+        // A process beyond the layout may be restarting, and would miss the probe.
+        if self.collecting || !run.all_computed() || !run.nodes.all_running() {
             return;
         }
         // A node goes on sending after its own last task, so its counters are final only once all have finished.

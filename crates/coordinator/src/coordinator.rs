@@ -297,7 +297,11 @@ impl Coordinator {
                 let saved = self.run.record.saved_layout.clone();
                 self.search.change_layout(&mut self.run, saved);
             }
-            Change::RecordIsStale => self.search.record_is_stale(&mut self.run),
+            Change::RecordIsStale => {
+                self.search.record_is_stale(&mut self.run);
+                // The nodes may have walked under a layout that the record doesn't know.
+                self.walks = Walks::default();
+            }
         }
     }
 
@@ -476,8 +480,9 @@ impl Coordinator {
     fn status(&mut self, node: NodeId, mut status: Status) {
         let run = &mut self.run;
         if status.probe > run.record.probe {
-            self.search.record_is_stale(run);
-            run.record.probe = status.probe;
+            run.note(Change::RecordIsStale);
+            self.pass_on_changes();
+            self.run.record.probe = status.probe;
             return;
         }
         status.unreachable.retain(|&other| run.has_node(other));

@@ -41,6 +41,11 @@ fn seeds_that_once_failed_pass() {
     simulate(123_876_878, Setup::default()).unwrap();
     // A replaced node's machine returns just as a save is announced, and then the record is lost.
     simulate(900_418_807, Setup::default()).unwrap();
+    let focused = |focus| Setup { focus: Some(focus), ..Setup::default() };
+    // A process beyond the layout restarts just as the final counters are asked for.
+    simulate(1_008_900_670, focused(Focus::Layouts)).unwrap();
+    // An old record has the epoch of the running nodes, and not their shares.
+    simulate(1_004_900_210, focused(Focus::Registry)).unwrap();
 }
 
 /// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.

@@ -184,9 +184,10 @@ impl MemFs {
     }
 
     /// Fails every change after the next `changes`, as if the process had died there. `None` ends that, and so does
-    /// a power loss.
+    /// a power loss. A second count can only bring the halt forward, since a dead process makes no more changes.
     pub fn halt_after(&self, changes: Option<u64>) {
-        self.0.lock().changes_left = changes;
+        let left = &mut self.0.lock().changes_left;
+        *left = changes.map(|changes| changes.min(left.unwrap_or(u64::MAX)));
     }
 
     /// The sum of the files' lengths.
