@@ -28,6 +28,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [coordinator](coordinator.md) | what is durable before an order goes out, when to save, and where a node restarts |
 | [save-files](save-files.md) | one reused tiles file, against pack files and direct writes |
 | [replay-cost](replay-cost.md) | replay against roll-back, the replay budget, and cheaper saves |
+| [save-interval](save-interval.md) | pricing a save, keeping half of the work saved, and faster copies |
 | [backup-placement](backup-placement.md) | why machines back each other up in groups of three |
 | [resuming](resuming.md) | where saves are kept by default, inputs that nobody declared, and `resume` |
 | [earlier-results](earlier-results.md) | replacing a folder's results without losing any, and a checksum for files with many writers |
