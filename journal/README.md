@@ -64,6 +64,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
 | [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |
 | [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |
+| [flood-scaling](flood-scaling.md) | the rooflines of the kernel and of a river on separate machines, and each gain towards them |
 | [flood-placement](flood-placement.md) | the size and owners of blocks, and the bytes of their rims |
 | [sections-and-weirs](sections-and-weirs.md) | lines on the faces between cells, and a weir as a cap on the flux, and culverts between nodes |
 | [continuing](continuing.md) | making a short run take the steps of a long one |
