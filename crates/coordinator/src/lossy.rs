@@ -6,7 +6,7 @@ use ledgerline_core::NodeId;
 
 use crate::clock::doubled;
 use crate::run::Run;
-use crate::{MachineId, Time};
+use crate::{MachineId, SaveEvery, Time};
 
 /// For how many times `Config::patience` a run with no commit since a restart is taken to be recovering.
 const RECOVERY_PATIENCES: u32 = 6;
@@ -46,7 +46,9 @@ impl LossyLinks {
     /// Returns a machine to empty, once two checks in a row have found it at fault. Loss does no harm to a run that
     /// `is_busy`.
     pub fn poll(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
-        if !run.config.balance || self.senders.is_empty() || !run.nodes.all_running() {
+        // Without saves, a node that moves starts again from its first task.
+        let may_move = run.config.balance && !matches!(run.config.save_every, SaveEvery::Never);
+        if !may_move || self.senders.is_empty() || !run.nodes.all_running() {
             return None;
         }
         let next = run.now() + doubled(run.config.patience / 2, self.given_up);
@@ -68,7 +70,8 @@ impl LossyLinks {
         Some(machine)
     }
 
-    /// The machine that is an end of nearly all lossy links. Loss all over the network blames none.
+    /// The machine that is an end of nearly all lossy links. Loss all over the network blames none,
+    /// and nor does loss between only two machines, since either could be the cause.
     fn blame(&self, run: &Run) -> Option<MachineId> {
         let peers = |&node: &NodeId| run.nodes[node].status.lossy.iter().map(move |&peer| (node, peer));
         let links =
@@ -81,6 +84,8 @@ impl LossyLinks {
             (*all, *sending) = (*all + 1, *sending + 1);
         }
         let (machine, (count, _)) = ends.into_iter().max_by_key(|&(_, counts)| counts)?;
-        (count * 4 >= links.len() * 3).then_some(machine)
+        let involved: BTreeSet<_> =
+            links.iter().map(|&(from, to)| [from, to]).filter(|ends| ends.contains(&machine)).flatten().collect();
+        (count * 4 >= links.len() * 3 && involved.len() > 2).then_some(machine)
     }
 }

@@ -7,9 +7,9 @@ const RESENT: usize = 25;
 const SENT: usize = 39;
 /// Each look keeps this much of the counts before it.
 const DECAY: f32 = 0.8;
-/// A healthy link resends under a thousandth, and a few segments may be chance.
-const LOSSY_FROM: f32 = 0.01;
-const FEWEST_RESENT: f32 = 2.5;
+/// A healthy link that is full may resend a hundredth, and a few segments may be chance.
+const LOSSY_FROM: f32 = 0.08;
+const FEWEST_RESENT: f32 = 5.0;
 
 #[derive(Default)]
 pub struct LossMeter {
@@ -65,9 +65,10 @@ mod tests {
     }
 
     #[test]
-    fn a_link_is_lossy_while_it_resends_a_hundredth() {
+    fn a_link_is_lossy_while_it_resends_a_tenth_but_not_a_fiftieth() {
         let mut meter = LossMeter::default();
-        assert_eq!([[1, 10], [20, 10_000], [220, 12_000]].map(|totals| meter.note(totals)), [None, None, Some(true)]);
-        assert_eq!((3..9).find_map(|look| meter.note([220, look * 10_000])), Some(false));
+        let looks = [[3, 10], [200, 10_000], [2200, 20_000]];
+        assert_eq!(looks.map(|totals| meter.note(totals)), [None, None, Some(true)]);
+        assert_eq!((3..9).find_map(|look| meter.note([2200, look * 10_000])), Some(false));
     }
 }

@@ -130,6 +130,16 @@ fn a_machine_with_a_lossy_link_is_emptied_but_loss_everywhere_moves_nobody() {
 }
 
 #[test]
+fn loss_between_two_machines_or_in_a_run_without_saves_moves_nobody() {
+    for (save_every, peers) in [(SaveEvery::Auto, vec![6, 7]), (SaveEvery::Never, vec![2, 6])] {
+        let mut stage = Stage::new(12, 6, |config| config.save_every = save_every);
+        stage.set(4, |status| status.lossy = peers.clone());
+        stage.wait(30);
+        assert_eq!(stage.incarnations().iter().sum::<u32>(), 0);
+    }
+}
+
+#[test]
 fn a_run_goes_on_with_fewer_and_then_more_nodes_spread_as_a_new_runs_would_be() {
     let mut stage = Stage::new(6, 3, |_| {});
     stage.save(6);
