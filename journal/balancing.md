@@ -61,3 +61,8 @@ The second was a false alarm. During the replay all other workers were idle, whi
 a few segments. Now nothing is blamed from a restart until the next commit, or for 30 s. That fix was tested on scripted nodes only.
 The two moved nodes then shared machines with others. That halved the run's pace, to 7,200 tasks a second, until the shares
 changed 27 s later and it rose to 10,900.
+
+Then two list runs with saves off and no fault each had a healthy machine emptied, and started again: `basin` took 67 s for 29, and `cholesky` 58 for 35.
+I had assumed that a healthy link resends under a thousandth, and that idle workers show harm. A full link passed my 1%, lists idle by nature, and one
+lossy connection was "nearly all" of them. The rule now needs 8%, two peers, and saves. On the same 12 machines, four runs of those lists moved nothing, two
+of them with no save before their end. With 20% loss, the right machine was emptied after 11 s and no other. That storm took 98 s of computing, against 55 to 65 with no loss.

@@ -61,6 +61,31 @@ What is left is **fetching**: 45 of the 118 s, for 10 GB through one client's li
 stored whole and then copied into the maps. Writing them into place as they arrive would save the second half, and compressing
 them some of the first. After that, a node spends 38% of the time outside its kernel, which I did not break down.
 
+0.1.0's figures for the flood, on 600 nodes unless the table says otherwise:
+
+| | roomy | crowded | crowded, as 150 nodes of 2 workers |
+| --- | --- | --- | --- |
+| **seconds from submit to verified result** | **118** | 249 | 207 |
+| to submit, and start the nodes | 2.6 | 3.9 | 3.8 |
+| to compute | 61.3 | 194 | 158 |
+| to store the results twice | 4.9 | 6 | 5 |
+| to fetch 10 GB of maps | 45 | 41 | 37 |
+| to verify | 4.6 | 4.0 | 3.8 |
+| milliseconds a step | 6.13; a second run, 5.97 | 19.4 | 15.8 |
+| saves, and seconds that the last took | 1, 5.2 | 4, 3.4 | 1, 10.1 |
+| the most tile data in a node, MiB | 794 | 424 | 924 |
+
+## The same flood in 0.2.0
+
+The aim was 60 s. It takes 102, with no option set. Fetching fell from 45 s to 24, since the maps are compressed and stream into place. It did not
+fall further because every cell is wet, so six maps still come to 8 GB. Computing rose from 61 s to 71: the full equations cost more than
+one node a machine saves, and there are seven saves in place of one. I did not measure those three apart. To reach 60 s, the maps must arrive while
+the flood still runs or be fewer, and the kernel must get nearer its roofline.
+
+A destroyed machine adds 16 to 25 s, and 7 to 15% of the tasks are redone. That is far more than the hundredth that was lost, because all nodes
+restart from the save to spread its work. The alternative, two nodes on one machine, halves the pace for the rest of the run. With 20 to 30 s
+left the two should cost about the same, and I did not measure the second here. Moving one node's blocks without restarting the rest would beat both.
+
 ## Saves cost more over a network
 
 On one machine the default interval costs 1 to 2%. On full 2-core machines it cost the flood 7.4%, and 2.4% with
