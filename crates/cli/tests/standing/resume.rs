@@ -216,6 +216,18 @@ fn a_stopped_runs_saves_outlast_the_queue_and_a_drain_and_go_with_rm() {
     wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
 }
 
+#[test]
+fn a_machine_with_the_last_copy_of_saves_that_no_repair_moves_is_not_drained() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    let (list, status) = start(&scene, &cluster, "--nodes 1");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let drain = format!("cluster drain {}", status.nodes[0].machine.as_ref().unwrap());
+    cluster.ask("admin", &drain).says(2, &["run 1", "last copy"]);
+    finish(&scene, &cluster, &list);
+    cluster.ask("admin", &drain).says(0, &[]);
+}
+
 /// Starts five voters, and cancels a run on two of them. Returns those two.
 fn cancel_on_two_of_five(scene: &Scene) -> (StandIn<'_>, List, [usize; 2]) {
     let cluster = StandIn::up(scene, "--machines 5 --voters 5 --cores 1");
