@@ -67,6 +67,14 @@ hold there on these links.** Safety won.
 The released defaults cost 7.4% on a flood on seven full 2-core machines, 6.5% on `basin` and 2.6% on `cholesky`. With `--save-every 4`, a silent
 machine added 4 to 8 s there with two cores free, and 8 to 12 s with none. Those runs were not repeated.
 
+## One long run
+
+The storm for 90,000 s on 12 machines, with one destroyed after 384 s. The run was back at its lost position 20 s later, and then went at three quarters of
+its earlier pace, where eleven machines should keep 92%. So the loss added about 64 s to 496, against an aim of 5% beyond the 10 s of the missing
+cores. The slow pace costs more than the pause, and the measured rebalancer did not act on it in 150 s. The machine with two nodes is the likely
+bottleneck, since a share of one half ignores what its second node costs besides the kernel. I did not confirm that. During the reshard, the
+fraction shown as done also fell to 32% for a few seconds, although the count of tasks did not.
+
 ## Not done
 
 - A list with one group a node can't be spread, and the reshard is then wasted. That was not measured. Before spreading, `basin` took
