@@ -15,7 +15,7 @@ use crate::clock::doubled;
 use crate::run::Run;
 use crate::saves::Saves;
 use crate::text::some_of;
-use crate::{MachineId, SaveEvery, Time};
+use crate::{MachineId, Time};
 
 /// An imbalance must show in this many windows in a row. Together they last `Config::patience` at least.
 const WINDOWS: u32 = 5;
@@ -124,9 +124,8 @@ impl Balance {
         saves: &mut Saves,
         fraction_done: impl FnOnce(&Run) -> Option<f64>,
     ) -> Option<RunLayout> {
-        let enabled = run.config.balance && run.config.save_every != SaveEvery::Never;
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
-        if !enabled || !computing || run.is_resharding() || self.decided.is_some() {
+        if !run.config.may_rebalance() || !computing || run.is_resharding() || self.decided.is_some() {
             return None;
         }
         let now = run.now();
@@ -148,7 +147,7 @@ impl Balance {
         let is_lasting = streak.windows >= WINDOWS && lasted >= doubled(run.config.patience, self.changes);
         // With no better knowledge, a run is taken to be half done.
         let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
-        let left = fraction_done(run).filter(|&done| done > 0.0).map_or(ran_for, |done| ran_for * (1.0 - done) / done);
+        let left = run.seconds_left(fraction_done(run)).unwrap_or(ran_for);
         // What runs during a save is lost at the restart, so a fresh one is worth less than it seems.
         let unsaved = saves.unsaved_for(now);
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();

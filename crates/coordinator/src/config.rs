@@ -68,4 +68,9 @@ impl Config {
             rules: Rules::ALL,
         }
     }
+
+    /// Whether work may be shifted between machines. Without saves, that would start it again from the first task.
+    pub(crate) fn may_rebalance(&self) -> bool {
+        self.balance && self.save_every != SaveEvery::Never
+    }
 }

@@ -10,7 +10,7 @@ use ledgerline_core::control::RunLayout;
 use crate::balance::reshard_cost;
 use crate::run::Run;
 use crate::saves::Saves;
-use crate::{SaveEvery, view};
+use crate::view;
 
 /// A run whose busiest node has been in kernels for less of the time than this can share cores at little cost.
 const LEAST_LOAD: f64 = 0.5;
@@ -32,15 +32,15 @@ impl Crowding {
         let capacity = ran_for.mul_f64(f64::from(run.config.workers) * LEAST_LOAD);
         let is_busy =
             run.nodes.ids().any(|node| Duration::from_micros(run.nodes[node].status.counters.busy_micros) > capacity);
-        let done = view::fraction_done(run, None).filter(|&done| done > 0.0 && is_busy && run.nodes.all_running());
-        self.seconds_left = done.map(|done| ran_for.as_secs_f64() * (1.0 - done) / done).or(self.seconds_left);
+        let done = view::fraction_done(run, None).filter(|_| is_busy && run.nodes.all_running());
+        self.seconds_left = run.seconds_left(done).or(self.seconds_left);
     }
 
     /// Returns the layout to change to, from the last save.
     pub fn poll(&mut self, run: &mut Run, saves: &Saves) -> Option<RunLayout> {
         // Until a save has committed, a restart searches the disks, and takes the shares of any save that it finds there.
         let seconds_left = self.seconds_left.take_if(|_| run.nodes.all_running() && run.record.save.is_some())?;
-        if !run.config.balance || run.config.save_every == SaveEvery::Never || run.is_resharding() {
+        if !run.config.may_rebalance() || run.is_resharding() {
             return None;
         }
         let old = run.layout().shares();

@@ -6,7 +6,7 @@ use ledgerline_core::NodeId;
 
 use crate::clock::doubled;
 use crate::run::Run;
-use crate::{MachineId, SaveEvery, Time};
+use crate::{MachineId, Time};
 
 /// For how many times `Config::patience` a run with no commit since a restart is taken to be recovering.
 const RECOVERY_PATIENCES: u32 = 6;
@@ -46,9 +46,7 @@ impl LossyLinks {
     /// Returns a machine to empty, once two checks in a row have found it at fault. Loss does no harm to a run that
     /// `is_busy`.
     pub fn poll(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
-        // Without saves, a node that moves starts again from its first task.
-        let may_move = run.config.balance && !matches!(run.config.save_every, SaveEvery::Never);
-        if !may_move || self.senders.is_empty() || !run.nodes.all_running() {
+        if !run.config.may_rebalance() || self.senders.is_empty() || !run.nodes.all_running() {
             return None;
         }
         let next = run.now() + doubled(run.config.patience / 2, self.given_up);

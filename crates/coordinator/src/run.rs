@@ -131,6 +131,12 @@ impl Run {
         self.record.ran_for.is_some()
     }
 
+    /// How long the run has to go at its mean pace so far, if `done` is the fraction that is done.
+    pub fn seconds_left(&self, done: Option<f64>) -> Option<f64> {
+        let ran_for = self.record.ran_for.unwrap_or_default().as_secs_f64();
+        done.filter(|&done| done > 0.0).map(|done| ran_for * (1.0 - done) / done)
+    }
+
     /// Lets the first tasks start, and starts the run's clock.
     pub fn begin(&mut self) {
         if !self.has_begun() {

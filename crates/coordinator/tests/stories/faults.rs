@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::SaveId;
 use ledgerline_core::control::{Mark, Order, Report, RunLayout, Status, WalkEnd};
 use ledgerline_core::manifest::Ack;
+use ledgerline_core::{NodeId, SaveId};
 
 use crate::stage::Stage;
 
@@ -216,21 +216,17 @@ fn a_late_report_of_copies_does_not_count_for_a_backup_that_has_restarted_since(
     }
 }
 
+/// One node's part of a save of two nodes.
+fn part_on_both_disks(save: SaveId, node: NodeId, tasks: u64) -> Ack {
+    let (disks, layout) = (vec![node, 1 - node], Some(RunLayout::equal(2)));
+    Ack { save, node, disks, layout, prefix: tasks, walked: tasks, tasks, heard: vec![] }
+}
+
 #[test]
 fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
     let mut stage = Stage::new(2, 2, |_| {});
     for (tasks, node) in [(5, 0), (5, 1), (8, 0), (8, 1)] {
-        let (save, disks) = (SaveId { epoch: 1, number: tasks }, vec![node, 1 - node]);
-        stage.on_disks.push(Ack {
-            save,
-            node,
-            disks,
-            layout: Some(RunLayout::equal(stage.config.nodes)),
-            prefix: tasks,
-            walked: tasks,
-            tasks,
-            heard: vec![],
-        });
+        stage.on_disks.push(part_on_both_disks(SaveId { epoch: 1, number: tasks }, node, tasks));
     }
     stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, None, stage.now);
     stage.connect(2);
@@ -255,17 +251,7 @@ fn an_old_record_is_shown_up_by_the_nodes_or_else_by_their_disks() {
         assert_eq!(stage.view().tasks_saved, 16);
         let second = stage.announced().unwrap();
         for (save, tasks, node) in [(first, 5, 0), (first, 5, 1), (second, 8, 0), (second, 8, 1)] {
-            let disks = vec![node, 1 - node];
-            stage.on_disks.push(Ack {
-                save,
-                node,
-                disks,
-                layout: Some(RunLayout::equal(stage.config.nodes)),
-                prefix: tasks,
-                walked: tasks,
-                tasks,
-                heard: vec![],
-            });
+            stage.on_disks.push(part_on_both_disks(save, node, tasks));
         }
         stage.nodes.retain(|_, _| nodes_survive);
         stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, old, stage.now);
