@@ -43,9 +43,9 @@ pub(crate) enum Command {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     let out = match &command {
-        Command::Submit(args) => args.out.clone(),
+        Command::Submit(args) => args.then.out.clone(),
         Command::Wait(args) => args.out.clone(),
-        Command::Resume(args) => args.out.clone(),
+        Command::Resume(args) => args.then.out.clone(),
         Command::Fetch(args) => Some(args.out.clone()),
         _ => None,
     };

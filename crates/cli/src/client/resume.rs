@@ -1,7 +1,5 @@
 //! `ledgerline resume`: goes on with a failed or cancelled run from its last save.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use ledgerline_api::{Request, RunId};
 use ledgerline_core::NodeId;
@@ -21,12 +19,8 @@ pub(crate) struct Args {
     /// Go on with this many nodes, 1 to 1000, each as large as before [default: as many as it had]
     #[arg(long, value_name = "N", value_parser = node_count())]
     nodes: Option<NodeId>,
-    /// Wait until the run ends, and exit with its exit code
-    #[arg(long)]
-    wait: bool,
-    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
-    #[arg(long, value_name = "DIR")]
-    pub out: Option<PathBuf>,
+    #[command(flatten)]
+    pub then: wait::Then,
     /// Print JSON objects
     #[arg(long)]
     json: bool,
@@ -36,12 +30,12 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
-    let folder = args.out.as_deref().map(Folder::hold).transpose()?;
+    let folder = args.then.out.as_deref().map(Folder::hold).transpose()?;
     let run = run_view(&mut client, Request::Resume(args.run, args.nodes)).await?;
     warn_of_one_node(args.nodes);
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
-    if !args.wait && folder.is_none() {
+    if !args.then.waits() {
         return Ok(());
     }
     let folder = folder.map(|folder| fetch::begin(folder, &run)).transpose()?;

@@ -48,12 +48,8 @@ pub(crate) struct Args {
     /// Your submissions with one token are one run, so a script can safely repeat this command [default: random]
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
-    /// Wait until the run ends, and exit with its exit code
-    #[arg(long)]
-    wait: bool,
-    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
-    #[arg(long, value_name = "DIR")]
-    pub out: Option<PathBuf>,
+    #[command(flatten)]
+    pub then: wait::Then,
     /// Print a JSON object instead of the bare number
     #[arg(long)]
     json: bool,
@@ -74,7 +70,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
         packed = pack_aside(&args, scratch.path()) => packed?,
         signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),
     };
-    let folder = args.out.as_deref().map(Folder::hold).transpose()?;
+    let folder = args.then.out.as_deref().map(Folder::hold).transpose()?;
     folder.iter().try_for_each(|folder| folder.admits(&packed.start)).map_err(exit::bad_input)?;
     let token = args.token.clone().unwrap_or_else(|| format!("{:032x}", u128::from_le_bytes(random())));
     let doubt =
@@ -89,7 +85,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     drop(scratch);
     warn_of_one_node(args.options.nodes);
     say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() })?;
-    if !args.wait && folder.is_none() {
+    if !args.then.waits() {
         return Ok(());
     }
     folder.iter().try_for_each(|folder| folder.begin(packed.start.clone()))?;

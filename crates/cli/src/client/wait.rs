@@ -29,6 +29,23 @@ pub(crate) struct Args {
     connect: Connect,
 }
 
+/// What a command does after it has started a run.
+#[derive(clap::Args)]
+pub(crate) struct Then {
+    /// Wait until the run ends, and exit with its exit code
+    #[arg(long)]
+    wait: bool,
+    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+}
+
+impl Then {
+    pub fn waits(&self) -> bool {
+        self.wait || self.out.is_some()
+    }
+}
+
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let run = run_view(&mut client, Request::Run(args.run)).await?;
