@@ -86,6 +86,11 @@ impl Grid {
         self.north - self.rows as f64 * self.cell_height
     }
 
+    /// The map coordinates of its middle.
+    pub(crate) fn middle(&self) -> (f64, f64) {
+        (0.5 * (self.west + self.east()), 0.5 * (self.north + self.south()))
+    }
+
     /// All the cells.
     pub fn window(&self) -> Window {
         Window::new(0, 0, self.rows, self.cols)

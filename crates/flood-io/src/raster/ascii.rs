@@ -8,9 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use super::file::{Format, Header, Reader, is_nodata};
+use super::crs::Crs;
+use super::format::{Format, Header, Reader, is_nodata};
 use super::notes::Notes;
-use super::{Crs, Source};
+use super::source::Source;
 use crate::{Error, Grid, Result, Window};
 
 /// The index notes every so many values, whatever the lines are: rows may be wrapped or run together.

@@ -10,38 +10,17 @@ use std::sync::{Arc, LazyLock};
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use super::cells::Raster;
+use super::format::{Header, Reader, apply_mask, is_nodata};
 use super::notes::Notes;
-use super::{Crs, Raster, Source, ascii, geotiff, sidecar};
+use super::source::Source;
+use super::{ascii, geotiff, sidecar};
 use crate::{Error, Grid, Result, Window};
-
-/// What a raster file says before its cells.
-pub(super) struct Header {
-    pub format: Format,
-    pub rows: usize,
-    pub cols: usize,
-    /// GDAL's six numbers: x = [0] + column × [1] + row × [2], and y likewise from [3].
-    pub transform: Option<[f64; 6]>,
-    pub has_control_points: bool,
-    pub crs: Crs,
-    pub notes: Notes,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Format {
-    Tiff,
-    Ascii,
-}
 
 /// An open raster file, with the mask that is beside it.
 struct Files {
     cells: Box<dyn Reader>,
     mask: Option<Box<dyn Reader>>,
-}
-
-/// An open raster file.
-pub(super) trait Reader: Send + Sync {
-    /// The stored numbers of a window that lies inside the grid, with NaN for those that the format itself blanks.
-    fn read(&self, window: Window) -> Result<Vec<f64>>;
 }
 
 /// A storm can be hundreds of rasters, and each open one holds a descriptor and a cache.
@@ -158,16 +137,4 @@ impl Files {
         }
         Ok(values)
     }
-}
-
-pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {
-    values.iter_mut().zip(mask).filter(|(_, mask)| *mask == 0.0).for_each(|(value, _)| *value = f64::NAN);
-}
-
-/// Whether a stored value stands for nodata.
-///
-/// The marker is text in both formats, often with fewer digits than the cells have, so they are compared in single
-/// precision. The largest floats are markers whether they are declared or not.
-pub(super) fn is_nodata(value: f64, marker: Option<f64>) -> bool {
-    value.is_nan() || value.abs() > 1e30 || marker.is_some_and(|marker| marker as f32 == value as f32)
 }

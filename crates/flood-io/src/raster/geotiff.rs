@@ -7,9 +7,10 @@ use geotiff_core::{GeoTransform, RasterType, tags as geo};
 use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
-use super::file::{Format, Header, Reader, apply_mask};
+use super::crs::Crs;
+use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
-use super::{Crs, Source};
+use super::source::Source;
 use crate::{Error, Result, Window};
 
 pub(crate) const TAG_GDAL_METADATA: u16 = 42112;

@@ -1,128 +1,17 @@
 //! Grids of numbers that are read a window at a time, from a file or from a formula.
 
 mod ascii;
+mod cells;
 mod crs;
 mod file;
+mod format;
 mod geotiff;
 mod notes;
 mod resample;
 mod sidecar;
 mod source;
 
-use std::sync::Arc;
-
-use ledgerline::Arg;
-
+pub use cells::{Field, Raster};
 pub(crate) use crs::{Crs, Distortion, Remedy};
 pub(crate) use geotiff::TAG_GDAL_METADATA;
 pub(crate) use source::Source;
-
-use crate::{Cell, Grid, Result, Window};
-
-/// Gives the values of a window that lies inside the grid.
-type ReadCells = dyn Fn(Window) -> Result<Vec<f64>> + Send + Sync;
-
-/// A grid of numbers. Cheap to clone, and safe to read from many threads.
-#[derive(Clone)]
-pub struct Raster {
-    grid: Grid,
-    crs: Arc<Crs>,
-    read: Arc<ReadCells>,
-}
-
-/// A quantity with a value in every cell of the terrain.
-#[derive(Clone)]
-pub enum Field {
-    /// The same everywhere.
-    Uniform(f64),
-    /// On the terrain's grid. It has a valid value wherever the terrain has one, and may be NaN elsewhere.
-    Raster(Raster),
-}
-
-impl Raster {
-    /// A raster whose cells come from a formula. NaN is nodata.
-    pub fn from_fn(grid: Grid, value: impl Fn(Cell) -> f64 + Send + Sync + 'static) -> Raster {
-        Raster::new(grid, Arc::default(), move |window| Ok(window.each_cell().map(&value).collect()))
-    }
-
-    pub(crate) fn new(
-        grid: Grid,
-        crs: Arc<Crs>,
-        read: impl Fn(Window) -> Result<Vec<f64>> + Send + Sync + 'static,
-    ) -> Raster {
-        Raster { grid, crs, read: Arc::new(read) }
-    }
-
-    /// Where its cells are.
-    pub fn grid(&self) -> &Grid {
-        &self.grid
-    }
-
-    pub(crate) fn crs(&self) -> &Crs {
-        &self.crs
-    }
-
-    /// A window's values, row by row. Nodata cells, and cells off the grid, are NaN.
-    pub fn read(&self, window: Window) -> Result<Vec<f64>> {
-        let part = window.overlap(self.grid.window());
-        if part == Some(window) {
-            return (self.read)(window);
-        }
-        let mut values = vec![f64::NAN; window.cells()];
-        if let Some(part) = part {
-            for (row, span) in (self.read)(part)?.chunks(part.cols).zip(window.spans(part, window.cols)) {
-                values[span].copy_from_slice(row);
-            }
-        }
-        Ok(values)
-    }
-
-    /// One cell's value.
-    pub fn at(&self, cell: Cell) -> Result<f64> {
-        Ok(self.read(Window::new(cell.row, cell.col, 1, 1))?[0])
-    }
-
-    /// A hash of its values, or of about a million of them that are spread over the grid.
-    pub fn digest(&self) -> Result<u64> {
-        let mut hash = 0;
-        self.any(1 << 20, |value| {
-            hash = Some(value).filter(|value| !value.is_nan()).unwrap_or(f64::INFINITY).fold(hash);
-            false
-        })?;
-        Ok(hash)
-    }
-
-    /// Whether any cell passes a test. It looks at up to `cells_max` of them, in parts that are spread over the grid.
-    pub(crate) fn any(&self, cells_max: usize, mut test: impl FnMut(f64) -> bool) -> Result<bool> {
-        const PART: (usize, usize) = (64, 4096);
-        let (down, across) = (self.grid.rows.div_ceil(PART.0), self.grid.cols.div_ceil(PART.1));
-        let (parts, whole) = (down * across, self.grid.window());
-        // Starts in the middle, as nodata is mostly around the outside.
-        for part in (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(|part| (part + parts / 2) % parts) {
-            let window = Window::new(part / across * PART.0, part % across * PART.1, PART.0, PART.1);
-            if self.read(window.overlap(whole).expect("a part is on the grid"))?.into_iter().any(&mut test) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// The same raster, with every window that is read passed through a step that may change or refuse its values.
-    pub(crate) fn then(self, step: impl Fn(Window, &mut [f64]) -> Result<()> + Send + Sync + 'static) -> Raster {
-        Raster::new(self.grid, self.crs, move |window| {
-            let mut values = (self.read)(window)?;
-            step(window, &mut values)?;
-            Ok(values)
-        })
-    }
-}
-
-impl Field {
-    /// A window's values, row by row.
-    pub fn read(&self, window: Window) -> Result<Vec<f64>> {
-        match self {
-            Field::Uniform(value) => Ok(vec![*value; window.cells()]),
-            Field::Raster(raster) => raster.read(window),
-        }
-    }
-}

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{Raster, Source};
+use super::cells::Raster;
+use super::source::Source;
 use crate::{Cell, Grid, Result, Window};
 
 impl Raster {

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use super::file::{Format, Header};
+use super::crs::Crs;
+use super::format::{Format, Header};
 use super::notes::{self, Notes, Placing};
-use super::{Crs, Source};
+use super::source::Source;
 use crate::{Error, Result, text};
 
 /// Adds to a header what the files beside its raster say, with GDAL's order of precedence.

@@ -2,8 +2,9 @@
 
 use geotiff_core::geokeys::{self, GeoKeyValue};
 
-use super::keys::{self, LINEAR_UNIT_SIZE, UNITS, USER_DEFINED, UTM_ZONES};
-use super::{Crs, Kind, Vertical, exact_m};
+use super::keys::{self, LINEAR_UNIT_SIZE, UNITS, UTM_ZONES};
+use super::system::{Crs, Kind, Vertical, exact_m};
+use super::tags::USER_DEFINED;
 use crate::units::{US_FOOT_M, Unit};
 
 /// Each datum's geographic system, and the code that its northern UTM zones count from, with the last of them.

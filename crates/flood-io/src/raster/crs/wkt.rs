@@ -4,7 +4,9 @@ use std::fmt::{self, Display};
 
 use proj4wkt::parser::{Attribute, Processor, parse};
 
-use super::{Crs, Kind, Projection, Vertical, exact_m, keys, names_feet};
+use super::projection::Projection;
+use super::system::{Crs, Kind, Vertical, exact_m, names_feet};
+use super::tags;
 use crate::units::{Label, is_among};
 
 const PROJECTED: &str = "PROJCS PROJCRS PROJECTEDCRS";
@@ -62,7 +64,7 @@ pub(super) fn read(text: &str) -> Option<Crs> {
         }
         None => Kind::Unknown,
     };
-    let tags = epsg.map_or_else(|| keys::tags_of_wkt(&horizontal), |code| keys::of_code(code).tags);
+    let tags = epsg.map_or_else(|| tags::of_wkt(&horizontal), tags::of_code);
     Some(Crs { tags, epsg, unit_m, vertical, mentions_feet: names_feet(text), kind })
 }
 

@@ -1,0 +1,63 @@
+//! What is known of a coordinate system, whatever it was read from.
+
+use tiff_reader::Tag;
+
+use super::projection::Projection;
+use crate::units::{FOOT_M, Label, US_FOOT_M, Unit};
+
+/// What a raster's files say of its coordinate system, which may be nothing.
+pub(crate) struct Crs {
+    /// The horizontal system as GeoTIFF states it, for a file whose tie point is a cell's corner.
+    pub tags: Vec<Tag>,
+    /// The code of a projected system.
+    pub epsg: Option<u16>,
+    /// Metres in one map unit.
+    pub unit_m: f64,
+    pub vertical: Vertical,
+    /// Its name has feet in it.
+    pub mentions_feet: bool,
+    pub(super) kind: Kind,
+}
+
+/// The vertical part of a coordinate system.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Vertical {
+    pub unit_m: Option<f64>,
+    /// Values are depths.
+    pub is_down: bool,
+}
+
+pub(super) enum Kind {
+    Unstated,
+    /// A site's own grid, or a national one that the libraries lack.
+    Local,
+    Degrees,
+    Projected(Projection),
+    /// A projection whose scale can't be worked out.
+    Unknown,
+    /// The same, but GDAL may be able to describe it in other terms.
+    Foreign,
+}
+
+impl Default for Crs {
+    fn default() -> Crs {
+        let vertical = Vertical::default();
+        Crs { tags: Vec::new(), epsg: None, unit_m: 1.0, vertical, mentions_feet: false, kind: Kind::Unstated }
+    }
+}
+
+impl Crs {
+    pub fn is_stated(&self) -> bool {
+        !matches!(self.kind, Kind::Unstated)
+    }
+}
+
+/// A unit's size in metres, whatever digits of a foot the file has rounded off.
+pub(super) fn exact_m(size: f64) -> Option<f64> {
+    let exact = [FOOT_M, US_FOOT_M].into_iter().find(|exact| (size / exact - 1.0).abs() < 5e-7);
+    exact.or(Some(size)).filter(|size| (1e-4..=1e4).contains(size))
+}
+
+pub(super) fn names_feet(text: &str) -> bool {
+    Label::read(text).units.iter().any(|unit| unit.agrees_with(Unit::length(FOOT_M)))
+}
