@@ -13,7 +13,10 @@ use crate::table::LEVEL;
 use crate::{Cell, Error, Grid, Result, Window};
 
 /// A line that ends on a cell's centre is lengthened by this share of a cell, so that it takes in that cell.
-const OVERHANG: f64 = 1e-6;
+const OVERHANG: f64 = 1e-5;
+/// Every line is moved east and south by these shares of a cell, so that a centre on it is on one side of it, whichever
+/// way it is drawn.
+const NUDGE: [f64; 2] = [1e-6, 0.618_034e-6];
 /// A line that follows the outline for more faces than this runs along it, and not away from it.
 const SLANT_FACES_MAX: usize = 3;
 
@@ -71,11 +74,15 @@ impl Face {
 }
 
 impl Grid {
-    /// The faces that stand for a line of points on the grid, in its order. Each starts at the corner where the last
-    /// one ends, so no water can pass between them.
-    pub fn faces_along(&self, line: &[[f64; 2]]) -> Vec<Face> {
-        let in_cells = |&[x, y]: &[f64; 2]| [(x - self.west) / self.cell_width, (self.north - y) / self.cell_height];
-        let mut line: Vec<[f64; 2]> = line.iter().map(in_cells).collect();
+    /// How many cells east and south of the north-west corner a point of the map is.
+    pub(super) fn in_cells(&self, [x, y]: [f64; 2]) -> [f64; 2] {
+        [(x - self.west) / self.cell_width, (self.north - y) / self.cell_height]
+    }
+
+    /// A line of the map, in cells, as it parts their centres.
+    pub(super) fn laid(&self, line: &[[f64; 2]]) -> Vec<[f64; 2]> {
+        let nudged = |&point: &[f64; 2]| [0, 1].map(|axis| self.in_cells(point)[axis] + NUDGE[axis]);
+        let mut line: Vec<[f64; 2]> = line.iter().map(nudged).collect();
         line.dedup();
         if let Some(last) = line.len().checked_sub(1).filter(|&last| line[0] != line[last]) {
             for (end, inner) in [(0, 1), (last, last - 1)] {
@@ -83,8 +90,14 @@ impl Grid {
                 line[end] = [0, 1].map(|axis| line[end][axis] + OVERHANG * beyond[axis]);
             }
         }
+        line
+    }
+
+    /// The faces that stand for a line of points on the grid, in its order. Each starts at the corner where the last
+    /// one ends, so no water can pass between them.
+    pub fn faces_along(&self, line: &[[f64; 2]]) -> Vec<Face> {
         let mut faces = Vec::new();
-        for &[from, to] in line.array_windows() {
+        for &[from, to] in self.laid(line).array_windows() {
             let [mut corner, last] = [from, to].map(|point| point.map(|at| (at + 0.5).floor() as isize));
             let (heading, step) = (direction(from, to), [0, 1].map(|axis| (last[axis] - corner[axis]).signum()));
             while corner != last {
@@ -153,6 +166,7 @@ impl Scenario {
             let error =
                 document.error(line, format_args!("{what} is nowhere above the ground on both its sides. {fix}"));
             self.require_along(&weir.faces, move |beds| beds.iter().all(|&bed_m| bed_m < crest_m), error);
+            self.sides.add(self.terrain.grid(), &what, &points);
             self.weirs.push(weir);
         }
         Ok(())
@@ -226,7 +240,7 @@ impl Weir {
 }
 
 /// The share of a line's length at which it is nearest to a point, and how near that is.
-fn nearest(line: &[[f64; 2]], point: [f64; 2]) -> (f64, f64) {
+pub(super) fn nearest(line: &[[f64; 2]], point: [f64; 2]) -> (f64, f64) {
     let (mut length, mut best) = (0.0, (0.0, f64::INFINITY));
     for &[from, to] in line.array_windows().filter(|[from, to]| from != to) {
         let ([dx, dy], part) = (direction(from, to), distance(from, to));

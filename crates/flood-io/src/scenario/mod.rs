@@ -10,6 +10,7 @@ mod layers;
 mod lines;
 mod load;
 mod members;
+mod sides;
 mod terrain;
 
 use std::path::PathBuf;
@@ -71,6 +72,7 @@ pub struct Scenario {
     pub members: Vec<Member>,
     inputs: Vec<PathBuf>,
     requirements: Vec<Requirement>,
+    sides: sides::Sides,
 }
 
 /// What at least one cell of a raster, or along a line, must be, which no single window can tell.
@@ -237,6 +239,7 @@ impl Scenario {
             members: Vec::new(),
             inputs: Vec::new(),
             requirements: Vec::new(),
+            sides: sides::Sides::default(),
         }
     }
 
