@@ -42,10 +42,12 @@ pub fn solve(flow: &mut Flow, terrain: &Raster, members: Vec<Model>, mut watch: 
 
     ended.sort_by_key(|(place, _)| *place);
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
-    ended.iter().for_each(|(_, solve)| envelope.add(flow, solve));
     for (_, solve) in ended {
         let name = solve.model.name().to_owned();
+        let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
+        let flooded_m = solve.model.scenario.arrival_depth_m as f32;
         let Figures { steps, steps_redone, courant, cell_updates, notes } = solve.finish(flow).map_err(named(&name))?;
+        envelope.add(flow, depths, flooded_m);
         (all.steps, all.steps_redone) = (all.steps + steps, all.steps_redone + steps_redone);
         (all.courant, all.cell_updates) = (all.courant.max(courant), all.cell_updates + cell_updates);
         all.notes.extend(notes.into_iter().map(|note| format!("member {name:?}: {note}")));
@@ -68,9 +70,9 @@ struct Envelope {
 }
 
 impl Envelope {
-    fn add(&mut self, flow: &mut Flow, Solve { model, basin, .. }: &Solve) {
-        let (count, flooded_m) = (self.count as f32, model.scenario.arrival_depth_m as f32);
-        for plane in recorder::record_map(model, basin, String::new(), records::DEPTH, 0.0).planes {
+    fn add(&mut self, flow: &mut Flow, depths: Vec<Plane>, flooded_m: f32) {
+        let count = self.count as f32;
+        for plane in depths {
             let firsts =
                 |cells: std::ops::Range<isize>| (cells.start as usize / SIDE * SIDE..cells.end as usize).step_by(SIDE);
             for (row, col) in firsts(plane.cells.row_range())

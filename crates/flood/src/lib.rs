@@ -104,6 +104,8 @@ pub struct Model {
     membership: Option<Membership>,
     /// Where it starts, unless that is time 0.
     resumed: Option<Resumed>,
+    /// What a kept state has to know of it.
+    past: state::past::Past,
     /// Empty until the solve has found them.
     edges: Edges,
     /// Each block's, once this process has needed it.
@@ -143,6 +145,7 @@ impl Model {
             members,
             membership: None,
             resumed,
+            past: Default::default(),
             gauge_times_s: scenario.gauge_times_s(),
             edges: Edges::default(),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),

@@ -55,11 +55,10 @@ impl Recorder {
 
         let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
         let record = |file: &str, line| record_map(model, basin, file.to_owned(), line, end_s);
-        let if_wet = |m| if m > 0.0 { m } else { f32::NAN };
         let maps = [
             water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
             Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
-            Map { on_terrain: true, convert: if_wet, ..record("max_level.tif", records::DEPTH) },
+            crate::state::regraded::max_level(flow, &self.model, basin),
             Map { unit: "m/s", convert: f32::sqrt, ..record("max_speed.tif", records::SPEED2) },
             Map { unit: "m2/s", convert: f32::sqrt, ..record("max_hazard.tif", records::HAZARD2) },
             Map { unit: "s", ..record("arrival_s.tif", records::ARRIVAL) },

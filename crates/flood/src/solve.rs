@@ -9,7 +9,7 @@ use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
 use crate::edges::{self, Edges};
 use crate::recorder::Recorder;
-use crate::state::Keeper;
+use crate::state::{Keeper, past};
 use crate::survey::{Pending, Survey};
 use crate::{Model, readings};
 
@@ -55,7 +55,9 @@ pub struct Solve {
 impl Solve {
     /// Puts the first water in.
     pub fn start(flow: &mut Flow, model: Model) -> Result<Self> {
-        let model = Arc::new(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model });
+        let model = Arc::new(past::settle(flow, model, |flow, model| {
+            Ok(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model })
+        })?);
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
         recorder.record(flow, &basin, model.start_s())?;
         let first = basin.survey(flow).read(flow)?;
@@ -104,7 +106,7 @@ impl Solve {
         keeper.finish(flow, &basin, &clock, tables)?;
         Ok(Figures {
             cell_updates: tally.cell_updates,
-            notes: edges::notes::of(&model, tally.walls),
+            notes: [model.past.notes.clone(), edges::notes::of(&model, tally.walls)].concat(),
             ..clock.figures()
         })
     }

@@ -1,5 +1,6 @@
 //! A scenario's files, and the keys that are series.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -20,6 +21,10 @@ pub(super) struct Inputs<'a> {
     pub ground: Option<Source>,
     pub paths: Vec<PathBuf>,
     pub requirements: Vec<Requirement>,
+    /// `start`, as it is written.
+    pub start: Option<String>,
+    /// For each key that has had a series of times, whether all of them were dates.
+    is_dated: BTreeMap<&'static str, bool>,
 }
 
 impl<'a> Inputs<'a> {
@@ -29,7 +34,20 @@ impl<'a> Inputs<'a> {
             start.ok_or_else(|| document.error(value, "`start` is a date and time, such as 2024-05-01T00:00:00Z"))
         };
         let run = Run { start: start.map(read).transpose()?, from_s: 0.0, duration_s };
-        Ok(Inputs { document, run, ground: None, paths: vec![document.path().to_owned()], requirements: Vec::new() })
+        Ok(Inputs {
+            document,
+            run,
+            ground: None,
+            paths: vec![document.path().to_owned()],
+            requirements: Vec::new(),
+            start: start.and_then(|start| date(start.get_ref())),
+            is_dated: BTreeMap::new(),
+        })
+    }
+
+    /// The keys whose times are all dates.
+    pub fn dated_keys(&self) -> Vec<&'static str> {
+        self.is_dated.iter().filter(|(_, is_dated)| **is_dated).map(|(key, _)| *key).collect()
     }
 
     /// A constant, a list of [time, value] pairs, or a table in a file.
@@ -43,19 +61,22 @@ impl<'a> Inputs<'a> {
     }
 
     fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<Vec<Point>> {
-        table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)
+        let (points, is_dated) =
+            table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
+        *self.is_dated.entry(quantity.key).or_insert(true) &= is_dated;
+        Ok(points)
     }
 
     /// The points that the scenario itself holds.
-    fn points(&self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Vec<Point>> {
+    fn points(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Vec<Point>> {
         let (key, line) = (quantity.key, self.document.line(value));
-        let point = |(time_s, given): (f64, &Value)| match number(given) {
-            Some(value) => Ok(Point { line, time_s, value }),
-            None => Err(self.not_a_series(value, key, given)),
-        };
         let pairs = match value.get_ref() {
             Value::Array(pairs) if !pairs.is_empty() => self.pairs(value, pairs, key)?,
             constant => vec![(0.0, constant)],
+        };
+        let point = |(time_s, given): (f64, &Value)| match number(given) {
+            Some(value) => Ok(Point { line, time_s, value }),
+            None => Err(self.not_a_series(value, key, given)),
         };
         let points: Vec<Point> = pairs.into_iter().map(point).collect::<Result<_>>()?;
         table::check_values(&points, quantity).map_err(|fault| fault.in_file(self.document.path()))?;
@@ -63,7 +84,14 @@ impl<'a> Inputs<'a> {
     }
 
     /// Pairs of a time, in seconds or as a date, and anything. The times are in order.
-    pub fn pairs<'v>(&self, at: &Spanned<Value>, pairs: &'v [Value], key: &str) -> Result<Vec<(f64, &'v Value)>> {
+    pub fn pairs<'v>(
+        &mut self,
+        at: &Spanned<Value>,
+        pairs: &'v [Value],
+        key: &'static str,
+    ) -> Result<Vec<(f64, &'v Value)>> {
+        *self.is_dated.entry(key).or_insert(true) &=
+            pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime));
         let pair = |pair: &'v Value| match pair.as_array().map(Vec::as_slice) {
             Some([time, value]) if let Some(time_s) = number(time) => Ok((time_s, value)),
             Some([Value::Datetime(time), value]) => {

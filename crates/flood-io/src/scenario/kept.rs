@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use super::inputs::Inputs;
-use crate::{Error, Raster, Result, text};
+use crate::table::Start;
+use crate::{Error, Raster, Result, Scenario, text};
 
-const VERSION: u32 = 1;
+/// Version 1 has no `start`.
+const VERSION: u32 = 2;
 const FOLDER: &str = "state";
 const INDEX: &str = "state.json";
 
@@ -18,6 +20,8 @@ struct Index {
     version: u32,
     /// The run's duration.
     time_s: f64,
+    /// The `start` of the first run of all, if it had one.
+    start: Option<String>,
     /// The other files of the folder.
     files: Vec<String>,
 }
@@ -30,14 +34,17 @@ pub struct KeptState {
 }
 
 impl KeptState {
+    /// The map of the greatest level, which is beside the folder.
+    pub const MAX_LEVEL: &str = "max_level.tif";
+
     /// The state in a run's results.
     pub fn open(results: &Path) -> Result<KeptState> {
         let folder = results.join(FOLDER);
         let path = folder.join(INDEX);
         let index: Index =
             serde_json::from_str(&text::read_lossy(&path)?).map_err(|error| Error::in_file(&path, error))?;
-        if index.version != VERSION {
-            return Err(Error::in_file(&path, format_args!("this Ledgerline reads only version {VERSION}")));
+        if !(1..=VERSION).contains(&index.version) {
+            return Err(Error::in_file(&path, format_args!("this Ledgerline reads only versions 1 to {VERSION}")));
         }
         Ok(KeptState { folder, index })
     }
@@ -48,9 +55,16 @@ impl KeptState {
     }
 
     /// The name and the bytes of the file that lists a state's other files.
-    pub fn index(time_s: f64, files: Vec<String>) -> (String, Vec<u8>) {
-        let json = serde_json::to_vec_pretty(&Index { version: VERSION, time_s, files });
+    pub fn index(scenario: &Scenario, files: Vec<String>) -> (String, Vec<u8>) {
+        let start =
+            scenario.continue_from.as_ref().and_then(|state| state.index.start.clone()).or(scenario.start.clone());
+        let json = serde_json::to_vec_pretty(&Index { version: VERSION, time_s: scenario.duration_s, start, files });
         (Self::result_name(INDEX), json.expect("numbers and names can be written"))
+    }
+
+    /// The version of its format.
+    pub fn version(&self) -> u32 {
+        self.index.version
     }
 
     /// When that run ended.
@@ -71,7 +85,21 @@ impl KeptState {
 
     /// One of its maps, which must be on the terrain's grid.
     pub fn map(&self, file: &str, terrain: &Raster) -> Result<Raster> {
-        let map = Raster::open(&self.folder.join(file))?;
+        self.map_at(&self.folder.join(file), terrain)
+    }
+
+    /// Whether the results still have [`Self::MAX_LEVEL`].
+    pub fn has_max_level(&self) -> bool {
+        self.folder.with_file_name(Self::MAX_LEVEL).is_file()
+    }
+
+    /// That map.
+    pub fn max_level(&self, terrain: &Raster) -> Result<Raster> {
+        self.map_at(&self.folder.with_file_name(Self::MAX_LEVEL), terrain)
+    }
+
+    fn map_at(&self, path: &Path, terrain: &Raster) -> Result<Raster> {
+        let map = Raster::open(path)?;
         if (crate::Grid { unit_m: terrain.grid().unit_m, ..*map.grid() }) != *terrain.grid() {
             return Err(self.error("it has another grid than the terrain's. Continue on the first run's terrain"));
         }
@@ -82,6 +110,38 @@ impl KeptState {
     pub fn error(&self, what: impl std::fmt::Display) -> Error {
         Error::in_file(&self.folder, what)
     }
+
+    /// The error for one of its files that can't be understood.
+    pub fn damaged(&self, file: &str) -> Error {
+        self.error(format_args!("{file} is damaged. Fetch or make the first run's results again"))
+    }
+
+    /// Refuses a `start` that is not the first run's, as it would shift every date.
+    fn check_start(&self, start: Option<Start>, duration_s: f64) -> Result<(), String> {
+        let (Some(start), 2..) = (start, self.index.version) else { return Ok(()) };
+        let Some(first) = &self.index.start else {
+            let fix =
+                "Delete `start` and count times in seconds from that run's beginning, or run it again with a `start`";
+            return Err(format!("that run had no `start`, so the dates of its times are not known. {fix}"));
+        };
+        let back_s = start.seconds_to_text(first).ok();
+        if back_s == Some(0.0)
+            && Start::read(first).is_some_and(|first| first.offset.is_some() == start.offset.is_some())
+        {
+            return Ok(());
+        }
+        Err(format!(
+            "`start` and `duration_s` count from the first run's start. Write:\n  start = {}\n  duration_s = {}",
+            toml::Value::from(first.as_str()),
+            duration_s - back_s.unwrap_or(0.0)
+        ))
+    }
+}
+
+/// The folder of a member in an ensemble's results, if it has a state.
+pub(super) fn of_member(scenario: &Path, results: &str, name: &str) -> Option<String> {
+    let folder = format!("{}/{name}", results.replace('\\', "/"));
+    scenario.parent()?.join(&folder).join(KeptState::result_name(INDEX)).is_file().then_some(folder)
 }
 
 impl Inputs<'_> {
@@ -90,17 +150,22 @@ impl Inputs<'_> {
         let named = |file: &str| Path::new(written.get_ref()).join(KeptState::result_name(file)).display().to_string();
         let refuse = |what: String| self.document.error(written, format_args!("`continue_from`: {what}"));
         let path = self.file(written, "continue_from", &named(INDEX)).map_err(|_| {
-            let fix = "Name the results of a complete run that had `keep_state = true`, relative to the scenario file";
+            let fix = "Name the results of a complete run that had `keep_state = true`, relative to the scenario file. \
+                       An ensemble's results continue the members of the same names: for any other run, name one member's folder";
             refuse(format!("there is no file {:?}. {fix}", named(INDEX)))
         })?;
         let state = KeptState::open(path.ancestors().nth(2).expect("it is two levels into the results"))?;
         let time_s = state.time_s();
+        state.check_start(self.run.start, self.run.duration_s).map_err(refuse)?;
         if time_s >= self.run.duration_s {
             let fix = "`duration_s` counts from the first run's start, so it must be more than that";
             return Err(refuse(format!("that run ended at {time_s} s. {fix}")));
         }
         for file in &state.index.files {
             self.file(written, "continue_from", &named(file))?;
+        }
+        if state.has_max_level() {
+            self.file(written, "continue_from", &format!("{}/{}", written.get_ref(), KeptState::MAX_LEVEL))?;
         }
         self.run.from_s = time_s;
         Ok(state)

@@ -54,6 +54,7 @@ impl Scenario {
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(document, solver)?;
         }
+        (scenario.dated_keys, scenario.start) = (inputs.dated_keys(), inputs.start);
         scenario.inputs = inputs.paths;
         Ok(scenario)
     }

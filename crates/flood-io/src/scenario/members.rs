@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use super::Scenario;
 use super::document::Document;
+use super::{Scenario, kept};
 use crate::Result;
 
 const MEMBERS_MAX: usize = 1000;
@@ -52,6 +52,11 @@ impl Scenario {
             }
             let mut keys = base.clone();
             keys.get_mut().extend(own);
+            if let Some(DeValue::String(results)) = keys.get_mut().get_mut("continue_from").map(Spanned::get_mut)
+                && let Some(folder) = kept::of_member(document.path(), results, &name)
+            {
+                *results = folder.into();
+            }
             members.push(Member {
                 scenario: Scenario::read(document, keys).map_err(|error| error.in_member(&name))?,
                 name,

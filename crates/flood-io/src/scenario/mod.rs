@@ -30,6 +30,10 @@ pub struct Scenario {
     pub terrain: Raster,
     /// How long to simulate.
     pub duration_s: f64,
+    /// The date and time of time 0, as it is written.
+    pub start: Option<String>,
+    /// The keys, such as `m3_s`, whose series have dates in place of counted times.
+    pub dated_keys: Vec<&'static str>,
     /// Manning's n.
     pub manning: Field,
     /// What water does at the edges of the grid and of nodata.
@@ -217,6 +221,8 @@ impl Scenario {
         Scenario {
             terrain,
             duration_s,
+            start: None,
+            dated_keys: Vec::new(),
             manning: Field::Uniform(0.05),
             edges: Edges::Free,
             boundaries: Vec::new(),

@@ -103,8 +103,8 @@ impl Request {
     }
 }
 
-/// The points that a run needs, in seconds and the quantity's unit.
-pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Run) -> Result<Vec<Point>> {
+/// The points that a run needs, in seconds and the quantity's unit, and whether their times were dates.
+pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Run) -> Result<(Vec<Point>, bool)> {
     let text = text::read_lossy(path)?;
     if text.starts_with("PK\u{3}\u{4}") {
         return Err(Error::in_file(path, "it is a workbook or a ZIP archive. Save the sheet as CSV"));
@@ -112,12 +112,13 @@ pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Ru
     let mut sheet = Sheet::read(&text).map_err(|fault| fault.in_file(path))?;
     choose_rows(&mut sheet, request).map_err(|what| Error::on_line(path, sheet.line, what))?;
     let mut reading = Reading { sheet: &sheet, request, quantity, run, settled: Settled::default() };
-    reading.points().map_err(|mut fault| {
+    let points = reading.points().map_err(|mut fault| {
         if fault.is_doubt {
             fault.what += &format!(". In the scenario, fill in each ? of:\n  {}", reading.keys());
         }
         fault.in_file(path)
-    })
+    })?;
+    Ok((points, reading.settled.time_unit_s == Some(None)))
 }
 
 /// Keeps the rows that the scenario chooses, and refuses a table that still holds several series.

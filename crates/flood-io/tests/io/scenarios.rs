@@ -157,7 +157,9 @@ fn bad_sections_and_weirs_are_refused_by_name() {
 #[test]
 fn a_continued_run_takes_its_state_along_and_needs_series_only_from_then_on() {
     let kept = |time_s| {
-        let (name, index) = ledgerline_flood_io::KeptState::index(time_s, vec!["end/u.tif".into()]);
+        let mut first = Folder::new().scenario("start = 2024-05-01T00:00:00").unwrap();
+        first.duration_s = time_s;
+        let (name, index) = ledgerline_flood_io::KeptState::index(&first, vec!["end/u.tif".into()]);
         Folder::new().with(&format!("old/{name}"), index)
     };
     let keys = "start = 2024-05-01T00:00:00\ncontinue_from = 'old'\n[[inflow]]\nx = 105\ny = 205\nm3_s = 'q.csv'";

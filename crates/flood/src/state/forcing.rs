@@ -5,6 +5,20 @@ use std::ops::Range;
 use ledgerline::{Arg, Result};
 use ledgerline_flood_io::{Field, Scenario, Series, Weir};
 
+/// A hash of a value as it is printed.
+pub fn text(value: &dyn std::fmt::Debug) -> u64 {
+    format!("{value:?}").as_str().fold(0)
+}
+
+/// Hashes of the terrain, the roughness, the soil, the weirs up to a time, the culverts, the boundaries and the
+/// settings, given those of the first three's fields.
+pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64) -> [u64; 7] {
+    let law = text(&(scenario.soil.as_ref().map(|soil| soil.law), scenario.infiltration_m_s));
+    let boundaries = text(&(scenario.edges, &scenario.boundaries));
+    let settings = text(&(scenario.solver.alpha, scenario.solver.max_dt_s));
+    [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), text(&scenario.culverts), boundaries, settings]
+}
+
 /// A hash of all that moves the water from one time up to another. Nothing outside the period counts.
 pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64> {
     let field = |field: &Field| match field {
@@ -12,7 +26,6 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
         Field::Raster(raster) => raster.digest(),
     };
     let series = |series: &Series| (series.at(start), series.integral(start, end));
-    let text = |value: &dyn std::fmt::Debug| format!("{value:?}").as_str().fold(0);
 
     let mut hash = (scenario.terrain.digest()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
     hash = text(&(scenario.edges, &scenario.boundaries, &scenario.culverts)).fold(hash);
@@ -31,8 +44,12 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
     for level in &scenario.levels {
         hash = (text(&level.cells), series(&level.level_m)).fold(hash);
     }
+    Ok(weirs(scenario, end, hash))
+}
+
+fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {
     for Weir { faces, crest_m, breach } in &scenario.weirs {
         hash = text(&(faces, crest_m, breach.as_ref().filter(|breach| breach.during_s.start < end))).fold(hash);
     }
-    Ok(hash)
+    hash
 }

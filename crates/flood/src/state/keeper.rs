@@ -63,7 +63,8 @@ impl Keeper {
             tables,
         };
         flow.write_file(&self.model.own(&file), postcard::to_stdvec(&(SCHEME, summary))?);
-        let (file, index) = KeptState::index(scenario.duration_s, self.files);
+        self.files.extend(super::past::keep(flow, &self.model, basin)?);
+        let (file, index) = KeptState::index(scenario, self.files);
         flow.write_file(&self.model.own(&file), index);
         Ok(())
     }

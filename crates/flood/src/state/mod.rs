@@ -6,8 +6,12 @@
 //!
 //! Cells are kept as maps, so the two runs need not have the same blocks.
 
+mod digests;
 mod forcing;
+mod history;
 mod keeper;
+pub mod past;
+pub mod regraded;
 mod resumed;
 
 use bytemuck::{Pod, Zeroable};

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use ledgerline::Result;
 use ledgerline::grid::{Block, Layout};
+use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 
+use super::regraded::Regraded;
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::clock::Memory;
-use crate::kernel::records;
+use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
 use crate::{SCHEME, culverts, ground, survey};
 
@@ -22,6 +23,8 @@ pub struct Resumed {
     pub awake: BTreeMap<usize, f64>,
     /// The water that is on its way from each end of a culvert.
     pub in_culverts_m3: Vec<f64>,
+    /// What it takes to go on, if the terrain may have changed.
+    pub regraded: Option<Regraded>,
     /// Some blocks' shares of the volume ledger.
     ledgers: BTreeMap<usize, [f64; 8]>,
     water: Vec<(Raster, usize)>,
@@ -32,8 +35,12 @@ pub struct Resumed {
 impl Resumed {
     /// Chooses the moment that suits a scenario, and reads all of it but the cells.
     pub fn open(state: &KeptState, scenario: &Scenario, layout: Layout) -> Result<Self> {
-        let damaged =
-            |file: &str| state.error(format_args!("{file} is damaged. Fetch or make the first run's results again"));
+        Self::at(state, scenario, layout, true)
+    }
+
+    /// Likewise. Unless `may_fork`, the moment is the end.
+    pub fn at(state: &KeptState, scenario: &Scenario, layout: Layout, may_fork: bool) -> Result<Self> {
+        let damaged = |file: &str| state.damaged(file);
         let bytes = state.bytes(SUMMARY)?;
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
         if scheme != SCHEME {
@@ -47,14 +54,18 @@ impl Resumed {
             return Err(state.error(what).into());
         }
 
-        let moment = usize::from(forcing != forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?);
+        let moment = usize::from(!may_fork || forcing != forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?);
         let named = |file: &str| format!("{}/{file}", MOMENTS[moment]);
         let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
             maps.iter().map(|&(file, _, place)| Ok((state.map(&named(file), &scenario.terrain)?, place))).collect()
         };
         let (mut water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
 
-        if let Some((file, layer)) = super::soil_map(scenario).filter(|(file, _)| state.has(&named(file))) {
+        if let Some((file, layer)) = super::soil_map(scenario) {
+            if !state.has(&named(&file)) {
+                let what = "it had another law of infiltration, so how wet the soil is for this one is not known. Keep the law";
+                return Err(state.error(what).into());
+            }
             water.push((state.map(&named(&file), &scenario.terrain)?, layer));
         }
 
@@ -80,16 +91,27 @@ impl Resumed {
             ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
             awake.extend(blocks.map(|block| (block, load)));
         }
-        Ok(Self { fingerprint, clock, awake, in_culverts_m3, ledgers, water, records, tables })
+        Ok(Self { fingerprint, clock, awake, in_culverts_m3, regraded: None, ledgers, water, records, tables })
     }
 
     /// Fills a water tile of zeros, halo included.
     pub fn pour(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
         let beds = ground::heights(scenario, block)?;
+        let own = ground::own_window(block);
+        self.regraded.iter().try_for_each(|regraded| regraded.check(scenario, own))?;
         for (map, layer) in &self.water {
             for (at, (value, bed)) in map.read(ground::window(block))?.into_iter().zip(&beds).enumerate() {
+                let (row, col) = (at / block.stride, at % block.stride);
+                if *layer == DEPTH && value.is_nan() != bed.is_nan() && ground::owns(block, row, col) {
+                    let cell = Cell { row: block.row + row - block.halo, col: block.col + col - block.halo };
+                    let (x, y) = scenario.terrain.grid().centre(cell);
+                    return Err(bad_input(format!(
+                        "`continue_from`: x = {x}, y = {y} is nodata in only one of the two runs' terrains. Keep the \
+                         first run's nodata cells"
+                    )));
+                }
                 if !value.is_nan() && !bed.is_nan() {
-                    water[at / block.stride * block.pitch() + layer * block.stride + at % block.stride] = value as f32;
+                    water[row * block.pitch() + layer * block.stride + col] = value as f32;
                 }
             }
         }
@@ -107,7 +129,7 @@ impl Resumed {
         }
         let ledger = self.ledgers.get(&block.index).copied().unwrap_or_default();
         tally.ledger().into_iter().zip(ledger).for_each(|(ours, kept)| *ours = kept);
-        Ok(())
+        self.regraded.iter().try_for_each(|regraded| regraded.forget(block, tile))
     }
 
     /// Fills a table's rows up to this moment from the kept one, by their names and times. What that lacks is NaN.

@@ -94,3 +94,176 @@ fn a_state_that_does_not_fit_is_refused() {
     std::fs::write(first.path("state/summary.bin"), &first.bytes("state/summary.bin")[..40]).unwrap();
     assert!(refusal(|_| ()).contains("summary.bin is damaged"));
 }
+
+/// A folder in which scenarios on a flat, closed square kilometre continue each other's results.
+struct Days(TempDir);
+
+const INFLOW: &str = "[[inflow]]\nx = 550\ny = 550\nm3_s";
+
+impl Days {
+    fn new() -> Days {
+        let days = Days(tempfile::tempdir().unwrap());
+        days.grade("0");
+        days
+    }
+
+    /// Gives the terrain's sixth column a height.
+    fn grade(&self, height: &str) {
+        let head = "ncols 10\nnrows 10\nxllcorner 0\nyllcorner 0\ncellsize 100\nNODATA_value -9999\n";
+        self.write("bed.asc", &(head.to_owned() + &format!("0 0 0 0 0 {height} 0 0 0 0\n").repeat(10)));
+    }
+
+    fn write(&self, file: &str, text: &str) {
+        std::fs::write(self.0.path().join(file), text).unwrap();
+    }
+
+    fn run(&self, after: Option<&Run>, duration_s: u32, keys: &str) -> Result<Run> {
+        let from = after.map_or(String::new(), |run| format!("continue_from = {:?}\n", run.0.path()));
+        let head = format!("terrain = 'bed.asc'\nedges = 'closed'\nkeep_state = true\nduration_s = {duration_s}\n");
+        self.solve(&format!("{head}{from}{keys}"))
+    }
+
+    fn solve(&self, text: &str) -> Result<Run> {
+        self.write("s.toml", text);
+        let run = Run(tempfile::tempdir()?);
+        let mut flow = Flow::sequential(Some(run.0.path()));
+        let outcome = ledgerline_flood::program(&mut flow, self.0.path().join("s.toml"));
+        flow.close(outcome).map(|()| run)
+    }
+}
+
+#[track_caller]
+fn assert_refused(run: Result<Run>, words: &str) {
+    let message = format!("{:#}", run.expect_err(words));
+    assert!(message.contains(words), "`{words}` is not in: {message}");
+}
+
+#[test]
+fn a_start_that_has_moved_is_refused_with_the_lines_to_write() {
+    let days = Days::new();
+    let first = days.run(None, 3600, "start = 2024-06-01T00:00:00Z").unwrap();
+    let lines = "start = \"2024-06-01T00:00:00Z\"\n  duration_s = 10800";
+    assert_refused(days.run(Some(&first), 7200, "start = 2024-06-01T01:00:00Z"), lines);
+    days.run(Some(&first), 7200, "start = 2024-06-01T02:00:00+02:00").unwrap();
+    let undated = days.run(Some(&first), 5000, "").unwrap();
+    assert_refused(days.run(Some(&undated), 7200, "start = 2024-06-01T01:00:00Z"), lines);
+    let never_dated = days.run(None, 3600, "").unwrap();
+    assert_refused(days.run(Some(&never_dated), 7200, "start = 2024-06-01T01:00:00Z"), "had no `start`");
+}
+
+#[test]
+fn a_forecast_that_is_timed_from_its_own_start_is_refused() {
+    let days = Days::new();
+    let level = "[[level]]\nedge = 'west'\nlevel_m";
+    for (key, before) in
+        [(INFLOW, "1"), (INFLOW, "[[0, 1], [900, 0]]"), (level, "1"), ("rain_mm_h", "[[0, 1], [900, 0]]")]
+    {
+        let first = days.run(None, 7200, &format!("{key} = {before}")).unwrap();
+        for forecast in ["[[0, 1], [3600, 3], [7200, 0]]", "[[0, 1], [9000, 3]]", "[[5000, 3], [9000, 0]]"] {
+            assert_refused(days.run(Some(&first), 14400, &format!("{key} = {forecast}")), "add 7200 s to each");
+        }
+        assert_eq!(days.run(Some(&first), 14400, &format!("{key} = {before}")).unwrap().notes(), "[]");
+    }
+}
+
+#[test]
+fn forecasts_alone_add_up_to_one_run_of_them_all() {
+    let days = Days::new();
+    let keys = |points: &str| format!("{INFLOW} = [{points}]");
+    let parts = ["[0, 0], [1800, 90], [3600, 20]", "[3600, 20], [7200, 50]", "[7200, 50], [9000, 0]"];
+    let whole = days.run(None, 10800, &keys(&parts.join(","))).unwrap();
+    let second = days.run(Some(&days.run(None, 3600, &keys(parts[0])).unwrap()), 7200, &keys(parts[1])).unwrap();
+    for points in [parts[2], &parts.join(",")] {
+        let last = days.run(Some(&second), 10800, &keys(points)).unwrap();
+        assert!(MAPS.iter().all(|map| last.bytes(map) == whole.bytes(map)), "{points}");
+        assert_eq!(last.notes(), "[]");
+    }
+}
+
+#[test]
+fn what_keeps_a_run_from_being_one_longer_run_is_in_its_notes() {
+    let days = Days::new();
+    let keys = |top: &str, m3_s: &str| format!("start = 2024-06-01T00:00:00Z\n{top}\n{INFLOW} = {m3_s}");
+    let first = days.run(None, 3600, &keys("", "10")).unwrap();
+    for (top, m3_s, words) in [
+        ("manning = 0.03", "10", "the roughness"),
+        ("infiltration_mm_h = 1", "10", "the soil"),
+        ("weir = [{ line = [[200, 0], [200, 1000]], crest_m = 1 }]", "10", "the weirs"),
+        ("solver = { alpha = 0.5 }", "10", "[solver]"),
+        ("", "20", "[[inflow]] number 1"),
+        ("", "[[2024-06-01T00:00:00Z, 12], [2024-06-01T02:00:00Z, 9]]", "[[inflow]] number 1"),
+        ("", "[[3600, 10], [9000, 10], [9900, 1e6]]", "other peaks"),
+    ] {
+        let notes = days.run(Some(&first), 7200, &keys(top, m3_s)).unwrap().notes();
+        assert!(notes.contains(words), "{words}: {notes}");
+    }
+    let rougher = days.run(Some(&first), 5000, &keys("manning = 0.1", "10")).unwrap();
+    assert!(days.run(Some(&rougher), 7200, &keys("manning = 0.1", "10")).unwrap().notes().contains("the roughness"));
+}
+
+#[test]
+fn a_change_that_would_misplace_water_or_readings_is_refused() {
+    let days = Days::new();
+    let keys = |x: u32| format!("initial_level_m = 1\ngauge = [{{ name = 'g', x = {x}, y = 50 }}]\n");
+    let first = days.run(None, 600, &keys(50)).unwrap();
+    assert_refused(days.run(Some(&first), 900, &keys(250)), r#"readings of gauge "g" are of another place"#);
+    let horton = "infiltration_mm_h = { model = 'horton', initial_mm_h = 9, final_mm_h = 1, decay_per_h = 4 }";
+    assert_refused(days.run(Some(&first), 900, horton), "another law of infiltration");
+    days.grade("3");
+    assert_refused(days.run(Some(&first), 900, ""), "x = 550, y = 950, under 1.00 m of water");
+    days.grade("-9999");
+    assert_refused(days.run(Some(&first), 900, ""), "x = 550, y = 950");
+}
+
+#[test]
+fn the_greatest_level_is_that_over_the_ground_of_its_time() {
+    let days = Days::new();
+    let first = days.run(None, 3600, "initial_level_m = 0.5\ninfiltration_mm_h = 1000").unwrap();
+    days.grade("3");
+    let second = days.run(Some(&first), 7200, "").unwrap();
+    assert!(second.notes().contains("the terrain"));
+    for map in ["max_level.tif", "max_depth.tif", "arrival_s.tif"] {
+        assert_eq!(second.map(map), first.map(map), "{map}");
+    }
+    // The bank is cut down to 0.4 m, and then lies under a lake that is shallower than the first flood.
+    days.grade("0.4");
+    let level = "level = [{ edge = 'west', level_m = [[7200, 0], [20000, 0.7]] }]";
+    let third = days.run(Some(&second), 40000, level).unwrap();
+    let last = days.run(Some(&third), 41000, level).unwrap();
+    assert_within(last.map("max_level.tif")[55], 0.7, 0.1);
+    assert_eq!([last.map("max_depth.tif")[55], last.map("arrival_s.tif")[55]], [0.5, 0.0]);
+}
+
+#[test]
+fn members_continue_their_namesakes() {
+    let days = Days::new();
+    let members =
+        |names: [&str; 2]| names.map(|mm_h| format!("[[member]]\nname = 'r{mm_h}'\nrain_mm_h = {mm_h}\n")).concat();
+    let first = days.run(None, 1800, &members(["10", "90"])).unwrap();
+    let (last, whole) =
+        (days.run(Some(&first), 3600, &members(["90", "10"])), days.run(None, 3600, &members(["10", "90"])));
+    let (last, whole) = (last.unwrap(), whole.unwrap());
+    for file in ["r10/depth.tif", "r90/depth.tif", "r90/volume.json", "max_depth.tif"] {
+        assert!(last.bytes(file) == whole.bytes(file), "{file}");
+    }
+    assert_refused(days.run(Some(&first), 3600, &members(["10", "50"])), r#"in member "r50""#);
+}
+
+#[test]
+fn a_state_of_version_1_is_continued() {
+    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/kept-v1");
+    let text = |file: &str| std::fs::read_to_string(kept.join(file)).unwrap();
+    let (days, longer) = (Days::new(), text("first.toml").replace("duration_s = 900", "duration_s = 1800"));
+    let (last, whole) =
+        (days.solve(&format!("continue_from = {kept:?}\n{longer}")).unwrap(), days.solve(&longer).unwrap());
+    assert!(last.notes().contains("an earlier release"));
+    assert_within(last.m3("inflow"), 9000.0, 1e-9);
+    last.assert_balanced();
+    assert!(last.bytes("gauges.csv").starts_with(text("gauges.csv").rsplit_once("\n900,").unwrap().0.as_bytes()));
+    for map in ["depth.tif", "max_level.tif"] {
+        let errors = last.map(map).into_iter().zip(whole.map(map)).map(|(last, whole)| last - whole);
+        assert!(rmse(errors) < 0.002, "{map}");
+    }
+    let third = format!("continue_from = {:?}\n{}", last.0.path(), longer.replace("= 1800", "= 2700"));
+    assert_within(days.solve(&third).unwrap().m3("inflow"), 13500.0, 1e-9);
+}

@@ -1,0 +1,139 @@
+//! What a state was solved with, and how a scenario that continues it differs.
+//!
+//! A difference that would lose water or misplace it is refused. Any other counts from the first run's end, and the
+//! summary says that the results are not those of one longer run.
+
+use std::sync::Arc;
+
+use ledgerline::{Arg, Flow, Result, bad_input};
+use ledgerline_flood_io::{KeptState, Map, Scenario, write_maps};
+use serde::{Deserialize, Serialize};
+
+use super::history::History;
+use super::{Resumed, digests, forcing, regraded};
+use crate::basin::Basin;
+use crate::edges::Edges;
+use crate::kernel::DEPTH;
+use crate::{Model, recorder};
+
+const FILE: &str = "past.bin";
+const PARTS: [&str; 7] =
+    ["the terrain", "the roughness", "the soil", "the weirs", "the culverts", "the boundaries", "[solver]"];
+
+/// It is empty in a run that neither keeps a state nor continues one.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Past {
+    /// A hash of each of the [`PARTS`].
+    parts: [u64; 7],
+    /// One of the [`Edges`].
+    edges: u64,
+    /// The names of the gauges and sections, with hashes of their places.
+    meters: Vec<(String, u64)>,
+    history: History,
+    /// Whether the terrain may have changed since time 0.
+    is_regraded: bool,
+    /// Why the flood is not one run's.
+    pub notes: Vec<String>,
+}
+
+/// Compares a model with the state that it continues, if any, and has `find` complete it with its edges.
+pub fn settle(
+    flow: &mut Flow,
+    mut model: Model,
+    find: impl FnOnce(&mut Flow, Model) -> Result<Model>,
+) -> Result<Model> {
+    let state = model.scenario.continue_from.clone();
+    if state.is_none() && !model.scenario.keep_state {
+        return find(flow, model);
+    }
+    let (rasters, rain) = digests::of(flow, &model)?;
+    let own = History::of(&model.scenario, &rain);
+    let parts = |scenario: &Scenario, time_s| forcing::parts(scenario, rasters, time_s);
+    let mut past = Past { parts: parts(&model.scenario, model.scenario.duration_s), history: own, ..Past::default() };
+    let gauges =
+        model.scenario.gauges.iter().map(|gauge| (format!("gauge {:?}", gauge.name), forcing::text(&gauge.cell)));
+    let sections =
+        model.scenario.sections.iter().map(|it| (format!("section {:?}", it.name), forcing::text(&it.faces)));
+    past.meters = gauges.chain(sections).collect();
+
+    let (mut changed, mut kept_edges) = (Vec::new(), None);
+    if let Some(state) = &state {
+        let (end_s, kept) = (state.time_s(), Past::read(state)?);
+        if let Some(kept) = kept {
+            kept.check_meters(&past)?;
+            let now = parts(&model.scenario, end_s);
+            changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
+            let is_same_ground = changed.is_empty();
+            let (history, series) = kept.history.continue_with(past.history, &mut model.scenario, end_s)?;
+            (past.history, past.notes, kept_edges) = (history, kept.notes, Some(kept.edges));
+            changed.extend(series);
+            let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground);
+            model.resumed = Some(resumed.map_err(bad_input)?);
+            past.is_regraded = kept.is_regraded || now[0] != kept.parts[0];
+        } else {
+            past.is_regraded = true;
+            past.notes.push(format!(
+                "an earlier release solved the first {end_s} s, and did not record its scenario. Check that `start` is \
+                 that run's, and that all times count from it. The results may differ from those of one run"
+            ));
+        }
+        let resumed = model.resumed.as_mut().expect("the model has opened its state");
+        if past.is_regraded {
+            resumed.regraded = regraded::Regraded::open(state, &model.scenario.terrain).map_err(bad_input)?;
+        }
+        if !changed.is_empty() {
+            past.notes.push(format!(
+                "these differ from the run that was continued, and count only from {end_s} s, so the results are not \
+                 those of one run of this scenario: {}",
+                changed.join(", ")
+            ));
+        } else if resumed.clock.now_s == end_s && kept_edges.is_some() {
+            past.notes.push(format!(
+                "the scenario does not repeat the last minutes before {end_s} s, so it goes on from the first run's \
+                 shortened last step. One longer run may take other steps there"
+            ));
+        }
+    }
+
+    let model = find(flow, model)?;
+    past.edges = digest(&model.edges)?;
+    if let Some(state) = state.filter(|_| kept_edges.is_some_and(|kept| kept != past.edges)) {
+        past.notes.push(format!(
+            "the inflows' cells or the edges' walls were found from other peaks or ground before {} s, so the results \
+             may differ from those of one run",
+            state.time_s()
+        ));
+    }
+    Ok(Model { past, ..model })
+}
+
+fn digest(edges: &Edges) -> Result<u64> {
+    Ok(postcard::to_stdvec(edges)?.fold(0))
+}
+
+impl Past {
+    /// A state of version 1 has none.
+    fn read(state: &KeptState) -> Result<Option<Self>> {
+        let read = || postcard::from_bytes(&state.bytes(FILE)?).map_err(|_| state.damaged(FILE));
+        state.has(FILE).then(read).transpose().map_err(bad_input)
+    }
+
+    fn check_meters(&self, new: &Past) -> Result<()> {
+        let places: std::collections::HashMap<_, _> = self.meters.iter().cloned().collect();
+        match new.meters.iter().find(|(name, place)| places.get(name).is_some_and(|kept| kept != place)) {
+            Some((name, _)) => Err(bad_input(format!(
+                "`continue_from`: the first run's readings of {name} are of another place. Put it back, or rename it"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Writes it into the state at the run's end, and returns the names of its files there.
+pub fn keep(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Result<[String; 2]> {
+    flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&model.past)?);
+    let depths =
+        recorder::water_map(model, basin, KeptState::result_name(regraded::LEVEL), DEPTH, model.scenario.duration_s);
+    write_maps(flow, &model.scenario.terrain, &[Map { on_terrain: true, convert: regraded::if_wet, ..depths }])?;
+    Ok([FILE, regraded::LEVEL].map(str::to_owned))
+}

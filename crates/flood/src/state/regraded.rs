@@ -1,0 +1,129 @@
+//! Continuing on ground whose heights have changed.
+//!
+//! The greatest level is otherwise the greatest depth on top of the terrain. A cell for which the first run's was not
+//! starts its depth and arrival afresh, and at the end gets the greater of the two runs' records.
+
+use std::sync::Arc;
+
+use ledgerline::grid::Block;
+use ledgerline::{Flow, Result, bad_input};
+use ledgerline_flood_io::{Cell, KeptState, Map, Plane, Raster, Scenario, Window};
+
+use crate::basin::Basin;
+use crate::kernel::records;
+use crate::{Model, ground, recorder};
+
+/// The state's map of the water's level at the end.
+pub const LEVEL: &str = "end/level.tif";
+
+/// Maps of the first run's end.
+pub struct Regraded {
+    terrain: Raster,
+    max_level: Raster,
+    max_depth: Raster,
+    arrival_s: Raster,
+    depth: Raster,
+    /// A state of version 1 has none.
+    level: Option<Raster>,
+}
+
+/// Makes nodata of a depth of 0.
+pub fn if_wet(depth_m: f32) -> f32 {
+    if depth_m > 0.0 { depth_m } else { f32::NAN }
+}
+
+impl Regraded {
+    /// None, if a state of version 1 has lost the results beside it.
+    pub fn open(state: &KeptState, terrain: &Raster) -> ledgerline_flood_io::Result<Option<Self>> {
+        if !state.has(LEVEL) && !state.has_max_level() {
+            return Ok(None);
+        }
+        let map = |file: &str| state.map(file, terrain);
+        Ok(Some(Self {
+            terrain: terrain.clone(),
+            max_level: state.max_level(terrain)?,
+            max_depth: map("end/max_depth.tif")?,
+            arrival_s: map("end/arrival_s.tif")?,
+            depth: map("end/depth.tif")?,
+            level: state.has(LEVEL).then(|| map(LEVEL)).transpose()?,
+        }))
+    }
+
+    /// For each cell, whether its level is not its depth on top of the terrain.
+    fn misfits(&self, window: Window, [levels, depths]: [&Raster; 2]) -> Result<Vec<bool>> {
+        let cells = levels.read(window)?.into_iter().zip(depths.read(window)?).zip(self.terrain.read(window)?);
+        Ok(cells.map(|((level, depth), bed)| depth > 0.0 && level as f32 != depth as f32 + bed as f32).collect())
+    }
+
+    /// Refuses ground that has changed under a flood, which would lift or drop that water.
+    pub fn check(&self, scenario: &Scenario, window: Window) -> Result<()> {
+        let maps = self.level.as_ref().map_or([&self.max_level, &self.max_depth], |level| [level, &self.depth]);
+        for (at, (depth_m, is_changed)) in
+            self.depth.read(window)?.into_iter().zip(self.misfits(window, maps)?).enumerate()
+        {
+            if is_changed && depth_m >= scenario.arrival_depth_m {
+                let cell =
+                    Cell { row: window.row as usize + at / window.cols, col: window.col as usize + at % window.cols };
+                let (x, y) = self.terrain.grid().centre(cell);
+                return Err(bad_input(format!(
+                    "`continue_from`: the terrain has changed at x = {x}, y = {y}, under {depth_m:.2} m of water. Only \
+                     ground that is not flooded may change: keep the old height there, or add a [[weir]]"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Clears the depth and arrival of the cells that start afresh.
+    pub fn forget(&self, block: &Block, tile: &mut [f32]) -> Result<()> {
+        let misfits = self.misfits(ground::own_window(block), [&self.max_level, &self.max_depth])?;
+        for cell in (0..misfits.len()).filter(|&cell| misfits[cell]) {
+            [records::DEPTH, records::ARRIVAL]
+                .into_iter()
+                .for_each(|line| tile[at(block, line, cell)] = records::blank(line));
+        }
+        Ok(())
+    }
+
+    /// Gives those cells their earlier records back, and finds all cells' greatest levels.
+    fn merge(&self, block: &Block, tile: &mut [f32], levels: &mut [f32]) -> Result<()> {
+        let window = ground::own_window(block);
+        let (beds, misfits) = (self.terrain.read(window)?, self.misfits(window, [&self.max_level, &self.max_depth])?);
+        let kept = [self.max_level.read(window)?, self.max_depth.read(window)?, self.arrival_s.read(window)?];
+        for (cell, level) in levels.iter_mut().enumerate() {
+            let (depth, arrival) = (at(block, records::DEPTH, cell), at(block, records::ARRIVAL, cell));
+            *level = if_wet(tile[depth]) + beds[cell] as f32;
+            if misfits[cell] {
+                *level = level.max(kept[0][cell] as f32);
+                tile[depth] = tile[depth].max(kept[1][cell] as f32);
+                tile[arrival] = tile[arrival].min(kept[2][cell] as f32);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Where one of a block's own cells has a record.
+fn at(block: &Block, line: usize, cell: usize) -> usize {
+    records::at(block, line, block.halo + cell / block.cols, block.halo + cell % block.cols)
+}
+
+/// The map of the greatest level, at the run's end. The records are complete only after this.
+pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
+    let file = KeptState::MAX_LEVEL.to_owned();
+    let depths = recorder::record_map(model, basin, file, records::DEPTH, model.scenario.duration_s);
+    if model.resumed.as_ref().is_none_or(|resumed| resumed.regraded.is_none()) {
+        return Map { on_terrain: true, convert: if_wet, ..depths };
+    }
+    let plane = |(block, _): (Block, _)| {
+        let records = basin.records(&block).expect("the block is awake");
+        let (model, group, cells) = (Arc::clone(model), flow.group(records), ground::own_window(&block));
+        let tile = flow.tile(&model.own(&format!("max level {},{}", block.row, block.col)), cells.cells(), group);
+        flow.task("merge records", (records.update(), tile.fill()), move |(records, levels)| {
+            let regraded = model.resumed.as_ref().and_then(|resumed| resumed.regraded.as_ref());
+            regraded.expect("the run has them").merge(&block, records, levels)
+        });
+        Plane { tile, group, cells, start: 0, stride: block.cols }
+    };
+    Map { planes: basin.tallies().into_iter().map(plane).collect(), absent: f32::NAN, ..depths }
+}
