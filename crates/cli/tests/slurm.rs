@@ -8,18 +8,15 @@ use std::process::Command;
 use serde_json::Value;
 use support::{COMMAND, Ended, List, Run, Scene};
 
-/// Runs `job` as the command of a batch job with these options. `None` where Slurm can't be started.
-fn sbatch(scene: &Scene, options: &str, job: &str) -> Option<Ended> {
+/// Runs `job` as the command of a batch job with these options.
+fn sbatch(scene: &Scene, options: &str, job: &str) -> Ended {
     let isolated = || {
         let mut command = Command::new("unshare");
         command.args(["--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh"]).current_dir(scene.path(""));
         command
     };
-    if !isolated().args(["-c", "which slurmctld slurmd sbatch munged ip"]).output().is_ok_and(|it| it.status.success())
-    {
-        eprintln!("skipped: no Slurm, or no right to make namespaces");
-        return None;
-    }
+    let tools = isolated().args(["-c", "which slurmctld slurmd sbatch munged ip"]).output();
+    assert!(tools.is_ok_and(|it| it.status.success()), "there is no Slurm, or no right to make namespaces");
     std::os::unix::fs::symlink(COMMAND, scene.path("ledgerline")).unwrap();
     fs::create_dir(scene.path("tmp")).unwrap();
     scene.script("job", job);
@@ -30,15 +27,16 @@ fn sbatch(scene: &Scene, options: &str, job: &str) -> Option<Ended> {
     let mut command = isolated();
     command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/slurm.sh"), "sh", "-c", &batch]);
     command.env("TMPDIR", scene.path("tmp"));
-    Some(Run::start(scene, command).wait())
+    Run::start(scene, command).wait()
 }
 
 #[test]
+#[ignore = "needs root and Slurm"]
 fn a_job_gets_a_cluster_of_just_its_allocation_and_leaves_nothing_behind() {
     let (scene, list) = (Scene::new(), List::ring(8, 4096, 20));
     let tasks = scene.tasks(&list);
     let job = format!("./ledgerline cluster status --json >status\n./ledgerline submit --nodes 6 --out out {tasks}");
-    let Some(ended) = sbatch(&scene, "--nodes=3 --ntasks-per-node=2 --mem=1G", &job) else { return };
+    let ended = sbatch(&scene, "--nodes=3 --ntasks-per-node=2 --mem=1G", &job);
     ended.exact(&list);
     let status: Value = serde_json::from_slice(&fs::read(scene.path("status")).unwrap()).unwrap();
     let machines = status["machines"].as_array().unwrap();
@@ -48,6 +46,7 @@ fn a_job_gets_a_cluster_of_just_its_allocation_and_leaves_nothing_behind() {
 }
 
 #[test]
+#[ignore = "needs root and Slurm"]
 fn a_run_outlasts_a_machine_that_slurm_takes_away() {
     let (scene, list) = (Scene::new(), List::ring(8, 4096, 100));
     scene.model("model", &list, 100, "");
@@ -57,24 +56,26 @@ fn a_run_outlasts_a_machine_that_slurm_takes_away() {
         until ./ledgerline ps 1 --json | grep -q '"recoveries":[1-9]'; do sleep 0.1; done
         rmdir model.d/brake
         ./ledgerline wait 1 --out out"#;
-    let Some(ended) = sbatch(&scene, "--nodes=3 --cpus-per-task=2 --mem-per-cpu=512M --no-kill", job) else { return };
+    let ended = sbatch(&scene, "--nodes=3 --cpus-per-task=2 --mem-per-cpu=512M --no-kill", job);
     assert!(ended.right(&list).count("recoveries") > 0);
 }
 
 #[test]
+#[ignore = "needs root and Slurm"]
 fn the_job_ends_with_the_commands_exit_code() {
     let scene = Scene::new();
-    let Some(ended) = sbatch(&scene, "--nodes=2 --mem=1G", "exit 7") else { return };
+    let ended = sbatch(&scene, "--nodes=2 --mem=1G", "exit 7");
     ended.says(7, &["the 2 machines of job 1"]);
     assert_eq!(scene.names("tmp"), [""; 0]);
 }
 
 #[test]
+#[ignore = "needs root and Slurm"]
 fn one_machine_or_no_allocation_is_refused() {
     let scene = Scene::new();
     let mut outside = scene.command("cluster slurm true");
     outside.env_remove("SLURM_JOB_ID");
     Run::start(&scene, outside).wait().says(2, &["under sbatch or salloc"]);
-    let Some(ended) = sbatch(&scene, "--nodes=1 --mem=1G", "true") else { return };
+    let ended = sbatch(&scene, "--nodes=1 --mem=1G", "true");
     ended.says(2, &["needs two machines"]);
 }

@@ -8,9 +8,9 @@ use crate::support::{List, MIB, Scene, SmallDisks, Task, size_of_tree, wait_for}
 
 const DISK: u64 = 64 * MIB;
 
-fn small_cluster(scene: &Scene) -> Option<(StandIn<'_>, SmallDisks<'_>)> {
-    let disks = SmallDisks::new(scene, &["cluster/m0", "cluster/m1", "cluster/m2"], DISK)?;
-    Some((StandIn::up_within(scene, &disks.enter(), "--machines 3 --cores 4"), disks))
+fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
+    let disks = SmallDisks::new(scene, &["cluster/m0", "cluster/m1", "cluster/m2"], DISK);
+    (StandIn::up_within(scene, &disks.enter(), "--machines 3 --cores 4"), disks)
 }
 
 /// Fills a machine's disk to the last byte, as another user of it might.
@@ -33,7 +33,7 @@ fn large(mib: u64, rounds: usize) -> List {
 /// Submits a run that does not fit beside a small one. The large one must fail with `words`, and the small one not.
 fn only_the_large_run_fails(prepare: impl FnOnce(&Scene), options: &str, words: &[&str]) {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
-    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    let (cluster, disks) = small_cluster(&scene);
     scene.model("small", &list, 100, "");
     prepare(&scene);
     let patience = "--nodes 3 --save-every 0.2 --stall-timeout 5";
@@ -52,29 +52,34 @@ fn only_the_large_run_fails(prepare: impl FnOnce(&Scene), options: &str, words: 
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn saves_that_do_not_fit_fail_only_their_run() {
     only_the_large_run_fails(|scene| scene.model("large", &large(120, 50), 120, ""), "", &["No space left"]);
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn spills_that_do_not_fit_fail_only_their_run() {
     let prepare = |scene: &Scene| scene.model("large", &large(300, 2), u64::MAX, "");
     only_the_large_run_fails(prepare, "--memory 8MiB", &["No space left"]);
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn results_that_do_not_fit_fail_only_their_run() {
     let prepare = |scene: &Scene| scene.model("large", &large(240, 1), u64::MAX, "");
     only_the_large_run_fails(prepare, "--dump", &["No space left"]);
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn results_whose_copies_do_not_fit_fail_only_their_run() {
     let prepare = |scene: &Scene| scene.model("large", &large(120, 1), u64::MAX, "");
     only_the_large_run_fails(prepare, "--dump", &["results"]);
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn an_input_that_fits_only_once_fails_only_its_run() {
     let prepare = |scene: &Scene| {
         scene.model("large", &large(3, 1), u64::MAX, "");
@@ -84,6 +89,7 @@ fn an_input_that_fits_only_once_fails_only_its_run() {
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn a_program_that_fills_its_working_folder_fails_only_its_run() {
     let fill = "(while :; do cat /dev/zero >>debug.out 2>/dev/null || sleep 0.01; done) &";
     let prepare = |scene: &Scene| scene.model("large", &List::ring(3, 4096, 2000), 100, fill);
@@ -91,9 +97,10 @@ fn a_program_that_fills_its_working_folder_fails_only_its_run() {
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn an_input_that_is_larger_than_the_disks_is_refused() {
     let scene = Scene::new();
-    let Some((cluster, _disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    let (cluster, _disks) = small_cluster(&scene);
     scene.model("model", &large(3, 1), u64::MAX, "");
     File::create(scene.path("terrain")).unwrap().set_len(2 * DISK).unwrap();
     let is_known = |machine: &serde_json::Value| machine["disk_free"].is_u64();
@@ -103,9 +110,10 @@ fn an_input_that_is_larger_than_the_disks_is_refused() {
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn with_every_disk_full_prints_work_and_so_do_cancel_and_rm() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
-    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    let (cluster, disks) = small_cluster(&scene);
     // A line that can't be printed ends the node.
     let print = "(while head -c 10000 /dev/urandom | base64 && echo more >&2; do sleep 0.05; done; kill $$) &";
     scene.model("model", &list, 100, print);
@@ -130,18 +138,20 @@ fn with_every_disk_full_prints_work_and_so_do_cancel_and_rm() {
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn one_full_disk_fails_no_run() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 200));
-    let Some((cluster, disks)) = small_cluster(&scene) else { return eprintln!("skipped: no small disks here") };
+    let (cluster, disks) = small_cluster(&scene);
     scene.model("model", &list, u64::MAX, "yes | head -c 100000\nyes | head -c 100000 >&2");
     fill(&disks, 1);
     cluster.ask("ana", "submit --nodes 3 --out out ./model").right(&list);
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
 fn on_one_machine_prints_need_no_room_and_saves_that_do_not_fit_leave_a_report() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 20));
-    let Some(disks) = SmallDisks::new(&scene, &["small"], DISK) else { return eprintln!("skipped: no small disks") };
+    let disks = SmallDisks::new(&scene, &["small"], DISK);
     let run = |line: &str| disks.ledgerline(&format!("run --nodes 3 --out small/out --state small/{line}"));
     scene.model("noisy", &list, u64::MAX, "yes | head -c 100000000 >&2");
     run("noisy ./noisy").says(0, &["0 recoveries"]);

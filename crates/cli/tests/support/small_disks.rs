@@ -13,8 +13,8 @@ pub struct SmallDisks<'a> {
 }
 
 impl<'a> SmallDisks<'a> {
-    /// Mounts one of `bytes` on each of these folders of the scene. `None` where this user may not.
-    pub fn new(scene: &'a Scene, folders: &[&str], bytes: u64) -> Option<Self> {
+    /// Mounts one of `bytes` on each of these folders of the scene.
+    pub fn new(scene: &'a Scene, folders: &[&str], bytes: u64) -> Self {
         let mount = |folder| format!("mkdir -p {folder} && mount -t tmpfs -o size={bytes} small {folder} && ");
         let mounting = |then: &str| {
             let mut command = Command::new("unshare");
@@ -22,12 +22,13 @@ impl<'a> SmallDisks<'a> {
             command.args(["--map-root-user", "--mount", "sh", "-c", &script]).current_dir(scene.path(""));
             command
         };
-        mounting("command -v nsenter").output().ok().filter(|it| it.status.success())?;
+        let trial = mounting("command -v nsenter").output();
+        assert!(trial.is_ok_and(|it| it.status.success()), "this user may not mount in a namespace");
         let holder = Run::start(scene, mounting("exec sleep 1000"));
         let is_sleep =
             || fs::read_to_string(format!("/proc/{}/comm", holder.pid())).is_ok_and(|name| name == "sleep\n");
         wait_for("the mounts", || is_sleep().then_some(()));
-        Some(Self { scene, holder })
+        Self { scene, holder }
     }
 
     /// The words before a command that is to see them.
