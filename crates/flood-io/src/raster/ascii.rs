@@ -48,8 +48,9 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
         cols: grid.cols,
         transform: Some([grid.west, grid.cell_width, 0.0, grid.north, 0.0, -grid.cell_height]),
         has_control_points: false,
+        has_mask: false,
         crs: Crs::default(),
-        notes: Notes { nodata: nodata.as_deref().and_then(number), ..Notes::default() },
+        notes: Notes { nodata: nodata.as_deref().map(|word| number(word).unwrap_or(f64::NAN)), ..Notes::default() },
     };
     Ok((
         header,

@@ -39,8 +39,7 @@ impl Raster {
     pub(crate) fn open_with_source(path: &Path) -> Result<(Raster, Source)> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let (header, source, files) = open(path)?;
-        let (grid, flips) = place(&header, &source)?;
+        let (grid, flips, source, files) = open(path)?;
         let Notes { nodata, scale, offset, .. } = source.notes;
         let (scale, offset) = (scale.unwrap_or(1.0), offset.unwrap_or(0.0));
         if !scale.is_normal() || !offset.is_finite() {
@@ -51,7 +50,7 @@ impl Raster {
         OPEN_FILES.lock().put(id, files);
         let path = path.to_owned();
         let reopen = move || match open(&path)? {
-            (header, source, files) if place(&header, &source)? == (grid, flips) => Ok(files),
+            (now, now_flips, _, files) if (now, now_flips) == (grid, flips) => Ok(files),
             _ => Err(Error::in_file(&path, "the file changed while it was in use. Start the run again")),
         };
         let read = move |window| {
@@ -62,11 +61,11 @@ impl Raster {
             }
             Ok(values)
         };
-        Ok((Raster::new(grid, Arc::new(header.crs), read), source))
+        Ok((Raster::new(grid, Arc::clone(&source.crs), read), source))
     }
 }
 
-fn open(path: &Path) -> Result<(Header, Source, Arc<Files>)> {
+fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
     let mut start = Vec::new();
     let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
     file.take(4).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
@@ -76,7 +75,9 @@ fn open(path: &Path) -> Result<(Header, Source, Arc<Files>)> {
         [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path),
         _ => ascii::open(path),
     }?;
-    let source = sidecar::apply(path, &mut header)?;
+    let (source, rivals) = sidecar::apply(path, &mut header)?;
+    let (grid, flips) = place(&header, &source)?;
+    rivals.check(&source, &grid)?;
     let open_mask = |path: &Path| match geotiff::open(path)? {
         (mask, cells) if (mask.rows, mask.cols) == (header.rows, header.cols) => Ok(cells),
         _ => Err(Error::in_file(
@@ -85,7 +86,7 @@ fn open(path: &Path) -> Result<(Header, Source, Arc<Files>)> {
         )),
     };
     let mask = source.mask.as_deref().map(open_mask).transpose()?;
-    Ok((header, source, Arc::new(Files { cells, mask })))
+    Ok((grid, flips, source, Arc::new(Files { cells, mask })))
 }
 
 /// Whether a file's rows run from south to north, and whether its columns run from east to west.

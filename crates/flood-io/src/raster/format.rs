@@ -12,6 +12,7 @@ pub(super) struct Header {
     /// GDAL's six numbers: x = [0] + column × [1] + row × [2], and y likewise from [3].
     pub transform: Option<[f64; 6]>,
     pub has_control_points: bool,
+    pub has_mask: bool,
     pub crs: Crs,
     pub notes: Notes,
 }
@@ -34,8 +35,9 @@ pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {
 
 /// Whether a stored value stands for nodata.
 ///
-/// The marker is text in both formats, often with fewer digits than the cells have, so they are compared in single
-/// precision. The largest floats are markers whether they are declared or not.
+/// The marker is text in both formats, often with fewer digits than the cells have, so they are compared to the digits
+/// of single precision, as in GDAL. The largest floats are markers whether they are declared or not.
 pub(super) fn is_nodata(value: f64, marker: Option<f64>) -> bool {
-    value.is_nan() || value.abs() > 1e30 || marker.is_some_and(|marker| marker as f32 == value as f32)
+    let is_near = |marker: f64| marker.is_finite() && (value - marker).abs() <= f64::from(f32::EPSILON) * marker.abs();
+    value.is_nan() || value.abs() > 1e30 || marker.is_some_and(is_near)
 }

@@ -7,7 +7,7 @@ use geotiff_core::{GeoTransform, RasterType, tags as geo};
 use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
-use super::crs::Crs;
+use super::crs::{self, Crs, Vertical};
 use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
 use super::source::Source;
@@ -47,8 +47,8 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
     let options = OpenOptions { block_cache_bytes: CACHE_BYTES, block_cache_slots: 4096, ..OpenOptions::default() };
     let file = TiffFile::open_with_options(path, options).map_err(|error| damaged(path, error))?;
     let image = file.ifd(0).map_err(|error| damaged(path, error))?;
-    let header = header(image).map_err(|what| damaged(path, what))?;
-    let source = Source { vertical: header.crs.vertical, notes: header.notes.clone(), ..Source::of(path) };
+    let mut header = header(image).map_err(|what| damaged(path, what))?;
+    let source = Source { crs: header.crs.clone().into(), notes: header.notes.clone(), ..Source::of(path) };
     let layout = match image.raster_layout() {
         Ok(layout) if COMPRESSIONS.contains(&image.compression()) && to_numbers(&[], &layout).is_ok() => layout,
         Ok(_) | Err(TiffError::UnsupportedBitsPerSample(_)) => {
@@ -65,6 +65,7 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
         && (layout.samples_per_pixel, layout.predictor, image.fill_order()) == (1, 1, 1)
         && !layout.is_bit_packed();
     let mask = mask(&source, &file, image, &layout)?;
+    header.has_mask = mask.is_some();
     let cell_bytes = layout.bytes_per_sample * layout.samples_per_pixel;
     if !plain && (block.0 * block.1).saturating_mul(cell_bytes) > CACHE_BYTES {
         let what = format!("its strips or tiles are over {} MiB each, so it can't be read in parts", CACHE_BYTES >> 20);
@@ -95,7 +96,7 @@ fn header(image: &Ifd) -> Result<Header, String> {
         Some(keys) => GeoKeyDirectory::parse(
             keys,
             &doubles(geo::TAG_GEO_DOUBLE_PARAMS),
-            text(geo::TAG_GEO_ASCII_PARAMS).unwrap_or(""),
+            &crs::plain(text(geo::TAG_GEO_ASCII_PARAMS).unwrap_or("")),
         ),
         None => Some(GeoKeyDirectory::new()),
     };
@@ -105,13 +106,17 @@ fn header(image: &Ifd) -> Result<Header, String> {
     let nodata = text(geo::TAG_GDAL_NODATA).map(|text| text.trim().replace(',', ".")).filter(|text| !text.is_empty());
     notes.nodata =
         nodata.map(|text| text.parse().map_err(|_| format!("its nodata value is `{text:.40}`"))).transpose()?;
+    // As in GDAL, a marker that is too small for 32-bit cells is stored as 0.
+    if image.raster_layout().is_ok_and(|layout| layout.bytes_per_sample == 4 && layout.sample_format == 3) {
+        notes.nodata = notes.nodata.map(|marker| if marker as f32 == 0.0 { 0.0 } else { marker });
+    }
 
     let (ties, mut sizes) = (doubles(geo::TAG_MODEL_TIEPOINT), doubles(geo::TAG_MODEL_PIXEL_SCALE));
     sizes.resize(3, 0.0);
     let tie = ties.first_chunk::<6>().zip(sizes.first_chunk::<3>().filter(|[x, y, _]| x * y != 0.0));
     if let Some((tie, &[.., scale])) = tie.filter(|_| crs.vertical.unit_m.is_some()) {
         // With a vertical system, GDAL keeps the scale and the offset here.
-        if scale != 0.0 && notes.scale.or(notes.offset).is_none() {
+        if scale != 0.0 && (scale, tie[5]) != (1.0, tie[2]) && notes.scale.or(notes.offset).is_none() {
             (notes.scale, notes.offset) = (Some(scale), Some(tie[5] - tie[2] * scale));
         }
         // Ledgerline 0.1.0 copied the terrain's vertical system to its maps, though they are in metres.
@@ -120,7 +125,7 @@ fn header(image: &Ifd) -> Result<Header, String> {
             && image.is_tiled()
             && notes.nodata == Some(-9999.0)
         {
-            crs.vertical = Default::default();
+            crs.vertical = Vertical { unit_m: Some(1.0), is_down: false };
         }
     }
     let anchor = RasterType::from_code(keys.get_short(geokeys::GT_RASTER_TYPE).unwrap_or(1));
@@ -133,7 +138,7 @@ fn header(image: &Ifd) -> Result<Header, String> {
         .map(|it| [it.origin_x, it.pixel_width, it.skew_x, it.origin_y, it.skew_y, it.pixel_height]);
     let (rows, cols) = (image.height() as usize, image.width() as usize);
     let has_control_points = transform.is_none() && ties.len() >= 18;
-    Ok(Header { format: Format::Tiff, rows, cols, transform, has_control_points, crs, notes })
+    Ok(Header { format: Format::Tiff, rows, cols, transform, has_control_points, has_mask: false, crs, notes })
 }
 
 fn block_offsets(image: &Ifd, layout: &RasterLayout, (rows, cols): (usize, usize)) -> Option<Vec<u64>> {

@@ -15,8 +15,10 @@ pub(crate) struct Notes {
     pub offset: Option<f64>,
     /// The band's unit.
     pub unit: Option<String>,
-    /// The band's description and other free text, which may name a unit too.
-    pub hints: Vec<String>,
+    /// The items of metadata that are named for a unit.
+    pub unit_items: Vec<String>,
+    /// The band's description.
+    pub description: Option<String>,
     /// The values are depths.
     pub is_down: bool,
 }
@@ -31,14 +33,24 @@ pub(super) struct Placing {
 }
 
 impl Notes {
-    /// Takes what `newer` says over what these do.
-    pub(super) fn update(&mut self, newer: Notes) {
-        self.nodata = newer.nodata.or(self.nodata);
-        self.scale = newer.scale.or(self.scale);
-        self.offset = newer.offset.or(self.offset);
-        self.unit = newer.unit.or(self.unit.take());
-        self.hints.extend(newer.hints);
-        self.is_down |= newer.is_down;
+    /// Adds what other notes say. Returns the name of a thing that the two state differently.
+    pub(super) fn add(&mut self, other: Notes) -> Option<&'static str> {
+        let mut clash = None;
+        for (name, ours, theirs) in [
+            ("nodata value", &mut self.nodata, other.nodata),
+            ("scale", &mut self.scale, other.scale),
+            ("offset", &mut self.offset, other.offset),
+        ] {
+            if ours.zip(theirs).is_some_and(|(a, b)| (a - b).abs() > 1e-6 * a.abs() && a.abs().min(b.abs()) < 1e30) {
+                clash = Some(name);
+            }
+            *ours = theirs.or(*ours);
+        }
+        self.unit_items.extend(other.unit_items.into_iter().chain(self.unit.take_if(|_| other.unit.is_some())));
+        self.unit = other.unit.or(self.unit.take());
+        self.description = other.description.or(self.description.take());
+        self.is_down |= other.is_down;
+        clash
     }
 }
 
@@ -61,9 +73,7 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
             ("PAMRasterBand" | "GDALMetadata", "scale") => notes.scale = Some(number(text)?),
             ("PAMRasterBand" | "GDALMetadata", "offset") => notes.offset = Some(number(text)?),
             ("PAMRasterBand" | "GDALMetadata", "unittype") => notes.unit = Some(text.to_owned()),
-            ("PAMRasterBand" | "GDALMetadata", "description") if names_a_unit(text) => {
-                notes.hints.push(text.to_owned())
-            }
+            ("PAMRasterBand" | "GDALMetadata", "description") => notes.description = Some(text.to_owned()),
             ("PAMRasterBand", "nodatavalue") => notes.nodata = Some(number(text)?),
             ("PAMDataset", "srs") => placing.system = Some(text.to_owned()),
             // ArcGIS's own place for it.
@@ -72,16 +82,11 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
                 let numbers: Vec<f64> = text.split(',').map(number).collect::<Result<_, _>>()?;
                 placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
             }
-            _ if is_among(&item, UNIT_ITEMS) => notes.hints.push(text.to_owned()),
+            _ if is_among(&item, UNIT_ITEMS) => notes.unit_items.push(text.to_owned()),
             // A copy of a netCDF file has such as `z#positive`.
             _ if item.rsplit('#').next() == Some("positive") => notes.is_down |= text.eq_ignore_ascii_case("down"),
             _ => {}
         }
     }
     Ok((notes, placing))
-}
-
-/// A description such as `DEM 50 cm` gives the size of the cells. A unit is in brackets, or follows a word.
-fn names_a_unit(description: &str) -> bool {
-    !description.contains(|c: char| c.is_ascii_digit()) || description.ends_with([')', ']'])
 }

@@ -13,7 +13,7 @@ impl Raster {
         if let Some(ground) = ground.filter(|_| self.crs.differs_from(&terrain.crs, &target)) {
             let Grid { rows, cols, west, north, .. } = target;
             let place = format!("-te {west} {} {} {north} -ts {cols} {rows}", target.south(), target.east());
-            let system = terrain.crs.epsg.map_or_else(|| ground.system(), |code| format!("EPSG:{code}"));
+            let system = ground.system();
             let what = "its coordinate system is not the terrain's";
             return Err(source.warp(what, format_args!("-t_srs {system} {place} -r near")));
         }

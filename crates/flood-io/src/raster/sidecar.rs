@@ -4,48 +4,45 @@ use std::path::{Path, PathBuf};
 
 use super::crs::Crs;
 use super::format::{Format, Header};
+use super::measure::Measure;
 use super::notes::{self, Notes, Placing};
 use super::source::Source;
-use crate::{Error, Result, text};
+use crate::{Error, Grid, Result, text};
 
-/// Adds to a header what the files beside its raster say, with GDAL's order of precedence.
-pub(super) fn apply(path: &Path, header: &mut Header) -> Result<Source> {
-    let mut source = Source::of(path);
+/// What the files beside a raster contradict, in it or in each other. Only a placed grid can show that two systems differ.
+#[derive(Default)]
+pub(super) struct Rivals {
+    stated_twice: Option<&'static str>,
+    systems: Vec<Crs>,
+}
+
+/// Adds to a header what the files beside its raster say.
+pub(super) fn apply(path: &Path, header: &mut Header) -> Result<(Source, Rivals)> {
+    let (mut source, mut rivals) = (Source::of(path), Rivals::default());
     let is_ascii = header.format == Format::Ascii;
     let aux = beside(&[path.with_added_extension("aux.xml")]);
     let (notes, placing) = aux.as_deref().map(read_aux).transpose()?.unwrap_or_default();
     // QGIS writes statistics there whenever it shows the raster. They are no input of the run.
     source.sidecars.extend(aux.clone().filter(|_| notes != Notes::default() || placing != Placing::default()));
-    header.notes.update(notes);
+    rivals.stated_twice = header.notes.add(notes);
     header.has_control_points |= placing.has_control_points;
 
     if let Some((text, aux)) = placing.system.zip(aux) {
-        header.crs = Crs::from_text(&text).map_err(|what| Error::in_file(&aux, what))?;
+        rivals.take(&mut header.crs, Crs::from_text(&text).map_err(|what| Error::in_file(&aux, what))?);
     }
     if let Some(prj) = beside(&[path.with_extension("prj")]).filter(|_| is_ascii || !header.crs.is_stated()) {
         let crs = Crs::from_text(&text::read_lossy(&prj)?).map_err(|what| Error::in_file(&prj, what))?;
-        if header.crs.is_stated() && crs.is_stated() && header.crs.unit_m != crs.unit_m {
-            return Err(Error::in_file(path, "its .prj and its .aux.xml name different units. Delete the wrong one"));
-        }
-        let vertical = if crs.vertical.unit_m.is_some() { crs.vertical } else { header.crs.vertical };
-        if crs.is_stated() || !header.crs.is_stated() {
-            header.crs = crs;
-        }
-        header.crs.vertical = vertical;
+        rivals.take(&mut header.crs, crs);
         source.unseen_prj = (!is_ascii && header.crs.is_stated()).then(|| prj.clone());
         source.sidecars.push(prj);
     }
 
-    if let Some((noted, own)) = placing.transform.zip(header.transform).filter(|_| is_ascii) {
-        if noted.iter().zip(own).any(|(noted, number)| (noted - number).abs() > 1e-6 * own[1]) {
-            return Err(Error::in_file(
-                path,
-                "its header and its .aux.xml place it differently. Correct the wrong one",
-            ));
-        }
-    } else {
-        header.transform = placing.transform.or(header.transform);
+    if let Some((noted, own)) = placing.transform.zip(header.transform)
+        && noted.iter().zip(own).any(|(noted, number)| (noted - number).abs() > 1e-6 * own[1].abs())
+    {
+        rivals.stated_twice = Some("position");
     }
+    header.transform = header.transform.or(placing.transform);
     let worlds = ["tfw", "tifw", "tiffw", "wld"].map(|ending| path.with_extension(ending));
     if let Some(world) = beside(&worlds).filter(|_| header.transform.is_none()) {
         header.transform = Some(read_world(&world)?);
@@ -53,7 +50,30 @@ pub(super) fn apply(path: &Path, header: &mut Header) -> Result<Source> {
     }
     source.mask = beside(&[path.with_added_extension("msk")]);
     source.sidecars.extend(source.mask.clone());
-    Ok(Source { notes: header.notes.clone(), vertical: header.crs.vertical, ..source })
+    source.declares_gaps = header.has_mask || source.mask.is_some() || header.notes.nodata.is_some();
+    Ok((Source { notes: header.notes.clone(), crs: header.crs.clone().into(), ..source }, rivals))
+}
+
+impl Rivals {
+    /// Takes what another system states into a raster's.
+    fn take(&mut self, crs: &mut Crs, other: Crs) {
+        let [ours, theirs] = [crs.vertical, other.vertical];
+        if ours.unit_m.zip(theirs.unit_m).is_some_and(|(a, b)| !Measure::agree(a, b)) {
+            self.stated_twice = Some("unit of height");
+        }
+        if other.is_stated() || !crs.is_stated() {
+            self.systems.push(std::mem::replace(crs, other));
+        }
+        crs.vertical = if theirs.unit_m.is_some() { theirs } else { ours };
+    }
+
+    /// An `.aux.xml` may be a correction, or be left from an earlier file of the same name. Nothing tells which.
+    pub fn check(&self, source: &Source, grid: &Grid) -> Result<()> {
+        let differs = self.systems.iter().any(|system| system.differs_from(&source.crs, grid));
+        let Some(what) = self.stated_twice.or(differs.then_some("coordinate system")) else { return Ok(()) };
+        let fix = "If the .aux.xml is left from an earlier file, delete it. If it is a correction, write it in";
+        Err(source.copy(format_args!("its .aux.xml gives it another {what} than its own. {fix}"), ""))
+    }
 }
 
 /// Whether a binary `.aux` or a MapInfo `.tab` may hold what the raster lacks. Only GDAL reads those.

@@ -2,11 +2,12 @@
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use super::crs::Vertical;
+use super::crs::Crs;
 use super::notes::Notes;
 use crate::Error;
-use crate::units::{Label, Unit, is_among};
+use crate::units::is_among;
 
 /// New cells must be nodata and not 0, in a type that can hold the marker. Heights stay as they are.
 const WARP: &str = "gdalwarp -overwrite -novshift -ot Float32 -dstnodata -9999";
@@ -19,7 +20,9 @@ pub(crate) struct Source {
     /// The files beside it that were read too.
     pub sidecars: Vec<PathBuf>,
     pub notes: Notes,
-    pub vertical: Vertical,
+    pub crs: Arc<Crs>,
+    /// It has a nodata value or a mask.
+    pub declares_gaps: bool,
     pub(super) mask: Option<PathBuf>,
     /// A `.prj` beside a TIFF, which GDAL doesn't look for.
     pub(super) unseen_prj: Option<PathBuf>,
@@ -31,18 +34,14 @@ impl Source {
         Source { path: path.to_owned(), ..Source::default() }
     }
 
-    /// The units that the band's labels name. Otherwise, the label of a unit that is not known.
-    pub fn units(&self) -> Result<Vec<Unit>, &str> {
-        let read = |text: &String| Unit::given(text).or_else(|| Label::read(text).unit());
-        let is_blank = |text: &&String| is_among(&text.to_lowercase(), "unknown unspecified none undefined n/a - 1");
-        match self.notes.unit.as_ref().filter(|text| !is_blank(text)) {
-            Some(text) if read(text).is_none() => Err(text),
-            label => Ok(label.into_iter().chain(&self.notes.hints).filter_map(read).collect()),
-        }
+    /// The texts that are there to name the band's unit, but for those that say that it has none.
+    pub fn unit_labels(&self) -> impl Iterator<Item = &str> {
+        let is_blank = |text: &&str| is_among(&text.to_lowercase(), "unknown unspecified none undefined n/a - 1");
+        self.notes.unit.iter().chain(&self.notes.unit_items).map(String::as_str).filter(move |text| !is_blank(text))
     }
 
     pub fn is_down(&self) -> bool {
-        self.notes.is_down || self.vertical.is_down
+        self.notes.is_down || self.crs.vertical.is_down
     }
 
     /// The number that the file stores for a value.
@@ -56,12 +55,12 @@ impl Source {
 
     /// A fault that `gdal_translate` mends with these options.
     pub fn copy(&self, what: impl Display, options: &str) -> Error {
-        self.advise(what, &["gdal_translate", options, &self.labels(), TILED, &quoted(&self.path)], &copy_name())
+        self.advise(what, &["gdal_translate", options, &self.labels(), TILED, &quoted(&self.path)], &copy_name("tif"))
     }
 
     /// A fault that `gdalwarp` mends with these options.
     pub fn warp(&self, what: impl Display, options: impl Display) -> Error {
-        let (name, labels, path) = (copy_name(), self.labels(), quoted(&self.path));
+        let (name, labels, path) = (copy_name("tif"), self.labels(), quoted(&self.path));
         let (first, input) = match labels.is_empty() {
             true => (String::new(), path),
             false => (format!("gdal_translate {labels} {path} {name}.vrt &&"), format!("{name}.vrt")),
@@ -72,30 +71,39 @@ impl Source {
     /// A fault that is mended by making nodata of a stored number, besides the cells that already are.
     pub fn blank(&self, what: impl Display, marker: f64) -> Error {
         let Some(declared) = self.notes.nodata else { return self.copy(what, &format!("-a_nodata {marker}")) };
-        let (name, path) = (copy_name(), quoted(&self.path));
+        let (name, path) = (copy_name("tif"), quoted(&self.path));
         let merge = format!("gdalbuildvrt -srcnodata {marker} -vrtnodata {declared:e} {name}.vrt {path}");
-        let unit = self
-            .notes
-            .unit
-            .iter()
-            .chain(&self.notes.hints)
-            .map(|text| format!("-mo {}", quoted(format!("units={text}"))));
+        let unit = self.unit_labels().map(|text| format!("-mo {}", quoted(format!("units={text}"))));
         let down = if self.notes.is_down { "-mo positive=down" } else { "" };
         let (unit, input) = (unit.take(1).collect::<String>(), format!("{name}.vrt"));
         self.advise(what, &[&merge, "&& gdal_translate", &self.labels(), down, &unit, TILED, &input], &name)
     }
 
+    /// How to put a file of lines into this raster's coordinate system.
+    pub fn convert_line(&self, line: &Path) -> String {
+        let system = if self.crs.is_stated() { self.system() } else { "TERRAIN_SYSTEM".to_owned() };
+        let (name, line) = (copy_name("geojson"), quoted(line));
+        format!("GDAL can convert it:\n  ogr2ogr -f GeoJSON -t_srs {system} {name}.geojson {line}")
+    }
+
     /// How a command names this raster's coordinate system.
     pub fn system(&self) -> String {
+        match self.crs.epsg {
+            Some(code) => format!("EPSG:{code}"),
+            None => self.own_system(),
+        }
+    }
+
+    fn own_system(&self) -> String {
         format!("\"$(gdalsrsinfo --single-line -o wkt2 {})\"", quoted(self.unseen_prj.as_ref().unwrap_or(&self.path)))
     }
 
     /// Options of `gdal_translate` that give a copy what GDAL would drop, or never see.
     fn labels(&self) -> String {
-        let system = self.unseen_prj.as_ref().map(|_| format!("-a_srs {}", self.system()));
+        let system = self.unseen_prj.as_ref().map(|_| format!("-a_srs {}", self.own_system()));
         let unit =
-            self.vertical.unit_m.filter(|_| self.notes.unit.is_none()).map(|size| format!("-mo 'units={size} m'"));
-        let down = self.vertical.is_down.then(|| "-mo positive=down".to_owned());
+            self.crs.vertical.unit_m.filter(|_| self.notes.unit.is_none()).map(|size| format!("-mo 'units={size} m'"));
+        let down = self.crs.vertical.is_down.then(|| "-mo positive=down".to_owned());
         [system, unit, down].into_iter().flatten().collect::<Vec<_>>().join(" ")
     }
 
@@ -106,9 +114,9 @@ impl Source {
 }
 
 /// A name that is free, since an earlier copy may be this raster, or another of the scenario's.
-fn copy_name() -> String {
+fn copy_name(ending: &str) -> String {
     let mut names = ["fixed".to_owned()].into_iter().chain((2..).map(|number| format!("fixed{number}")));
-    names.find(|name| !Path::new(name).with_extension("tif").exists()).expect("some name is free")
+    names.find(|name| !Path::new(name).with_extension(ending).exists()).expect("some name is free")
 }
 
 /// One word for a shell. A relative path that starts with a dash would pass for an option.

@@ -10,7 +10,6 @@ use super::Requirement;
 use super::document::{Document, RasterKeys};
 use crate::raster::Source;
 use crate::table::{self, NO_START, Point, Quantity, Request, Run, Start};
-use crate::units::Unit;
 use crate::{Raster, Result, Series};
 
 /// Opens a scenario's files, and remembers them.
@@ -19,6 +18,8 @@ pub(super) struct Inputs<'a> {
     pub run: Run,
     /// The terrain's file, once it is open.
     pub ground: Option<Source>,
+    /// The terrain's file has its heights in metres.
+    pub is_in_metres: bool,
     pub paths: Vec<PathBuf>,
     pub requirements: Vec<Requirement>,
     /// `start`, as it is written.
@@ -38,6 +39,7 @@ impl<'a> Inputs<'a> {
             document,
             run,
             ground: None,
+            is_in_metres: true,
             paths: vec![document.path().to_owned()],
             requirements: Vec::new(),
             start: start.and_then(|start| date(start.get_ref())),
@@ -120,16 +122,17 @@ impl<'a> Inputs<'a> {
     }
 
     /// A raster that is named by its path, or as `{ file, unit }`, and that unit.
-    pub fn raster(&mut self, at: &Spanned<Value>, value: &Value, key: &str) -> Result<(Raster, Source, Option<Unit>)> {
+    pub fn raster(
+        &mut self,
+        at: &Spanned<Value>,
+        value: &Value,
+        key: &str,
+    ) -> Result<(Raster, Source, Option<String>)> {
         let RasterKeys { file, unit } = match value {
             Value::String(file) => RasterKeys { file: file.clone(), unit: None },
             Value::Table(_) => self.keys(at, value, key)?,
             _ => return Err(self.document.error(at, format_args!("`{key}` has {value}, which is no path in quotes"))),
         };
-        let read = |text: String| {
-            Unit::given(&text).ok_or_else(|| self.document.error(at, format_args!("`{key}`: {text:.40?} is no unit")))
-        };
-        let unit = unit.map(read).transpose()?;
         let (raster, source) = Raster::open_with_source(&self.file(at, key, &file)?)?;
         source.sidecars.iter().for_each(|path| self.remember(path));
         Ok((raster, source, unit))

@@ -1,16 +1,16 @@
 //! The keys that may be rasters laid over the terrain: roughness, soil, rain and first depths.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 
 use toml::{Spanned, Value};
 
 use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, number, with_unit};
 use super::{Rain, Requirement, Soil, SoilLaw};
+use crate::raster::{Measure, Source};
 use crate::table::RAIN;
-use crate::units::{Dimension, Unit, is_like_a_marker};
-use crate::{Error, Field, Raster, Result, Window};
+use crate::units::is_like_a_marker;
+use crate::{Field, Raster, Result, Window};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
@@ -20,26 +20,34 @@ const IF_CLASSES: &str =
 /// A quantity that is a number or a raster.
 struct Layer {
     key: &'static str,
-    unit: Option<Unit>,
+    measure: Measure,
+    /// The unit that its key names, and another, for messages.
+    units: &'static str,
     range: [f64; 2],
-    /// The factor from its unit to metres and seconds.
+    /// The size of its key's unit in metres and seconds.
     to_si: f64,
     /// What nodata means. Without a meaning it is refused wherever there is terrain.
     nodata: Option<f64>,
 }
 
-const MANNING: Layer = Layer { key: "manning", unit: None, range: [0.001, 10.0], to_si: 1.0, nodata: None };
-const RAIN_RATE: Layer = Layer { key: RAIN.key, unit: Some(RAIN.unit), range: RAIN.range, to_si: MM_H, nodata: None };
-const DEPTH: Layer =
-    Layer { key: "initial_depth", unit: Some(Unit::M), range: [0.0, 12_000.0], to_si: 1.0, nodata: Some(0.0) };
+impl Layer {
+    const fn new(key: &'static str, measure: Measure, units: &'static str, range: [f64; 2], to_si: f64) -> Layer {
+        Layer { key, measure, units, range, to_si, nodata: None }
+    }
+}
 
-const RATE: Layer = Layer { key: "infiltration_mm_h", range: [0.0, 100_000.0], ..RAIN_RATE };
+const MANNING: Layer = Layer::new("manning", Measure::Roughness, r#""s/m^(1/3)""#, [0.001, 10.0], 1.0);
+const RAIN_RATE: Layer = Layer::new(RAIN.key, Measure::Speed, r#""mm/h" or "mm/5min""#, RAIN.range, MM_H);
+const DEPTH: Layer =
+    Layer { nodata: Some(0.0), ..Layer::new("initial_depth", Measure::Height, r#""m" or "ft""#, [0.0, 12_000.0], 1.0) };
+
+const RATE: Layer = Layer::new("infiltration_mm_h", Measure::Speed, r#""mm/h" or "in/h""#, [0.0, 100_000.0], MM_H);
 const INITIAL_RATE: Layer = Layer { key: "initial_mm_h", ..RATE };
 const FINAL_RATE: Layer = Layer { key: "final_mm_h", ..RATE };
 const CONDUCTIVITY: Layer = Layer { key: "conductivity_mm_h", ..RATE };
-const DECAY: Layer = Layer { key: "decay_per_h", range: [0.0, 100.0], to_si: 1.0 / 3600.0, ..MANNING };
-const SUCTION: Layer = Layer { key: "suction_mm", range: [0.0, 5000.0], to_si: 0.001, ..MANNING };
-const DEFICIT: Layer = Layer { key: "deficit", range: [0.0, 1.0], ..MANNING };
+const DECAY: Layer = Layer::new("decay_per_h", Measure::Frequency, r#""1/h" or "1/min""#, [0.0, 100.0], 1.0 / 3600.0);
+const SUCTION: Layer = Layer::new("suction_mm", Measure::Length, r#""mm" or "cm""#, [0.0, 5000.0], 0.001);
+const DEFICIT: Layer = Layer::new("deficit", Measure::Share, r#""fraction" or "%""#, [0.0, 1.0], 1.0);
 
 impl Inputs<'_> {
     pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
@@ -81,8 +89,12 @@ impl Inputs<'_> {
         };
         let table: HashMap<i64, f64> = n.into_iter().map(entry).collect::<Result<_>>()?;
         let (raster, source, _) = self.raster(at, &Value::String(classes), MANNING.key)?;
-        let cells = Cells { path: source.path.clone(), terrain: terrain.clone(), key: MANNING.key };
-        let n_of = move |class: f64| table.get(&(class as i64)).copied().filter(|_| class.fract() == 0.0);
+        let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: MANNING.key };
+        let unclassified = source.notes.nodata.unwrap_or(f64::NAN);
+        let n_of = move |class: f64| {
+            let class = if class.is_nan() { unclassified } else { class };
+            table.get(&(class as i64)).copied().filter(|_| class.fract() == 0.0)
+        };
         let rule = "Each cell of the terrain needs a class that `n` lists";
         let raster = raster.on_grid_of(&source, terrain, self.ground.as_ref())?;
         Ok(raster.then(move |window, values| cells.convert(window, values, &n_of, rule)))
@@ -119,34 +131,13 @@ impl Inputs<'_> {
 
     fn layer(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Raster> {
         let (raster, source, given) = self.raster(at, value, layer.key)?;
-        let factor = match layer.unit {
-            Some(own) => {
-                // Only depths are in the unit of the coordinate system's heights.
-                let vertical = source.vertical.unit_m.map(Unit::length).filter(|_| own.dimension == Dimension::Length);
-                let stated = given.map_or_else(|| source.units().ok(), |unit| Some(vec![unit]));
-                let unit = stated.and_then(|stated| match stated[..] {
-                    [] => Some(vertical.unwrap_or(own)),
-                    [first, ..] => stated.iter().all(|other| other.agrees_with(first)).then_some(first),
-                });
-                let Some(unit) = unit.filter(|unit| unit.dimension == own.dimension) else {
-                    let kind = if own == Unit::M {
-                        r#"depth, such as "m" or "ft""#
-                    } else {
-                        r#"rate, such as "mm/h" or "mm/5min""#
-                    };
-                    let what =
-                        format!("`{}` needs one unit of {kind}. Give the raster's as {}", layer.key, with_unit(value));
-                    return Err(self.document.error(at, what));
-                };
-                unit.size / own.size
-            }
-            None if given.is_some() && layer.key != MANNING.key => {
-                return Err(self.document.error(at, format_args!("`{}` takes no `unit`: its name has it", layer.key)));
-            }
-            None => 1.0,
-        };
         let raster = raster.on_grid_of(&source, terrain, self.ground.as_ref())?;
-        let cells = Cells { path: source.path.clone(), terrain: terrain.clone(), key: layer.key };
+        let size = self.unit_size(layer, &source, given).map_err(|doubt| {
+            let (key, fix, units) = (layer.key, with_unit(value), layer.units);
+            self.document.error(at, format_args!("`{key}`: {doubt}. Write {fix}, with a unit such as {units}"))
+        })?;
+        let factor = if Measure::agree(size, layer.to_si) { 1.0 } else { size / layer.to_si };
+        let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: layer.key };
         let [min, max] = layer.range;
         let fix = if layer.key == MANNING.key { IF_CLASSES } else { "Declare a marker of missing cells as nodata" };
         let rule = format!("It must be from {min} to {max} on all the terrain. {fix}");
@@ -157,11 +148,24 @@ impl Inputs<'_> {
         };
         Ok(raster.then(move |window, values| cells.convert(window, values, &convert, &rule)))
     }
+
+    /// The size of a raster's unit: the scenario's, or else the file's, or else its key's. Otherwise, what is in doubt.
+    fn unit_size(&self, layer: &Layer, source: &Source, given: Option<String>) -> Result<f64, String> {
+        if let Some(text) = given {
+            return layer.measure.size(&text).ok_or(format!("{text:.40?} is no unit of this quantity"));
+        }
+        match layer.measure.stated(source, layer.to_si).map_err(|doubt| doubt.to_string())? {
+            None if layer.measure == Measure::Height && !self.is_in_metres => {
+                Err("its file has no unit, and the terrain's is not the metre".to_owned())
+            }
+            size => Ok(size.unwrap_or(layer.to_si)),
+        }
+    }
 }
 
 /// A raster's cells, over those of the terrain.
 struct Cells {
-    path: PathBuf,
+    source: Source,
     terrain: Raster,
     key: &'static str,
 }
@@ -186,11 +190,22 @@ impl Cells {
             }
             if !heights[at].is_nan() {
                 let (x, y) = self.terrain.grid().centre(cell);
-                let found = if values[at].is_nan() { "nodata".to_owned() } else { values[at].to_string() };
-                return Err(Error::in_file(
-                    &self.path,
-                    format_args!("`{}` is {found} at x = {x}, y = {y}. {rule}", self.key),
-                ));
+                let what = |found| format!("`{}` is {found} at x = {x}, y = {y}", self.key);
+                return Err(match self.source.notes.nodata.filter(|marker| marker.is_finite()) {
+                    _ if !values[at].is_nan() => {
+                        self.source.error(format_args!("{}. {rule}", what(values[at].to_string())))
+                    }
+                    Some(marker) if convert(marker).is_some() => {
+                        let fix = format!(
+                            "If the nodata value, {marker:?}, is meant as a value, the file must not declare it"
+                        );
+                        self.source.copy(format_args!("{}. {fix}", what("nodata".to_owned())), "-a_nodata none")
+                    }
+                    marker => {
+                        let found = marker.map_or("nodata".to_owned(), |marker| format!("nodata ({})", marker as f32));
+                        self.source.error(format_args!("{}. {rule}", what(found)))
+                    }
+                });
             }
             values[at] = f64::NAN;
         }

@@ -1,12 +1,14 @@
 //! The terrain: its unit and direction, a grid that is true to the ground, and heights that can be meant.
 
+use std::fmt::Display;
+
 use toml::{Spanned, Value};
 
 use super::Requirement;
 use super::document::BasinKeys;
 use super::inputs::{Inputs, with_unit};
-use crate::raster::{Distortion, Remedy, Source};
-use crate::units::{Dimension, Unit, is_like_a_marker};
+use crate::raster::{Distortion, Measure, Remedy, Source};
+use crate::units::is_like_a_marker;
 use crate::{Error, Raster, Result, Window};
 
 const SIDE_MAX: f64 = 1_000_000.0;
@@ -23,7 +25,8 @@ impl Inputs<'_> {
             return self.basin(value);
         }
         let (raster, source, given) = self.raster(value, value.get_ref(), "terrain")?;
-        let to_m = self.height_unit_m(value, &raster, &source, given, vertical_unit)?;
+        let to_m = self.height_unit_m(value, &source, given, vertical_unit)?;
+        self.is_in_metres = to_m == 1.0;
         let to_m = if source.is_down() { -to_m } else { to_m };
         check_grid(&raster, &source, to_m)?;
         let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
@@ -46,47 +49,42 @@ impl Inputs<'_> {
     fn height_unit_m(
         &self,
         at: &Spanned<Value>,
-        raster: &Raster,
         source: &Source,
-        given: Option<Unit>,
+        given: Option<String>,
         vertical_unit: Option<&Spanned<String>>,
     ) -> Result<f64> {
-        let is_length = |unit: &Unit| unit.dimension == Dimension::Length;
-        let read = |text: &Spanned<String>| {
-            let unit = Unit::given(text.get_ref()).filter(is_length);
-            unit.ok_or_else(|| self.document.error(text, r#"`vertical_unit` is one such as "m", "cm" or "ft""#))
+        let size = |text: &str| {
+            let what = format!(
+                r#"the terrain's `unit` or `vertical_unit` is {text:.40?}, and must be one such as "m", "cm" or "ft""#
+            );
+            Measure::Height.size(text).ok_or(what)
         };
-        let labels = source.units();
-        let stated: Vec<Unit> =
-            labels.iter().flatten().copied().chain(source.vertical.unit_m.map(Unit::length)).collect();
-        let sizes = stated.iter().map(|unit| format!("{:.4} m", unit.size)).collect::<Vec<_>>().join(" and of ");
-        let refuse = |what: String| Err(self.document.error(at, what));
-        let add = r#"Add vertical_unit = "ft" or "m""#;
-        let unit = match (given, vertical_unit.map(read).transpose()?, &stated[..]) {
-            (Some(_), Some(_), _) => {
-                return refuse("give the terrain's `unit` or `vertical_unit`, not both".to_owned());
-            }
-            (Some(unit), None, _) => unit,
-            (None, Some(unit), _) if stated.is_empty() || stated.iter().any(|other| unit.agrees_with(*other)) => unit,
-            (None, Some(_), _) => {
-                let fix = format!("Delete it. If the file is wrong, also write terrain = {}", with_unit(at.get_ref()));
-                return refuse(format!(
-                    "the terrain's file has heights in units of {sizes}, unlike `vertical_unit`. {fix}"
-                ));
-            }
-            _ if let Err(label) = labels => {
-                return refuse(format!("the terrain's unit, `{label:.40}`, is not known. {add}"));
-            }
-            (.., [first, rest @ ..]) if rest.iter().all(|other| first.agrees_with(*other)) => *first,
-            (.., [_, ..]) => return refuse(format!("the terrain's file has heights in units both of {sizes}. {add}")),
-            _ if raster.crs().unit_m != 1.0 || raster.crs().mentions_feet => {
-                return refuse(format!(
-                    "the terrain's file has units other than metres, so its heights may be in feet. {add}"
-                ));
-            }
-            _ => Unit::M,
+        let add = |what: &dyn Display| {
+            format!(r#"the terrain's unit of height is not certain: {what}. Add vertical_unit = "ft" or "m""#)
         };
-        if is_length(&unit) { Ok(unit.size) } else { refuse("the terrain's unit is not one of height".to_owned()) }
+        let unit_m = match (given, vertical_unit) {
+            (Some(_), Some(_)) => Err("give the terrain's `unit` or `vertical_unit`, not both".to_owned()),
+            (Some(text), None) => size(&text),
+            (None, Some(text)) => {
+                let unit_m = size(text.get_ref()).map_err(|what| self.document.error(text, what))?;
+                let stated = Vec::from_iter(Measure::Height.labels(source).into_iter().filter_map(|(_, size)| size));
+                match stated.first().filter(|_| !stated.iter().any(|other| Measure::agree(unit_m, *other))) {
+                    Some(other) => Err(format!(
+                        "the terrain's file has heights in units of {other:.4} m, unlike `vertical_unit`. Delete it. If \
+                         the file is wrong, also write terrain = {}",
+                        with_unit(at.get_ref())
+                    )),
+                    None => Ok(unit_m),
+                }
+            }
+            (None, None) => match Measure::Height.stated(source, 1.0) {
+                Ok(None) if source.crs.unit_m != 1.0 || source.crs.mentions_feet => {
+                    Err(add(&"its file has units other than metres, so its heights may be in feet"))
+                }
+                stated => stated.map(|size| size.unwrap_or(1.0)).map_err(|doubt| add(&doubt)),
+            },
+        };
+        unit_m.map_err(|what| self.document.error(at, what))
     }
 }
 
@@ -94,7 +92,7 @@ impl Inputs<'_> {
 fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
     let warp = |what: String, options: String| {
         // Interpolating would blend a marker that GDAL doesn't know into the heights around it.
-        let is_marker = |value: f64| is_doubtful(source.stored(value), value * to_m);
+        let is_marker = |value: f64| is_doubtful(source, source.stored(value), value * to_m);
         let method = if raster.any(SEARCHED_CELLS_MAX, is_marker)? { "near" } else { "bilinear" };
         Err(source.warp(what, format_args!("{options} -r {method}")))
     };
@@ -114,13 +112,14 @@ fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
     }
 }
 
-fn is_doubtful(stored: f64, height_m: f64) -> bool {
-    !height_m.is_nan() && (!(LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&height_m) || is_suspect(stored))
+fn is_doubtful(source: &Source, stored: f64, height_m: f64) -> bool {
+    !height_m.is_nan() && (!(LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&height_m) || is_suspect(source, stored))
 }
 
-/// Whether a stored number is more likely a marker than a height, if it stands beside a cliff.
-fn is_suspect(stored: f64) -> bool {
-    !(-98.5..=32_766.5).contains(&stored) && is_like_a_marker(stored)
+/// Whether a stored number is more likely a marker than a height, if it stands beside a cliff. GDAL fills with 0
+/// where a file has no way to mark a gap.
+fn is_suspect(source: &Source, stored: f64) -> bool {
+    stored == 0.0 && !source.declares_gaps || !(-98.5..=32_766.5).contains(&stored) && is_like_a_marker(stored)
 }
 
 /// Turns a file's values into heights in metres.
@@ -140,7 +139,7 @@ impl Heights {
             *value = height;
             if height.abs() > HEIGHT_MAX_M && is_like_a_marker(stored) {
                 *value = f64::NAN;
-            } else if is_doubtful(stored, height) {
+            } else if is_doubtful(&self.source, stored, height) {
                 doubtful.push((at, stored));
             }
         }
@@ -148,7 +147,7 @@ impl Heights {
             let col = at % window.cols;
             let beside = [at.checked_sub(window.cols), Some(at + window.cols)].into_iter();
             let beside = beside.chain([(col > 0).then(|| at - 1), (col + 1 < window.cols).then_some(at + 1)]);
-            let cliff_m = match is_suspect(stored) {
+            let cliff_m = match is_suspect(&self.source, stored) {
                 true => (2.0 * self.cell_m).clamp(50.0, 900.0),
                 false => (10.0 * self.cell_m).max(1000.0),
             };
@@ -167,7 +166,14 @@ impl Heights {
         let what =
             format!("row {row}, column {col} (from 0) is at {} m, which can't be the ground", heights[at] as f32);
         let has_ground = heights.iter().any(|height| height.abs() <= HEIGHT_MAX_M);
-        if is_suspect(stored) || (is_the_only_one && has_ground) {
+        if stored == 0.0 && heights[at].abs() <= HEIGHT_MAX_M && !self.source.declares_gaps {
+            let what = format!(
+                "row {row}, column {col} (from 0) is 0 beside a cliff, and the file declares no nodata value. If it is \
+                 ground or sea, write -9999 for the 0 in this command"
+            );
+            return self.source.blank(what, 0.0);
+        }
+        if is_suspect(&self.source, stored) || (is_the_only_one && has_ground) {
             // Dividing by the scale may have left rounding.
             let marker = if (stored - stored.round()).abs() < 1e-6 { stored.round() } else { stored };
             return self.source.blank(format_args!("{what}. It looks like nodata, but is not declared so"), marker);

@@ -1,6 +1,6 @@
 //! What a raster's numbers mean: units, scales, directions, markers and classes, in the file or beside it.
 
-use ledgerline_flood_io::{Grid, Initial, Raster, Window};
+use ledgerline_flood_io::{Initial, Raster, Window};
 
 use crate::{Folder, TERRAIN, assert_near, assert_refused, extent, fixture, known};
 
@@ -36,7 +36,8 @@ fn heights_follow_the_unit_scale_and_direction_that_the_file_states() {
         ("-mo z#positive=down", -150.0),
         ("-mo UNITS=feet", 150.0 * 0.3048),
     ] {
-        let terrain = Folder::new().with_flat("f.tif", 150.0, options).scenario_on("f.tif", "").expect(options).terrain;
+        let folder = Folder::new().with_flat("f.tif", 150.0, options);
+        let terrain = folder.scenario_on("f.tif", "").expect(options).terrain;
         assert_near(&extent(&terrain), &[160_000.0, height_m, height_m], 1e-9, options);
     }
     for (unit, size) in [
@@ -48,7 +49,8 @@ fn heights_follow_the_unit_scale_and_direction_that_the_file_states() {
         ("m NAP", 1.0),
         ("unknown", 1.0),
     ] {
-        let terrain = with_unit(Folder::new(), "f.tif", 150.0, unit, "").scenario_on("f.tif", "").expect(unit).terrain;
+        let folder = with_unit(Folder::new(), "f.tif", 150.0, unit, "");
+        let terrain = folder.scenario_on("f.tif", "").expect(unit).terrain;
         assert_near(&extent(&terrain)[1..2], &[150.0 * size], 1e-9, unit);
     }
 }
@@ -61,7 +63,7 @@ fn a_unit_of_height_that_is_in_doubt_must_be_given() {
     assert_eq!(height(&unknown, "vertical_unit = '0.5 m'").unwrap(), 50.0);
 
     let both = with_unit(Folder::new(), "f.tif", 100.0, "m", "-a_srs EPSG:26918+6360");
-    assert_refused(height(&both, ""), "both of 1.0000 m and of 0.3048 m");
+    assert_refused(height(&both, ""), "both the unit `m` and `0.3048 m`");
     assert_eq!(height(&both, "vertical_unit = 'm'").unwrap(), 100.0);
 
     let folder = with_unit(Folder::new(), "f.tif", 100.0, "cm", "");
@@ -84,7 +86,10 @@ fn depths_and_rain_follow_their_labels() {
     assert_eq!(depth(with_unit(on_flat(), "d.tif", 1.0, "ft", ""), "'d.tif'").unwrap(), 0.3048);
     assert_eq!(depth(on_flat().with_flat("d.tif", 1.0, "-a_srs EPSG:26918+8228"), "'d.tif'").unwrap(), 0.3048);
     assert_eq!(depth(on_flat().with_flat("d.tif", 1.0, ""), "{ file = 'd.tif', unit = 'cm' }").unwrap(), 0.01);
-    assert_refused(depth(with_unit(on_flat(), "d.tif", 1.0, "m/s", ""), "'d.tif'"), "needs one unit of depth");
+    assert_refused(
+        depth(with_unit(on_flat(), "d.tif", 1.0, "m/s", ""), "'d.tif'"),
+        "`m/s`, is not known as one of this quantity",
+    );
     assert_refused(depth(on_flat().with_flat("d.tif", 9999.0, ""), "'d.tif'"), "Declare a marker");
 
     let mm_h = |folder: Folder, value: &str| {
@@ -143,19 +148,25 @@ fn files_beside_a_raster_are_read_and_go_with_the_run() {
 }
 
 #[test]
-fn notes_beside_a_raster_override_it() {
+fn notes_beside_a_raster_add_to_it_and_may_not_contradict_it() {
     let on = |raster: &str, notes: &str| {
         let folder = Folder::new().with_flat("t.tif", 3.0, "-a_scale 2");
         let folder = folder.with(&format!("{raster}.aux.xml"), notes);
         folder.scenario_on(raster, "").map(|it| (extent(&it.terrain), it.terrain))
     };
-    assert_eq!(on("t.tif", &band("<Scale>10</Scale><Offset>1</Offset>")).unwrap().0[1], 31.0);
-    assert_eq!(on("t.asc", &band("<NoDataValue>1.0E+00</NoDataValue>")).unwrap().0, [400.0, 2.0, 6.5]);
+    assert_eq!(on("t.asc", &band("<Scale>10</Scale><Offset>1</Offset>")).unwrap().0[1], 11.0);
+    assert_eq!(on("t.tif", &band("<Scale>2.0</Scale>")).unwrap().0[1], 6.0);
+    assert_refused(on("t.tif", &band("<Scale>10</Scale>")), "another scale");
+    assert_eq!(on("t.asc", &band("<NoDataValue>-9.999E+03</NoDataValue>")).unwrap().0, [500.0, 1.0, 6.5]);
+    assert_refused(on("t.asc", &band("<NoDataValue>1.0E+00</NoDataValue>")), "another nodata value");
     assert_eq!(on("t.asc", &band("<Description>Height (cm)</Description>")).unwrap().0[1], 0.01);
-    assert_eq!(on("t.asc", &band("<Description>Lidar at 50 cm</Description>")).unwrap().0[1], 1.0);
+    assert_eq!(on("t.asc", &band("<Description>Lidar at 1 m</Description>")).unwrap().0[1], 1.0);
+    for text in ["Lidar (50 cm)", "dem_2019_ft"] {
+        assert_refused(on("t.asc", &band(&format!("<Description>{text}</Description>"))), "Add vertical_unit");
+    }
     let placed = "<PAMDataset><GeoTransform> 0, 5, 0, 200, 0, -5</GeoTransform></PAMDataset>";
-    assert_eq!(*on("t.tif", placed).unwrap().1.grid(), Grid::new(40, 40, 5.0));
-    assert_refused(on("t.asc", placed), "place it differently");
+    assert_refused(on("t.tif", placed), "another position");
+    assert_refused(on("t.asc", placed), "another position");
     assert_refused(on("t.tif", &band("<NoDataValue>3</NoDataValue>")), "every cell is nodata");
     assert_refused(on("t.tif", "<PAMDataset><Scale>"), "t.tif.aux.xml: ");
 }
@@ -196,4 +207,95 @@ fn land_cover_classes_are_roughness_only_through_a_table() {
     assert_refused(with("2 = 0.03"), "`manning` is 41 at x = 115, y = 215. Each cell");
     assert_refused(with("2 = 0.03, 41 = 30"), "must be from 0.001 to 10");
     assert_refused(with("forest = 0.1"), "not a whole number");
+}
+
+#[test]
+fn every_soil_raster_follows_its_unit() {
+    let read = |unit: &str, value: f64, key: &str, given: &str| {
+        let folder = with_unit(Folder::new().with_flat("t.tif", 0.0, ""), "s.tif", value, unit, "");
+        let laws = [
+            ("horton", ["initial_mm_h", "final_mm_h", "decay_per_h"]),
+            ("green-ampt", ["conductivity_mm_h", "suction_mm", "deficit"]),
+        ];
+        let (model, keys) = laws.into_iter().find(|(_, keys)| keys.contains(&key)).unwrap();
+        let raster = format!("{{ file = 's.tif'{given} }}");
+        let values = keys.map(|other| format!("{other} = {}", if other == key { &raster } else { "1" })).join(", ");
+        let soil = folder.scenario_on("t.tif", &format!("infiltration_mm_h = {{ model = '{model}', {values} }}"))?.soil;
+        let at = keys.iter().position(|other| *other == key).unwrap();
+        soil.unwrap().parameters[at].read(Window::new(0, 0, 1, 1))
+    };
+    for (unit, value, key, given, right) in [
+        ("cm", 16.0, "suction_mm", "", 0.16),
+        ("inches", 10.0, "suction_mm", "", 0.254),
+        ("", 16.0, "suction_mm", "", 0.016),
+        ("kPa", 16.0, "suction_mm", ", unit = 'cm'", 0.16),
+        ("cm/day", 8.0, "conductivity_mm_h", "", 0.08 / 86_400.0),
+        ("1/min", 0.5, "decay_per_h", "", 0.5 / 60.0),
+        ("day-1", 48.0, "decay_per_h", "", 2.0 / 3600.0),
+        ("", 0.5, "decay_per_h", ", unit = 'per hour'", 0.5 / 3600.0),
+        ("%", 0.5, "deficit", "", 0.005),
+        ("m3/m3", 0.5, "deficit", "", 0.5),
+    ] {
+        assert_near(&read(unit, value, key, given).unwrap(), &[right], 1e-9, unit);
+    }
+    for (unit, key) in [("kPa", "suction_mm"), ("mm/h", "suction_mm"), ("h", "decay_per_h"), ("mm", "deficit")] {
+        assert_refused(read(unit, 0.5, key, ""), r#"Write { file = "s.tif", unit = "?" }"#);
+    }
+}
+
+#[test]
+fn a_label_that_is_not_understood_is_never_passed_over() {
+    let on_flat = || Folder::new().with_flat("t.tif", 0.0, "");
+    let rain = "rain_mm_h = [[0, 'r.tif']]";
+    assert_refused(on_flat().with_flat("r.tif", 30.0, "-mo units=dBZ").scenario_on("t.tif", rain), "`dBZ`");
+    assert_refused(on_flat().with_flat("r.tif", 30.0, "-mo units=vara").scenario_on("r.tif", ""), "`vara`");
+    let totals =
+        on_flat().with_flat("r.tif", 2.0, "").with("r.tif.aux.xml", band("<Description>rain_5min_mm</Description>"));
+    assert_refused(totals.scenario_on("t.tif", rain), "described as `rain_5min_mm`");
+
+    let manning = |unit| with_unit(on_flat(), "n.tif", 0.5, unit, "").scenario_on("t.tif", "manning = 'n.tif'");
+    manning("s/m^(1/3)").unwrap();
+    assert_refused(manning("m"), "with a unit such as \"s/m^(1/3)\"");
+}
+
+#[test]
+fn depths_with_no_unit_over_a_terrain_in_feet_need_one() {
+    let folder = Folder::new().with_flat("t.tif", 0.0, "").with_flat("d.tif", 1.0, "");
+    let with = |depth: &str| folder.scenario_on("t.tif", &format!("vertical_unit = 'ft'\ninitial_depth = {depth}"));
+    assert_refused(with("'d.tif'"), r#"Write { file = "d.tif", unit = "?" }"#);
+    with("{ file = 'd.tif', unit = 'ft' }").unwrap();
+}
+
+#[test]
+fn a_tiny_nodata_value_is_not_zero() {
+    const TINY: &str = "2.2250738585072014e-308";
+    let folder = Folder::new().with("t.asc", TERRAIN.replace("-9999", TINY).replace("1 2 3", "0 0 0"));
+    folder.run("gdal_translate -oo DATATYPE=Float64 t.asc t.tif");
+    for name in ["t.asc", "t.tif"] {
+        assert_eq!(extent(&folder.scenario_on(name, "").unwrap().terrain), [500.0, 0.0, 6.5], "{name}");
+    }
+}
+
+#[test]
+fn zeros_under_a_cliff_need_a_declared_nodata_value() {
+    let text = TERRAIN.replace("1 2 3\n4 -9999 6.5", "0 0 300\n0 301 302");
+    let folder = Folder::new().with("t.asc", text.replace("NODATA_value -9999\n", ""));
+    assert_refused(folder.scenario(""), "gdal_translate -a_nodata 0 ");
+    assert_eq!(extent(&folder.with("t.asc", text).scenario("").unwrap().terrain), [600.0, 0.0, 302.0]);
+}
+
+#[test]
+fn the_nodata_value_of_land_cover_may_be_a_class() {
+    let text = TERRAIN.replace("1 2 3\n4 -9999 6.5", "3 0 3\n3 3 3").replace("-9999", "0");
+    let folder = Folder::new().with("c.asc", text);
+    folder.run("gdal_translate -ot Byte c.asc c.tif");
+    for name in ["c.asc", "c.tif"] {
+        let with = |n: &str| folder.scenario(&format!("manning = {{ classes = '{name}', n = {{ {n} }} }}"));
+        assert_eq!(
+            with("0 = 0.1, 3 = 0.03").unwrap().manning.read(Window::new(0, 0, 1, 3)).unwrap(),
+            [0.03, 0.1, 0.03]
+        );
+        assert_refused(with("3 = 0.03"), "`manning` is nodata (0) at x = 115, y = 215");
+    }
+    assert_refused(folder.scenario("rain_mm_h = [[0, 'c.tif']]"), "gdal_translate -a_nodata none ");
 }

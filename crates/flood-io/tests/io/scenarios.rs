@@ -88,7 +88,7 @@ fn faults_are_named_with_their_line() {
         ("manning = 0", "line 3: `manning` is 0, and must be from 0.001 to 10"),
         ("manning = '0.03'", "Write a number without quotes"),
         ("manning = \"land\\n.asc\"", "write paths with /"),
-        ("manning = 'holes.asc'", "holes.asc: `manning` is nodata at x = 115, y = 215"),
+        ("manning = 'holes.asc'", "holes.asc: `manning` is nodata (-9999) at x = 115, y = 215"),
         ("manning = 'classes.asc'", "`manning` is 41"),
         ("manning = 'beside.asc'", "must cover the terrain"),
         ("rain_mm_h = [0, 50]", "line 3: `rain_mm_h` has 0, and takes"),
@@ -226,4 +226,92 @@ fn a_line_may_come_from_geojson() {
     assert_refused(read("'both.geojson'"), "it has 2 lines, and not one");
     assert_refused(read("{ file = 'both.geojson', name = 'far' }"), "seems to be in degrees");
     assert_refused(read("'t.asc'"), "it is not GeoJSON");
+}
+
+/// The faces of a section along a `line`.
+fn faces(folder: &Folder, terrain: &str, line: &str) -> ledgerline_flood_io::Result<Vec<ledgerline_flood_io::Face>> {
+    let keys = format!("vertical_unit = 'm'\n[[section]]\nname = 's'\nline = {line}");
+    Ok(folder.scenario_on(terrain, &keys)?.sections.remove(0).faces)
+}
+
+/// A terrain at a point of a system, and a line on it, which GDAL has written to `line.geojson` with some options.
+fn exported(system: &str, [x, y]: [f64; 2], form: &str, options: &str) -> (Folder, String) {
+    let line = format!("{:?}", [[x + 23.0, y + 22.0], [x + 373.0, y + 22.0], [x + 373.0, y + 352.0]]);
+    let folder = Folder::new().with_flat("f.tif", 1.0, &format!("{} {form}", crate::systems::placed(system, x, y)));
+    let folder = folder.with("own.geojson", format!(r#"{{"type": "LineString", "coordinates": {line}}}"#));
+    folder.run(&format!("ogr2ogr -f GeoJSON -s_srs {system} {options} line.geojson own.geojson"));
+    (folder, line)
+}
+
+#[test]
+fn a_line_in_any_system_lies_where_gdal_drew_it() {
+    let standard = "-t_srs EPSG:4326 -lco RFC7946=YES -lco COORDINATE_PRECISION=13";
+    for (system, corner, options) in [
+        ("EPSG:32632", [5e5, 5.5e6], standard),
+        ("EPSG:32632", [5e5, 5.5e6], "-t_srs EPSG:4326"),
+        ("EPSG:32632", [5e5, 5.5e6], "-t_srs EPSG:32632"),
+        ("EPSG:32632", [7e5, 5.5e6], "-t_srs EPSG:32633"),
+        ("EPSG:25832", [5e5, 5.5e6], "-t_srs EPSG:3857"),
+        ("EPSG:25832", [5e5, 5.5e6], "-t_srs EPSG:4258"),
+        ("EPSG:28356", [3.8e5, 6.35e6], standard),
+        ("EPSG:2263", [1e6, 2e5], "-t_srs EPSG:4269"),
+        ("EPSG:26912", [4e5, 4.5e6], standard),
+        ("EPSG:2193", [1.57e6, 5.18e6], "-t_srs EPSG:4167"),
+        ("EPSG:27700", [4e5, 3e5], "-t_srs EPSG:27700+5701"),
+        ("EPSG:2056", [2.6e6, 1.2e6], "-t_srs EPSG:4150"),
+    ] {
+        for form in ["", "-of AAIGrid"] {
+            let (folder, line) = exported(system, corner, form, options);
+            let got =
+                faces(&folder, "f.tif", "'line.geojson'").unwrap_or_else(|error| panic!("{system} {form}: {error}"));
+            assert_eq!(got, faces(&folder, "f.tif", &line).unwrap(), "{system} {options} {form}");
+        }
+    }
+}
+
+#[test]
+fn a_datum_is_shifted_only_if_the_shift_is_known_to_half_a_cell() {
+    let (folder, line) = exported("EPSG:2100", [5e5, 4.2e6], "", "-t_srs EPSG:4326");
+    assert_eq!(faces(&folder, "f.tif", "'line.geojson'").unwrap(), faces(&folder, "f.tif", &line).unwrap());
+
+    folder.run("gdal_translate -outsize 400 400 f.tif fine.tif");
+    let refusal = faces(&folder, "fine.tif", "'line.geojson'").unwrap_err().to_string();
+    let (what, command) = refusal.split_once("\n  ").unwrap();
+    assert!(what.contains("not known here to half a cell"), "{what}");
+    folder.run(command);
+    assert_eq!(faces(&folder, "fine.tif", "'fixed.geojson'").unwrap().len(), 680);
+}
+
+#[test]
+fn a_crs_that_does_not_fit_its_line_is_refused() {
+    let (folder, line) = exported("EPSG:25832", [5e5, 5.5e6], "", "-t_srs EPSG:25832");
+    for name in ["urn:ogc:def:crs:OGC:1.3:CRS84", "EPSG:25833", "ESRI:102003"] {
+        let crs = format!(r#"{{"type": "name", "properties": {{"name": "{name}"}}}}"#);
+        let json = format!(r#"{{"type": "LineString", "crs": {crs}, "coordinates": {line}}}"#);
+        std::fs::write(folder.path("line.geojson"), json).unwrap();
+        assert_refused(faces(&folder, "f.tif", "'line.geojson'"), "delete its `crs`");
+    }
+}
+
+#[test]
+fn parts_that_meet_are_one_line() {
+    let read = |json: &str, more: &str| {
+        let folder = Folder::new().with("l.geojson", json);
+        faces(&folder, "t.asc", &format!("{{ file = 'l.geojson'{more} }}"))
+    };
+    let multi = |parts: &str| format!(r#"{{"type": "MultiLineString", "coordinates": [{parts}]}}"#);
+    let plain = |line| faces(&Folder::new(), "t.asc", line).unwrap();
+    let whole = plain("[[100, 210], [110, 210], [120, 210], [120, 220]]");
+    let [a, b, c] = ["[[100, 210], [110, 210]]", "[[110, 210], [120, 210]]", "[[120, 210], [120, 220]]"];
+    for parts in [[a, b, c], [c, a, b], [b, "[[120, 220], [120.01, 210]]", a]] {
+        assert_eq!(read(&multi(&parts.join(", ")), "").unwrap(), whole, "{parts:?}");
+    }
+    let features = [a, b, c].map(|part| format!(r#"{{"properties": {{"name": 7}}, "geometry": {}}}"#, multi(part)));
+    assert_eq!(read(&format!(r#"{{"features": [{}]}}"#, features.join(", ")), ", name = '7'").unwrap(), whole);
+
+    let apart = multi(&format!("{a}, {c}"));
+    assert_refused(read(&apart, ""), r#"line = { file = "l.geojson", part = 2 }"#);
+    assert_eq!(read(&apart, ", part = 2").unwrap(), plain(c));
+    let fork = multi(&format!("{a}, {b}, [[110, 210], [110, 220]]"));
+    assert_refused(read(&fork, ""), "3 lines that don't join");
 }

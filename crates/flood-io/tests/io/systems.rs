@@ -131,3 +131,43 @@ fn maps_are_where_the_terrain_is_and_have_no_vertical_system() {
         assert!(info.contains("Unit Type: m\n"), "{info}");
     }
 }
+
+#[test]
+fn datums_on_one_ellipsoid_are_told_apart() {
+    let open = |terrain: &str, other: &str| {
+        let in_words = |system| format!("{} -of AAIGrid", placed(system, 5e5, 5e6));
+        let folder =
+            Folder::new().with_flat("t.asc", 1.0, &in_words(terrain)).with_flat("d.asc", 1.0, &in_words(other));
+        folder.scenario("initial_depth = 'd.asc'")
+    };
+    open("EPSG:25832", "EPSG:32632").unwrap();
+    // The Greek grid, and the same projection on ETRS89, which is 300 m from it.
+    let folder = Folder::new().with_flat("t.asc", 1.0, &format!("{} -of AAIGrid", placed("EPSG:2100", 5e5, 4.2e6)));
+    folder.run("cp t.asc d.asc; sed 's/GGRS_1987/ETRS_1989/g' t.prj > d.prj; ! cmp -s t.prj d.prj");
+    assert_refused(folder.scenario("initial_depth = 'd.asc'"), "is not the terrain's");
+}
+
+#[test]
+fn a_system_beside_a_tiff_may_not_contradict_its_own() {
+    let with = |own: &str, noted: &str| {
+        let folder = Folder::new().with_flat("t.tif", 1.0, &format!("-a_srs {own}"));
+        let system = folder.run(&format!("gdalsrsinfo --single-line -o wkt1 {noted}"));
+        let folder = folder.with("t.tif.aux.xml", format!("<PAMDataset><SRS>{system}</SRS></PAMDataset>"));
+        folder.scenario_on("t.tif", "").map(|it| crate::extent(&it.terrain)[1])
+    };
+    assert_refused(with("EPSG:26918", "EPSG:26917"), "another coordinate system");
+    assert_eq!(with("EPSG:26918+8228", "EPSG:26918").unwrap(), 0.3048);
+}
+
+#[test]
+fn a_windows_letter_in_a_citation_hides_nothing_after_it() {
+    let options = format!("{} -co GEOTIFF_KEYS_FLAVOR=ESRI_PE", placed("+proj=merc +datum=WGS84", 0.0, 8.36e6));
+    let folder = Folder::new().with_flat("t.tif", 1.0, &options);
+    let mut bytes = std::fs::read(folder.path("t.tif")).unwrap();
+    let name = bytes.windows(7).position(|word| word == b"unknown").unwrap();
+    bytes[name..name + 7].copy_from_slice(b"R\xe9f\xe9r\xe9e");
+    let folder = folder.with("t.tif", bytes);
+    let run = write(&ledgerline_flood_io::Raster::open(&folder.path("t.tif")).unwrap(), (16, 16));
+    assert_eq!(run.run("gdalsrsinfo -o proj4 out/d.tif"), folder.run("gdalsrsinfo -o proj4 t.tif"));
+    assert_refused(folder.scenario_on("t.tif", ""), "distorts");
+}

@@ -30,6 +30,9 @@ pub(super) fn read(upper: &str) -> Crs {
     let plain = |kind| Crs { kind, unit_m, ..Crs::default() };
     let crs = match file.get("PROJECTION") {
         "GEOGRAPHIC" => Crs { kind: Kind::Degrees, ..Crs::default() },
+        _ if file.unit_m("UNITS").is_none() && !["", "NO", "UNKNOWN"].contains(&file.get("UNITS")) => {
+            plain(Kind::Unknown)
+        }
         "" | "UNKNOWN" => plain(if file.unit_m("UNITS").is_some() { Kind::Local } else { Kind::Unstated }),
         "GREATBRITAIN_GRID" if unit_m == 1.0 => keys::of_code(BRITISH_NATIONAL_GRID),
         _ => file.projected(unit_m).unwrap_or_else(|| plain(Kind::Foreign)),

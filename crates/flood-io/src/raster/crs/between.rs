@@ -1,11 +1,19 @@
-//! Two coordinate systems: whether they differ.
+//! Two coordinate systems: whether they differ, and where the points of one are in the other.
 
-use super::projection;
+use proj_core::{AreaOfInterest, Coord, CrsDef, SelectionOptions, Transform, TransformOutcome};
+
+use super::keys;
+use super::projection::{Place, distance_m, globe};
 use super::system::{Crs, Kind};
 use crate::Grid;
 
 /// Points that are nearer than this are at one place.
 const SAME_PLACE_M: f64 = 2.0;
+/// Converted coordinates are whole thousandths of a map unit. The libraries call the system's sines and logarithms,
+/// whose last bit differs between processors, and a line that was drawn on a cell's centre must come back onto it.
+const STEPS_PER_UNIT: f64 = 1000.0;
+/// Where between two steps a coordinate is rounded up. Half way would be a tie for one that was typed with a 5 there.
+const ROUNDING: f64 = std::f64::consts::LOG10_E;
 
 impl Crs {
     /// Whether the coordinates of a grid are known to mean different places in the two systems.
@@ -15,18 +23,72 @@ impl Crs {
         {
             return true;
         }
-        let units_differ = (self.unit_m / other.unit_m - 1.0).abs() > 1e-9;
         match (&self.kind, &other.kind) {
             (Kind::Unstated, _) | (_, Kind::Unstated) => false,
             (Kind::Degrees, kind) | (kind, Kind::Degrees) => !matches!(kind, Kind::Degrees),
-            (Kind::Projected(ours), Kind::Projected(theirs)) if ours != theirs => {
+            (Kind::Projected(ours), Kind::Projected(theirs)) if ours != theirs || self.datum != other.datum => {
                 let is_apart = |point| match (ours.on_globe(point), theirs.on_globe(point)) {
-                    (Some(a), Some(b)) => projection::distance_m(a, b) > SAME_PLACE_M,
+                    (Some(a), Some(b)) => distance_m(a, b) > SAME_PLACE_M || self.datums_part(other, a),
                     (a, b) => a.is_some() != b.is_some(),
                 };
                 [grid.middle(), (grid.west, grid.north)].into_iter().any(is_apart)
             }
-            _ => units_differ,
+            _ => (self.unit_m / other.unit_m - 1.0).abs() > 1e-9,
         }
     }
+
+    /// Whether a longitude and latitude are known to be different places on the two datums.
+    fn datums_part(&self, other: &Crs, place: Place) -> bool {
+        let on_wgs_84 = |crs: &Crs| shift(&crs.globe()?, &proj_core::lookup_epsg(4326)?, place)?.convert(place).ok();
+        self.datum != other.datum
+            && on_wgs_84(self).zip(on_wgs_84(other)).is_some_and(|(a, b)| distance_m(a, b) > SAME_PLACE_M)
+    }
+
+    /// Where points of the system with an EPSG code are in this one, which is a grid's. Otherwise, why that is not known.
+    pub fn place(&self, code: u16, points: &[[f64; 2]], grid: &Grid) -> Result<Vec<[f64; 2]>, String> {
+        let theirs = keys::of_code(code);
+        let source = proj_core::lookup_epsg(code.into()).and_then(|system| system.horizontal_crs());
+        let is_same = match (&self.kind, &theirs.kind) {
+            (_, Kind::Degrees) => false,
+            (Kind::Unstated, _) => theirs.unit_m == self.unit_m,
+            _ if self.epsg == Some(code) => theirs.unit_m == self.unit_m,
+            _ => self.datum.is_none() && !self.differs_from(&theirs, grid),
+        };
+        if is_same {
+            return Ok(points.to_vec());
+        }
+        let (Kind::Projected(projection), Some(ours)) = (&self.kind, self.globe()) else {
+            return Err("the terrain's file doesn't name a projection and a datum that are known here".to_owned());
+        };
+        let unknown = || "no way from there to the terrain's system is known here".to_owned();
+        let (source, middle) = source.zip(projection.on_globe(grid.middle())).ok_or_else(unknown)?;
+        let shift = shift(&source, &ours, middle).ok_or_else(unknown)?;
+        let nowhere = || "its coordinates are nowhere near the terrain in that system".to_owned();
+        let on_own_datum = Transform::from_crs_defs(&source, &globe(source.datum().clone())).map_err(|_| unknown())?;
+        let shifted = |&[x, y]: &[f64; 2]| {
+            // The library may use another shift than the one that it selected, or one for another part of the world.
+            let TransformOutcome { coord: place, operation, .. } =
+                shift.convert_with_diagnostics((x, y)).map_err(|_| nowhere())?;
+            let is_certain = operation.accuracy.is_some_and(|accuracy| accuracy.meters <= 0.5 * grid.cell_m())
+                && operation.area_of_use.as_ref().is_some_and(|area| area.contains_point(middle.into()));
+            // Datums that the registry takes for one, such as WGS 84 and ETRS89, are one in the programs that draw lines.
+            let is_still = on_own_datum.convert((x, y)).is_ok_and(|own| distance_m(own, place) < 0.01);
+            let doubt = || "the shift from its datum to the terrain's is not known here to half a cell".to_owned();
+            (is_certain || is_still).then_some(place).ok_or_else(doubt)
+        };
+        let places: Vec<Place> = points.iter().map(shifted).collect::<Result<_, _>>()?;
+        let rounded = |at: f64| (at * STEPS_PER_UNIT + ROUNDING).floor() / STEPS_PER_UNIT;
+        let points = projection.project(places.into_iter()).ok_or_else(nowhere)?;
+        Ok(points.into_iter().map(|(x, y)| [x, y].map(rounded)).collect())
+    }
+
+    fn globe(&self) -> Option<CrsDef> {
+        proj_core::lookup_datum_epsg(self.datum?).map(globe)
+    }
+}
+
+/// The registry's best way from one system to another around a place.
+fn shift(from: &CrsDef, to: &CrsDef, (longitude, latitude): Place) -> Option<Transform> {
+    let area = AreaOfInterest::geographic_point(Coord::new(longitude, latitude));
+    Transform::from_crs_defs_with_selection_options(from, to, SelectionOptions::new().with_area_of_interest(area)).ok()
 }

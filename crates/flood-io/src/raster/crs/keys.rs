@@ -54,14 +54,16 @@ impl Crs {
         // GeoTIFF 1.1 leaves the unit out when the system's code implies it.
         let stated_m = unit_m(keys, geokeys::PROJ_LINEAR_UNITS).or(double(keys, &[LINEAR_UNIT_SIZE]));
         let unit_m = stated_m.or(registered.as_ref().map(|(_, size)| *size)).and_then(exact_m).unwrap_or(1.0);
+        let datum = datum(keys);
         let kind = match (keys.get_short(geokeys::GT_MODEL_TYPE), registered) {
             (Some(MODEL_GEOGRAPHIC), _) => Kind::Degrees,
             (_, Some((projection, size))) => projection.in_unit(size, unit_m).map_or(Kind::Local, Kind::Projected),
             _ if stated_m.is_none() && code(keys, geokeys::PROJ_LINEAR_UNITS).is_some() => Kind::Unknown,
             _ if keys.get_short(geokeys::PROJ_COORD_TRANS) == Some(SOUTH_ORIENTED_MERCATOR) => Kind::Local,
-            _ => match parameters(keys, unit_m) {
+            _ => match parameters(keys, datum, unit_m) {
                 Some(text) => Projection::spelled(&text).map_or(Kind::Unknown, |(it, _)| Kind::Projected(it)),
-                None if epsg.is_some() || stated_m.is_some() => Kind::Local,
+                None if stated_m.is_some() => Kind::Local,
+                None if epsg.is_some() => Kind::Unknown,
                 None => Kind::Unstated,
             },
         };
@@ -71,6 +73,7 @@ impl Crs {
             unit_m,
             vertical,
             mentions_feet: citations.into_iter().any(names_feet),
+            datum,
             kind,
         }
     }
@@ -88,6 +91,12 @@ fn unit_m(keys: &GeoKeyDirectory, key: u16) -> Option<f64> {
     UNITS.iter().find(|(code, _)| keys.get_short(key) == Some(*code)).map(|(_, size)| *size)
 }
 
+fn datum(keys: &GeoKeyDirectory) -> Option<u32> {
+    let of_system = |key| proj_core::lookup_datum_code_for_crs(code(keys, key)?.into());
+    let stated = code(keys, geokeys::GEODETIC_DATUM).map(u32::from);
+    of_system(geokeys::PROJECTED_CRS_TYPE).or_else(|| of_system(geokeys::GEODETIC_CRS_TYPE)).or(stated)
+}
+
 fn vertical(keys: &GeoKeyDirectory, cited: Option<&Crs>) -> Vertical {
     let registered =
         code(keys, geokeys::VERTICAL_CS_TYPE).and_then(|code| proj_core::lookup_vertical_epsg(code.into()));
@@ -103,9 +112,9 @@ fn vertical(keys: &GeoKeyDirectory, cited: Option<&Crs>) -> Vertical {
 }
 
 /// PROJ's parameters for a projection that the keys spell out. Those of a method that is not known are refused there.
-fn parameters(keys: &GeoKeyDirectory, unit_m: f64) -> Option<String> {
-    let base = code(keys, geokeys::GEODETIC_CRS_TYPE).and_then(|code| proj_core::lookup_epsg(code.into()));
-    let base = base.map(|base| base.datum().ellipsoid()).map(|shape| (shape.semi_major_axis(), shape.b()));
+fn parameters(keys: &GeoKeyDirectory, datum: Option<u32>, unit_m: f64) -> Option<String> {
+    let base = datum.and_then(proj_core::lookup_datum_epsg);
+    let base = base.map(|base| base.ellipsoid()).map(|shape| (shape.semi_major_axis(), shape.b()));
     let stated = double(keys, &[SEMI_MAJOR_AXIS]).map(|a| {
         let flattened =
             double(keys, &[INVERSE_FLATTENING]).filter(|inverse| *inverse != 0.0).map(|inverse| a - a / inverse);

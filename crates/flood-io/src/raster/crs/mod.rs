@@ -1,5 +1,5 @@
 //! Coordinate systems. Cells are never moved from one to another: a system gives the units, is checked for lengths
-//! that the solver can use, and is passed on to the result maps.
+//! that the solver can use, places the lines that come in another, and is passed on to the result maps.
 
 mod arcinfo;
 mod between;
@@ -13,3 +13,4 @@ mod wkt;
 
 pub(crate) use distortion::{Distortion, Remedy};
 pub(crate) use system::{Crs, Vertical};
+pub(super) use tags::plain;

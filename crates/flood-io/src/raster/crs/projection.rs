@@ -1,7 +1,8 @@
 //! Where a projection's coordinates are on the globe, and its scale there. Libraries do the projecting.
 
-use proj_core::{CrsDef, GeographicCrsDef, Transform};
+use proj_core::{CrsDef, Datum, GeographicCrsDef, Transform};
 use proj4rs::Proj;
+use proj4rs::adaptors::transform_vertex_2d;
 
 const EQUATOR_M: f64 = 6_378_137.0;
 const ECCENTRICITY_SQUARED: f64 = 0.006_694_38;
@@ -9,9 +10,11 @@ const ECCENTRICITY_SQUARED: f64 = 0.006_694_38;
 const STEP_M: f64 = 100.0;
 
 /// Longitude and latitude, in degrees, on the projection's own datum and from its own meridian.
-type Place = (f64, f64);
+pub(super) type Place = (f64, f64);
 
-#[derive(PartialEq)]
+type Converter = Box<dyn Fn((f64, f64)) -> Option<(f64, f64)>>;
+
+#[derive(Clone, PartialEq)]
 pub(super) enum Projection {
     /// PROJ's parameters, which `proj4rs` works with.
     Spelled(String),
@@ -55,20 +58,35 @@ impl Projection {
     }
 
     pub fn on_globe(&self, point: (f64, f64)) -> Option<Place> {
-        let place = match self {
+        self.converter(false)?(point).filter(|place| place.0.is_finite() && place.1.abs() <= 90.0)
+    }
+
+    /// The coordinates of some places.
+    pub fn project(&self, places: impl Iterator<Item = Place>) -> Option<Vec<(f64, f64)>> {
+        places.map(self.converter(true)?).collect()
+    }
+
+    /// From places to coordinates if `is_forward`, and else back.
+    fn converter(&self, is_forward: bool) -> Option<Converter> {
+        match self {
             Projection::Spelled(text) => {
-                let (ours, globe) =
-                    (Proj::from_proj_string(text).ok()?, Proj::from_proj_string("+proj=longlat +ellps=WGS84").ok()?);
-                let (longitude, latitude) = proj4rs::adaptors::transform_vertex_2d(&ours, &globe, point).ok()?;
-                (longitude.to_degrees(), latitude.to_degrees())
+                // A system that names no datum is never shifted.
+                let (ours, globe) = (Proj::from_proj_string(text).ok()?, Proj::from_proj_string("+proj=longlat").ok()?);
+                Some(Box::new(move |(x, y)| match is_forward {
+                    true => transform_vertex_2d(&globe, &ours, (x.to_radians(), y.to_radians())).ok(),
+                    false => {
+                        transform_vertex_2d(&ours, &globe, (x, y)).ok().map(|(x, y)| (x.to_degrees(), y.to_degrees()))
+                    }
+                }))
             }
             Projection::Registered(code) => {
                 let ours = proj_core::lookup_epsg((*code).into())?.horizontal_crs()?;
-                let globe = CrsDef::Geographic(GeographicCrsDef::new(0, ours.datum().clone(), ""));
-                Transform::from_crs_defs(&ours, &globe).ok()?.convert(point).ok()?
+                let globe = globe(ours.datum().clone());
+                let (from, to) = if is_forward { (&globe, &ours) } else { (&ours, &globe) };
+                let transform = Transform::from_crs_defs(from, to).ok()?;
+                Some(Box::new(move |point| transform.convert(point).ok()))
             }
-        };
-        (place.0.is_finite() && place.1.abs() <= 90.0).then_some(place)
+        }
     }
 
     /// The most and the least metres on the ground for one on the grid, over all directions from a point.
@@ -81,6 +99,11 @@ impl Projection {
         let spread = (0.5 * (a - b)).hypot(0.5 * (a + b - c));
         Some([spread, -spread].map(|spread| (0.5 * (a + b) + spread).max(0.0).sqrt()))
     }
+}
+
+/// Longitude and latitude on a datum.
+pub(super) fn globe(datum: Datum) -> CrsDef {
+    CrsDef::Geographic(GeographicCrsDef::new(0, datum, ""))
 }
 
 /// The straight line between two places.

@@ -6,6 +6,7 @@ use super::projection::Projection;
 use crate::units::{FOOT_M, Label, US_FOOT_M, Unit};
 
 /// What a raster's files say of its coordinate system, which may be nothing.
+#[derive(Clone)]
 pub(crate) struct Crs {
     /// The horizontal system as GeoTIFF states it, for a file whose tie point is a cell's corner.
     pub tags: Vec<Tag>,
@@ -16,6 +17,8 @@ pub(crate) struct Crs {
     pub vertical: Vertical,
     /// Its name has feet in it.
     pub mentions_feet: bool,
+    /// The EPSG code of its datum.
+    pub(super) datum: Option<u32>,
     pub(super) kind: Kind,
 }
 
@@ -27,6 +30,7 @@ pub(crate) struct Vertical {
     pub is_down: bool,
 }
 
+#[derive(Clone)]
 pub(super) enum Kind {
     Unstated,
     /// A site's own grid, or a national one that the libraries lack.
@@ -42,7 +46,15 @@ pub(super) enum Kind {
 impl Default for Crs {
     fn default() -> Crs {
         let vertical = Vertical::default();
-        Crs { tags: Vec::new(), epsg: None, unit_m: 1.0, vertical, mentions_feet: false, kind: Kind::Unstated }
+        Crs {
+            tags: Vec::new(),
+            epsg: None,
+            unit_m: 1.0,
+            vertical,
+            mentions_feet: false,
+            datum: None,
+            kind: Kind::Unstated,
+        }
     }
 }
 

@@ -42,15 +42,19 @@ pub(super) fn horizontal(tags: &[Tag]) -> Vec<Tag> {
         let value = match (tag.code, &tag.value) {
             (TAG_GEO_KEY_DIRECTORY, TagValue::Short(directory)) => TagValue::Short(horizontal_keys(directory)?),
             (TAG_GEO_DOUBLE_PARAMS, doubles) => doubles.clone(),
-            // Keys point into this text by the byte, so it must keep its length.
-            (TAG_GEO_ASCII_PARAMS, TagValue::Ascii(text)) => {
-                TagValue::Ascii(text.bytes().map(|byte| if byte.is_ascii() { byte as char } else { '?' }).collect())
-            }
+            (TAG_GEO_ASCII_PARAMS, TagValue::Ascii(text)) => TagValue::Ascii(plain(text)),
             _ => return None,
         };
         Some(Tag::new(tag.code, value))
     };
     tags.iter().filter_map(copy).collect()
+}
+
+/// The keys' text in ASCII. They point into it by the byte, so it gets back the length that it has in the file: the
+/// library reads a letter of a Windows code page as U+FFFD, which is three bytes.
+pub(crate) fn plain(text: &str) -> String {
+    let text = text.replace(char::REPLACEMENT_CHARACTER, "?");
+    text.bytes().map(|byte| if byte.is_ascii() { byte as char } else { '?' }).collect()
 }
 
 fn horizontal_keys(directory: &[u16]) -> Option<Vec<u16>> {

@@ -65,7 +65,16 @@ pub(super) fn read(text: &str) -> Option<Crs> {
         None => Kind::Unknown,
     };
     let tags = epsg.map_or_else(|| tags::of_wkt(&horizontal), tags::of_code);
-    Some(Crs { tags, epsg, unit_m, vertical, mentions_feet: names_feet(text), kind })
+    // Esri gives a datum one name whatever its meridian, and a projection here leaves the meridian out.
+    let is_at_greenwich = system.find("PRIMEM").is_none_or(|meridian| meridian.text(1).parse() == Ok(0.0));
+    let name = system.find("DATUM ENSEMBLE").filter(|_| is_at_greenwich);
+    let named = || match name?.text(0) {
+        // The library passes over punctuation, and would take it for CH1903+.
+        "CH1903" | "D_CH1903" => Some(6149),
+        name => proj_core::lookup_datum_code_for_name(name),
+    };
+    let datum = epsg.and_then(|code| proj_core::lookup_datum_code_for_crs(code.into())).or_else(named);
+    Some(Crs { tags, epsg, datum, unit_m, vertical, mentions_feet: names_feet(text), kind })
 }
 
 impl<'a> Node<'a> {

@@ -1,0 +1,99 @@
+//! The unit of a raster's values, from its labels.
+
+use std::fmt::{self, Display};
+
+use super::source::Source;
+use crate::units::{Dimension, Label, Unit, is_among, time_s};
+
+/// What a raster's values measure.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Measure {
+    /// A length that is in the unit of the coordinate system's heights.
+    Height,
+    Length,
+    Speed,
+    Frequency,
+    Share,
+    Roughness,
+}
+
+/// Why a raster's unit is not certain.
+pub(crate) enum Doubt {
+    Unknown(String),
+    Disagree([String; 2]),
+    /// The description, which is not a name followed by a unit in brackets.
+    Mentioned(String),
+}
+
+impl Display for Doubt {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Doubt::Unknown(label) => {
+                write!(out, "its file's unit, `{label:.40}`, is not known as one of this quantity")
+            }
+            Doubt::Disagree([a, b]) => write!(out, "its file has both the unit `{a:.40}` and `{b:.40}`"),
+            Doubt::Mentioned(text) => write!(out, "its file has no unit, and its band is described as `{text:.60}`"),
+        }
+    }
+}
+
+impl Measure {
+    /// The size in metres and seconds of a unit of this measure.
+    pub fn size(self, text: &str) -> Option<f64> {
+        let unit = Unit::given(text).or_else(|| Label::read(text).unit());
+        let size_as = |dimension| unit.filter(|unit| unit.dimension == dimension).map(|unit| unit.size);
+        let text = text.to_lowercase().replace('³', "3").replace("⁻¹", "-1");
+        let bare = text.replace(|c: char| c.is_whitespace() || "^*()[]{}".contains(c), "");
+        match self {
+            Measure::Height | Measure::Length => size_as(Dimension::Length),
+            Measure::Speed => size_as(Dimension::Speed),
+            Measure::Frequency => {
+                let period = ["1/", "/", "per"].into_iter().find_map(|start| bare.strip_prefix(start));
+                time_s(period.or(bare.strip_suffix("-1"))?).map(f64::recip)
+            }
+            Measure::Share if is_among(&bare, "% percent vol% %vol") => Some(0.01),
+            Measure::Share => {
+                is_among(&bare, "fraction dimensionless unitless m3/m3 m3m-3 cm3/cm3 cm3cm-3").then_some(1.0)
+            }
+            Measure::Roughness => is_among(&bare, "s/m1/3 sm-1/3 m-1/3s n dimensionless unitless").then_some(1.0),
+        }
+    }
+
+    /// The labels of a raster that name a unit, each with its size if it is one of this measure.
+    pub fn labels(self, source: &Source) -> Vec<(String, Option<f64>)> {
+        let described = source.notes.description.as_deref().and_then(|text| {
+            let (_, unit) = text.strip_suffix([')', ']'])?.split_once(['(', '['])?;
+            // A number there may be the size of the cells, as in `Lidar (50 cm)`.
+            Some(unit).filter(|unit| !unit.starts_with(|c: char| c.is_ascii_digit()) && self.size(unit).is_some())
+        });
+        let vertical = source.crs.vertical.unit_m.filter(|_| self == Measure::Height);
+        let labels = source.unit_labels().chain(described).map(|text| (text.to_owned(), self.size(text)));
+        labels.chain(vertical.map(|size| (format!("{size:.4} m"), Some(size)))).collect()
+    }
+
+    /// The size of the unit that a raster states. With none, its description must name no unit but the `usual` one.
+    pub fn stated(self, source: &Source, usual: f64) -> Result<Option<f64>, Doubt> {
+        let known =
+            |(text, size): (String, Option<f64>)| size.map(|size| (text.clone(), size)).ok_or(Doubt::Unknown(text));
+        let labels: Vec<(String, f64)> = self.labels(source).into_iter().map(known).collect::<Result<_, _>>()?;
+        let Some((first, size)) = labels.first() else {
+            let is_other = |unit: &Unit| !Measure::agree(unit.size, usual);
+            let has_unit = matches!(self, Measure::Height | Measure::Length | Measure::Speed);
+            return match &source.notes.description {
+                Some(text) if has_unit && Label::read(text).units.iter().any(is_other) => {
+                    Err(Doubt::Mentioned(text.clone()))
+                }
+                _ => Ok(None),
+            };
+        };
+        match labels.iter().find(|(_, other)| !Measure::agree(*size, *other)) {
+            Some((other, _)) => Err(Doubt::Disagree([first.clone(), other.clone()])),
+            None => Ok(Some(*size)),
+        }
+    }
+
+    /// Whether two sizes are of one unit, taking all kinds of foot for one.
+    pub fn agree(a: f64, b: f64) -> bool {
+        (a / b - 1.0).abs() < 1e-4
+    }
+}
