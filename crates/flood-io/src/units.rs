@@ -38,11 +38,6 @@ impl Unit {
         Some(Unit { size: factor * unit.size, ..unit })
     }
 
-    /// Whether it is the foot or the cubic foot a second.
-    pub fn is_imperial(self) -> bool {
-        self.agrees_with(Unit::length(FOOT_M)) || self.agrees_with(Unit { size: CUBIC_FOOT_M3, ..Unit::M3_S })
-    }
-
     /// Whether the two are the same, taking all kinds of foot for one.
     pub fn agrees_with(self, other: Unit) -> bool {
         self.dimension == other.dimension && (self.size / other.size - 1.0).abs() < 1e-4

@@ -33,21 +33,12 @@ impl Start {
 
     /// Seconds from this moment to another that is written in the same way.
     pub fn seconds_to_text(&self, text: &str) -> Result<f64, String> {
-        self.seconds_to(&Written::read(text, DAY_FORMATS[0]).ok_or(format!("{text} is not a date"))?, None)
+        self.seconds_to(&Written::read(text, DAY_FORMATS[0]).ok_or(format!("{text} is not a date"))?)
     }
 
-    /// A date with no offset is in `zone`, or else on the same clock as the start.
-    pub(super) fn seconds_to(&self, date: &Written, zone: Option<&TimeZone>) -> Result<f64, String> {
-        let offset = match (date.offset, zone) {
-            (None, Some(zone)) => {
-                let skipped_or_repeated = |_| format!("the clocks change at {}, so it is no one moment", date.clock);
-                Some(
-                    zone.to_offset(zone.to_ambiguous_timestamp(date.clock).unambiguous().map_err(skipped_or_repeated)?),
-                )
-            }
-            (offset, _) => offset,
-        };
-        let shift_s = match (offset, self.offset) {
+    /// A date with no offset is on the same clock as the start.
+    pub(super) fn seconds_to(&self, date: &Written) -> Result<f64, String> {
+        let shift_s = match (date.offset, self.offset) {
             (None, _) => 0,
             (Some(theirs), Some(ours)) => ours.seconds() - theirs.seconds(),
             (Some(_), None) => return Err(NO_OFFSET.to_owned()),
@@ -58,7 +49,7 @@ impl Start {
     /// Seconds from 1970 to this moment.
     pub(super) fn unix_s(&self) -> Result<f64, String> {
         let epoch = Written { clock: Offset::UTC.to_datetime(Timestamp::UNIX_EPOCH), offset: Some(Offset::UTC) };
-        self.seconds_to(&epoch, None).map(|seconds| -seconds)
+        self.seconds_to(&epoch).map(|seconds| -seconds)
     }
 }
 

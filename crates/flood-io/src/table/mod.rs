@@ -7,6 +7,7 @@ mod numbers;
 mod points;
 mod sheet;
 mod times;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -81,15 +82,21 @@ pub(crate) struct Fault {
     what: String,
     /// Keys in the scenario would settle it.
     is_doubt: bool,
+    /// One of them is `time_zone`.
+    needs_zone: bool,
 }
 
 impl Fault {
     fn new(line: usize, what: impl Display) -> Fault {
-        Fault { line, what: what.to_string(), is_doubt: false }
+        Fault { line, what: what.to_string(), is_doubt: false, needs_zone: false }
     }
 
     fn doubt(line: usize, what: impl Display) -> Fault {
         Fault { is_doubt: true, ..Fault::new(line, what) }
+    }
+
+    fn of_zone(line: usize, what: impl Display) -> Fault {
+        Fault { needs_zone: true, ..Fault::doubt(line, what) }
     }
 
     pub fn in_file(self, path: &Path) -> Error {
@@ -114,7 +121,7 @@ pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Ru
     let mut reading = Reading { sheet: &sheet, request, quantity, run, settled: Settled::default() };
     let points = reading.points().map_err(|mut fault| {
         if fault.is_doubt {
-            fault.what += &format!(". In the scenario, fill in each ? of:\n  {}", reading.keys());
+            fault.what += &format!(". In the scenario, fill in each ? of:\n  {}", reading.keys(fault.needs_zone));
         }
         fault.in_file(path)
     })?;
@@ -131,7 +138,11 @@ fn choose_rows(sheet: &mut Sheet, request: &Request) -> Result<(), String> {
             return Err(format!("no row has {wanted:.60?} in the column {}", sheet.list([column])));
         }
     }
-    for column in sheet.columns().filter(|&column| is_among(&words(&sheet.headings[column]).concat(), SERIES_NAMES)) {
+    let parts_series = |&column: &usize| {
+        is_among(&words(&sheet.headings[column]).concat(), SERIES_NAMES)
+            || sheet.cells(column).all(|cell| cell.is_empty() || Unit::given(cell).is_some())
+    };
+    for column in sheet.columns().filter(parts_series) {
         let first = sheet.sample(column);
         // A column headed `gauge` may hold the readings themselves.
         let is_reading =
@@ -196,16 +207,24 @@ impl Reading<'_> {
         self.settled.time_unit_s = headings::elapsed(&sheet.headings[time_columns[0]]).flatten().map(Some);
         let column = match &request.column {
             Some(wanted) => find(sheet, wanted).map_err(doubt)?,
-            None => quantity.column(sheet, &time_columns).map_err(doubt)?,
+            None => quantity.column(sheet, &time_columns, request).map_err(|(what, likely)| {
+                self.settled.column = likely;
+                doubt(what)
+            })?,
         };
         if time_columns.contains(&column) {
             return Err(doubt("the times and the values are one column. Name the first as `time_column`".to_owned()));
         }
         self.settled.column = Some(column);
-        quantity.check_datum(sheet, request).map_err(|what| Fault::new(sheet.line, what))?;
-        let stated = quantity.unit_of(sheet, column, request);
+        let taken = [&time_columns[..], &[column]].concat();
+        let remarks = sheet.remarks(&taken);
+        let headings = sheet.columns_but(&taken).map(|other| &*sheet.headings[other]).filter(|text| !text.is_empty());
+        let other_text = remarks.iter().copied().chain(headings).next();
+        quantity.check_datum(&remarks, request).map_err(|what| Fault::new(sheet.line, what))?;
+        let stated = quantity.unit_of(sheet, column, &remarks, request);
         self.settled.unit = stated.clone().ok().flatten();
-        let (times, values) = self.cells(&TimeColumn { sheet, columns: &time_columns, request, run }, column)?;
+        let time = TimeColumn { sheet, columns: &time_columns, request, run, remarks: &remarks, other_text };
+        let (times, values) = self.cells(&time, column)?;
         self.settled.time_unit_s = Some(times.unit_s);
         let unit = match stated.map_err(doubt)? {
             Some(unit) => unit,
@@ -218,7 +237,7 @@ impl Reading<'_> {
                 )));
             }
             None => quantity
-                .doubt_of_unit(sheet, column, &times.seconds)
+                .doubt_of_unit(sheet, column, other_text, &times.seconds)
                 .map_or(Ok(quantity.unit), |why| Err(doubt(why)))?,
         };
         let point = |((row, &time_s), value): ((&sheet::Row, &f64), f64)| Point { line: row.line, time_s, value };
@@ -312,7 +331,7 @@ impl Reading<'_> {
     }
 
     /// The scenario's line that would settle a doubt. It guesses nothing.
-    fn keys(&self) -> String {
+    fn keys(&self, needs_zone: bool) -> String {
         let Reading { sheet, request, quantity, settled, .. } = self;
         let quoted = |text: &str| Value::from(text).to_string();
         let spelled = |unit: Unit| {
@@ -334,7 +353,7 @@ impl Reading<'_> {
             ("totals", is_totals.then(|| quoted("?"))),
             ("time_column", request.time_column.as_ref().map(Value::to_string)),
             ("time_format", request.time_format.as_deref().map(quoted)),
-            ("time_zone", request.time_zone.as_deref().map(quoted)),
+            ("time_zone", needs_zone.then_some("?").or(request.time_zone.as_deref()).map(quoted)),
             ("rows", rows.as_ref().map(Value::to_string)),
             ("offset_m", request.offset_m.map(|offset_m| Value::from(offset_m).to_string())),
         ];

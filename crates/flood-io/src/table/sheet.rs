@@ -1,5 +1,7 @@
 //! A text table parted into its notes, its headings and its rows of data.
 
+use std::collections::BTreeSet;
+
 use super::headings::names_time;
 use super::{Fault, dates, numbers};
 use crate::units::words;
@@ -16,7 +18,7 @@ pub(super) struct Row {
 }
 
 pub(super) struct Sheet {
-    /// Titles and comments.
+    /// Titles and comments, trimmed.
     pub notes: Vec<String>,
     /// One for each column, followed by what the rows of units add. All are empty if the file has none.
     pub headings: Vec<String>,
@@ -44,9 +46,10 @@ impl Sheet {
             Some(at) => (&rows[..at], rows[at].line, cells(&rows[at]), &rows[at + 1..]),
             None => (&rows[..], data[0].line, vec![String::new(); width], &[][..]),
         };
-        let is_units = |row: &&Row| row.is_comment == rows[heading.unwrap_or(0)].is_comment && !row.is_formats();
+        let is_units = |row: &&Row| row.is_comment == rows[heading.unwrap_or(0)].is_comment && !cells(row).is_empty();
+        let (units, asides): (Vec<&Row>, Vec<&Row>) = units.iter().filter(|row| !row.is_formats()).partition(is_units);
         let mut headings = names.clone();
-        for units in units.iter().filter(is_units) {
+        for units in units {
             for (heading, unit) in headings.iter_mut().zip(cells(units)) {
                 if !words(heading).ends_with(&words(&unit)) {
                     *heading = format!("{heading} {unit}");
@@ -57,12 +60,29 @@ impl Sheet {
             let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
             return Err(Fault::new(row.line, what + ". Head every column, and write decimals with a point"));
         }
-        let notes = titles.iter().chain(units).chain(&comments).map(|row| lines[row.line - 1].to_owned()).collect();
+        let notes = titles.iter().chain(asides).chain(&comments).map(|row| lines[row.line - 1].trim());
+        // Spreadsheets name their separator, and Markdown fences a table.
+        let is_text =
+            |note: &&str| note.contains(char::is_alphanumeric) && !note.starts_with("sep=") && !note.starts_with("```");
+        let notes = notes.filter(is_text).map(str::to_owned).collect();
         Ok(Sheet { notes, headings, names, line, rows: data, has_semicolons: separator == ';' })
     }
 
     pub fn columns(&self) -> std::ops::Range<usize> {
         0..self.headings.len()
+    }
+
+    /// The columns but some, and but the rows' numbers, which pandas and R write first with no heading.
+    pub fn columns_but(&self, taken: &[usize]) -> impl Iterator<Item = usize> {
+        let has_index = self.headings.len() > 2 && self.headings[0].is_empty() && !self.headings[1].is_empty();
+        self.columns().skip(has_index.into()).filter(|column| !taken.contains(column))
+    }
+
+    /// The notes, and the different cells of the columns of text.
+    pub fn remarks(&self, taken: &[usize]) -> Vec<&str> {
+        let texts = self.columns_but(taken).filter(|&column| !is_value(self.sample(column)));
+        let cells = BTreeSet::from_iter(texts.flat_map(|column| self.cells(column)).filter(|cell| !cell.is_empty()));
+        self.notes.iter().map(String::as_str).chain(cells).collect()
     }
 
     pub fn cells(&self, column: usize) -> impl Iterator<Item = &str> {

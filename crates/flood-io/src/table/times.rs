@@ -1,13 +1,14 @@
 //! The time of each row of a table, in seconds from the start.
 
 use jiff::Timestamp;
-use jiff::tz::{Offset, TimeZone};
+use jiff::tz::Offset;
 
 use super::dates::{self, DAY_FORMATS, Start, Written};
 use super::headings::{DATE_WORDS, elapsed, names_time};
 use super::sheet::Sheet;
+use super::zones::is_zones;
 use super::{Fault, Request, Run};
-use crate::units::{self, Label, is_among, words};
+use crate::units::{self, Label, words};
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
@@ -61,16 +62,16 @@ fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
     numbers.iter().map(date).collect()
 }
 
-fn is_zones(sheet: &Sheet, column: usize) -> bool {
-    is_among(&words(&sheet.headings[column]).concat(), "tz tzcd timezone zone")
-}
-
 /// A column of times, and what is known of it.
 pub(super) struct TimeColumn<'a> {
     pub sheet: &'a Sheet,
     pub columns: &'a [usize],
     pub request: &'a Request,
     pub run: &'a Run,
+    /// See [`Sheet::remarks`].
+    pub remarks: &'a [&'a str],
+    /// Any text but the headings of the times and the values.
+    pub other_text: Option<&'a str>,
 }
 
 impl TimeColumn<'_> {
@@ -136,13 +137,6 @@ impl TimeColumn<'_> {
 
     /// Why times with no unit can't be taken for seconds, if there is a reason.
     fn doubt_of_seconds(&self, numbers: &[f64], is_steady: bool) -> Option<String> {
-        // A unit that follows a number, as in `24 hour storm`, is a length of time.
-        let names_a_unit = |note: &&String| {
-            let words = words(note);
-            let is_unit = |word: &str| word != "d" && units::time_s(word).is_some_and(|unit_s| unit_s != 1.0);
-            let counts = |word: &str| word == "per" || word.parse::<u32>().is_ok();
-            (0..words.len()).any(|at| is_unit(&words[at]) && (at == 0 || !counts(&words[at - 1])))
-        };
         let (first, span) = (numbers[0], numbers[numbers.len() - 1] - numbers[0]);
         let duration_s = self.run.duration_s;
         let left_s = duration_s - first.clamp(0.0, self.run.from_s);
@@ -154,8 +148,8 @@ impl TimeColumn<'_> {
             Some(format!("their heading is `{:.60}`", self.heading()))
         } else if is_steady && first == 0.0 {
             None
-        } else if let Some(note) = self.sheet.notes.iter().find(names_a_unit) {
-            Some(format!("the file says `{:.80}`", note.trim()))
+        } else if let Some(text) = self.other_text {
+            Some(format!("the file says `{text:.80}`"))
         } else if first > duration_s || (span >= 0.0 && fits_minutes_better && !is_coarse) {
             Some(format!("as seconds they would span {first} to {} of the run's {duration_s}", first + span))
         } else if span > 0.0 && is_fine {
@@ -221,58 +215,6 @@ impl TimeColumn<'_> {
     }
 
     fn seconds(&self, dates: &[Written]) -> Result<Vec<f64>, Fault> {
-        let start = self.start("dates")?;
-        let zones = self.sheet.columns().find(|&column| is_zones(self.sheet, column));
-        let needs_zone = zones.is_none() && dates.iter().any(|date| date.offset.is_none());
-        let common = if needs_zone || self.request.time_zone.is_some() { self.zone(start)? } else { None };
-        let seconds = |(row, date): (&super::sheet::Row, &Written)| {
-            let zone = match zones.map(|column| (row.cell(column), &*self.sheet.headings[column])) {
-                // Elsewhere than at the USGS, this may be China's.
-                Some(("CST", "tz_cd")) => dates::zone("-6"),
-                Some((name, _)) => dates::zone(name).or(common.clone()),
-                None => common.clone(),
-            };
-            if zones.is_some() && zone.is_none() && date.offset.is_none() {
-                return Err(Fault::new(row.line, format_args!("the time zone is not known. {GIVE_A_ZONE}")));
-            }
-            start.seconds_to(date, zone.as_ref()).map_err(|what| Fault::new(row.line, what))
-        };
-        self.sheet.rows.iter().zip(dates).map(seconds).collect()
-    }
-
-    /// The zone of the dates that have no offset. With none, they are on the same clock as the start.
-    fn zone(&self, start: Start) -> Result<Option<TimeZone>, Fault> {
-        let fault = |what: String| Fault::new(self.sheet.line, format_args!("{what}. {GIVE_A_ZONE}"));
-        if let Some(name) = &self.request.time_zone {
-            return dates::zone(name).map(Some).ok_or_else(|| fault(format!("{name:.40?} is not a time zone")));
-        }
-        let named = |text: &str| -> Vec<Option<Offset>> {
-            let text = text.to_uppercase().replace(" +", "+");
-            let words =
-                text.split(|c: char| !c.is_alphanumeric() && !"+-:".contains(c)).map(|word| word.trim_end_matches(':'));
-            let is_zone = |word: &&str| {
-                is_among(word, "LOCAL LST LDT CST IST AST")
-                    || (word.len() > 2 && word.starts_with(char::is_alphabetic) && dates::offset(word).is_some())
-            };
-            words.filter(is_zone).map(dates::offset).collect()
-        };
-        let headings = self.columns.iter().map(|&column| &self.sheet.headings[column]);
-        if let [Some(offset)] = headings.clone().flat_map(|heading| named(heading)).collect::<Vec<_>>()[..] {
-            return Ok(Some(TimeZone::fixed(offset)));
-        }
-        let differs =
-            |text: &&String| start.offset.is_some() && named(text).iter().any(|offset| *offset != start.offset);
-        match headings.chain(&self.sheet.notes).find(differs) {
-            Some(text) => {
-                Err(fault(format!("the dates may not be on the clock of `start`, as it says `{:.80}`", text.trim())))
-            }
-            // Agencies often give UTC without saying so, and people their own time.
-            None if start.offset.is_some_and(|offset| offset != Offset::UTC) => {
-                Err(fault("its dates have no zone, and may be in UTC or in that of `start`".to_owned()))
-            }
-            None => Ok(None),
-        }
+        self.seconds_from(self.start("dates")?, dates)
     }
 }
-
-const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;

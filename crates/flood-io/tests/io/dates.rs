@@ -26,6 +26,11 @@ fn every_way_to_write_a_moment_gives_the_same_times() {
         ("Date,Time", "5/1/2024,12:00:00 PM", "5/1/2024,12:30:00 PM"),
         ("Date,Time (GMT)", "2024/05/01,12:00", "2024/05/01,12:30"),
         ("Time (UTC+10)", "2024-05-01 22:00", "2024-05-01 22:30"),
+        ("Time (UTC -05:00)", "2024-05-01 07:00", "2024-05-01 07:30"),
+        ("Date/Time [GMT − 5]", "2024-05-01 07:00", "2024-05-01 07:30"),
+        ("Time (+05:30)", "2024-05-01 17:30", "2024-05-01 18:00"),
+        ("Time (America/New_York)", "2024-05-01 08:00", "2024-05-01 08:30"),
+        ("datetime_utc (yyyy-mm-dd hh:mm)", "2024-05-01 12:00", "2024-05-01 12:30"),
         ("Time (UTC+12)", "2024-05-01 24:00", "2024-05-02 00:30"),
         ("dateTime,date", "2024-05-01T12:00:00,2024-05-01", "2024-05-01T12:30:00,2024-05-01"),
         ("date", "202405011200", "202405011230"),
@@ -111,6 +116,45 @@ fn dates_that_are_not_certain_are_refused() {
     assert_refused(read(&from(NOON, FLOW), &holed, ""), "there is none from -14400 s to 10800 s");
     let all: Vec<f64> = (1..9).chain(15..24).flat_map(|hour| [f64::from(hour - 1) * 3600.0, 1.0]).collect();
     assert_reads(&from("2024-05-01T01:00:00", FLOW), &holed, "", &all);
+}
+
+#[test]
+fn a_zone_that_is_not_understood_is_refused_with_the_line_to_write() {
+    for (top, more) in [
+        ("Time (AWST),m3_s", ""),
+        ("Perth time,m3_s", ""),
+        ("time_local,m3_s", ""),
+        ("Time (UTC+8 in winter),m3_s", ""),
+        ("# Clocks are those of Perth\ntime,m3_s", ""),
+        ("# Times are AWST\ntime (UTC),m3_s", ""),
+        ("time,m3_s,clock", ",AWST"),
+        ("time,m3_s,utc_offset", ",8"),
+    ] {
+        let csv = format!("{top}\n2024-05-01 20:00,1{more}\n2024-05-01 20:30,2{more}\n");
+        assert_refused(read(&from(NOON, FLOW), &csv, ""), r#"unit = "m3/s", time_zone = "?" }"#);
+        if !top.contains("(UTC)") {
+            assert_reads(&from(NOON, FLOW), &csv, "time_zone = 'Australia/Perth'", &[0.0, 1.0, 1800.0, 2.0]);
+        }
+    }
+    let csv = "Gauge 7, in UTC\ntime (UTC),m3_s,quality\n2024-05-01 12:00,1,GOOD\n";
+    assert_reads(&from(NOON, FLOW), csv, "", &[0.0, 1.0]);
+    assert_refused(read(&from(NOON, FLOW), csv, "time_zone = '+01:00'"), "is not the heading's UTC");
+}
+
+#[test]
+fn the_order_of_the_rows_settles_the_hour_when_the_clocks_go_back() {
+    let (key, london) = (from("2024-10-26T23:30:00Z", FLOW), "time_zone = 'Europe/London'");
+    let times = ["00:30", "01:00", "01:30", "01:00", "01:30", "02:00"];
+    let mut rows = Vec::from_iter((0..).zip(times).map(|(row, time)| format!("2024-10-27 {time},{row}\n")));
+    let right = Vec::from_iter((0..6).map(f64::from).flat_map(|row| [1800.0 * row, row]));
+    for _ in ["oldest first", "newest first"] {
+        assert_reads(&key, &format!("time,m3_s\n{}", rows.concat()), london, &right);
+        rows.reverse();
+    }
+    let once = "time,m3_s\n2024-10-27 00:00,1\n2024-10-27 01:00,1\n2024-10-27 02:00,1\n2024-10-27 09:00,1\n";
+    assert_refused(read(&key, once, london), "line 3: the clocks change");
+    read(&from("2024-10-27T03:00:00Z", FLOW), once, london).unwrap();
+    assert_refused(read(&from("2024-03-31T00:00:00Z", FLOW), "time,m3_s\n2024-03-31 01:30,1\n", london), "and skip it");
 }
 
 #[test]

@@ -45,13 +45,10 @@ fn series_as_people_and_spreadsheets_save_them() {
         "Elapsed time (h)   River flow (cumecs)\n--------   -----\n0 0\n0.5 1250.75\n2 3\n",
         "Time    Flow\n(h)     (m3/s)\n0 0\n0.5 1250.75\n2 3\n",
         "Zeit [h];Abfluss [m³/s]\n0;0\n0,5;1250,75\n2;3\n",
-        "The 100 year flood, after a 24 hour storm\ntime,flow\n0,0\n1800,1250.75\n7200,3\n",
-        "Design flood\n0,0\n1800,1250.75\n7200,3\n",
-        "# Time series\n# Date: May, by hand\n0,0\n1800,1250.75\n7200,3\n",
-        "# Converted from cfs\ntime_s,m3_s\n0,0\n1800,1250.75\n7200,3\n",
-        ",time_s,Gauge 10 (m3/s),Stage (m),quality\n0,0,0,1,1\n1,1800,1250.75,2,1\n2,7200,3,1,2\n",
-        "time_s,Q 100 yr (m3/s)\n0,0\n1800,1250.75\n7200,3\n",
-        "Lat,51.2,Lon,-0.3\nDate,2024-05-03\nt (s),Q,Stage\n0,0,1\n1800,1250.75,2\n7200,3,1\n",
+        "The 100 year flood, after a 24 hour storm\ntime_s,flow_m3s\n0,0\n1800,1250.75\n7200,3\n",
+        "time,flow\n0,0\n1800,1250.75\n7200,3\n",
+        ",time_s,Observed flow (m3/s),Stage (m),quality\n0,0,0,1,1\n1,1800,1250.75,2,1\n2,7200,3,1,2\n",
+        "Lat,51.2,Lon,-0.3\nDate,2024-05-03\nt (s),Q (m3/s),Stage\n0,0,1\n1800,1250.75,2\n7200,3,1\n",
         "time_s,value,unit\n0,0,l/s\n1800,1250750,l/s\n7200,3000,l/s\n",
         "time (h),flow (m3/s)\n0:00,0\n0:30,1250.75\n2:00,3\n",
         "time_s,m3_s\n-600,Ice\n0,0\n1800,1250.75\n7200,3\n9000,-9999\n",
@@ -106,10 +103,17 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (FLOW, "# cubic feet per second\ntime_s,discharge", "unit = 'cfs'", CFS),
         (FLOW, "# Discharge in second-feet\ntime_s,q", "unit = 'cfs'", CFS),
         (FLOW, "Units: MGD\ntime_s,flow", "unit = '0.0438 m3/s'", 0.0438),
-        (FLOW, "Abfluss in l/s", "unit = 'l/s'", 0.001),
+        (FLOW, "Abfluss in l/s", "unit = 'l/s', time_unit = 's'", 0.001),
+        (FLOW, "Design flood", "unit = 'm3/s', time_unit = 's'", 1.0),
+        (FLOW, "# Time series\n# Date: May, by hand", "unit = 'm3/s', time_unit = 's'", 1.0),
+        (FLOW, "Caudal en pies cúbicos\ntime_s,flow", "unit = 'cfs'", CFS),
+        (FLOW, "# Converted from cfs\ntime_s,m3_s", "unit = 'm3/s'", 1.0),
+        (FLOW, "time_s,Q 100 yr (m3/s)", "column = 2", 1.0),
+        (FLOW, "time_s,Seepage (m3/s)", "column = 'Seepage'", 1.0),
+        (LEVEL, "time_s,Air gap (m)", "column = 2", 1.0),
         (FLOW, "Flows in thousands\ntime_s,flow", "unit = '1000 m3/s'", 1000.0),
-        (FLOW, "Flow x 1000", "unit = '1000 m3/s'", 1000.0),
-        (FLOW, "! m3/s x 1000", "unit = '1000 m3/s'", 1000.0),
+        (FLOW, "Flow x 1000", "unit = '1000 m3/s', time_unit = 's'", 1000.0),
+        (FLOW, "! m3/s x 1000", "unit = '1000 m3/s', time_unit = 's'", 1000.0),
         (FLOW, "time_s,Flow (1000 m3/s)", "unit = '1000 m3/s'", 1000.0),
         (FLOW, "time_s,Flow (10³ m³/s)", "unit = '1000 m3/s'", 1000.0),
         (FLOW, "time_s,Flow x10^3 (m3/s)", "unit = '1000 m3/s'", 1000.0),
@@ -130,7 +134,7 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (LEVEL, "time_s,Level (m CD)", "column = 2", 1.0),
         (RAIN, "Daily totals\ntime_s,rain", "unit = 'mm/day'", 1.0 / 24.0),
         (RAIN, "time_s,rainfall", "unit = 'mm/30min'", 2.0),
-        (RAIN, "# inches per hour", "unit = 'in/h'", 25.4),
+        (RAIN, "# inches per hour", "unit = 'in/h', time_unit = 's'", 25.4),
     ] {
         let csv = format!("{top}\n{rows}");
         assert_refused(read(key, &csv, ""), r#"= { file = "q.csv", column = "#);
@@ -149,11 +153,29 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
     }
     for csv in ["0,1\n0.5,2\n1,1\n", "time,m3_s\n0,1\n0.5,2\n1,1\n", "// hours\n0,1\n0.5,2\n1,1\n"] {
         assert_refused(read(FLOW, csv, ""), r#"time_unit = "?" }"#);
-        assert_reads(FLOW, csv, "time_unit = 'h'", &[0.0, 1.0, 1800.0, 2.0, 3600.0, 1.0]);
+        assert_reads(FLOW, csv, "time_unit = 'h', unit = 'm3/s'", &[0.0, 1.0, 1800.0, 2.0, 3600.0, 1.0]);
     }
     let stations = "station,time_s,m3_s\nupper,0,1\nlower,10,20\nupper,1800,2\nlower,1810,30\n";
     assert_refused(read(FLOW, stations, ""), r#"{ file = "q.csv", rows = { "station" = "upper" } }"#);
     assert_reads(FLOW, stations, "rows = { station = 'upper' }", &[0.0, 1.0, 1800.0, 2.0]);
+}
+
+#[test]
+fn a_unit_in_any_other_column_is_never_passed_over() {
+    for (key, csv) in [
+        (FLOW, "time_s,value,measured_in\n0,1,cfs\n"),
+        (FLOW, "time_s,m3_s,Einheit\n0,1,l/s\n"),
+        (FLOW, "time_s,flow,remark\n0,1,second-feet\n"),
+        (FLOW, "time_s,flow,unit\n0,1,MGD\n"),
+        (FLOW, "time_s,flow,multiplier\n0,1,1000\n"),
+        (LEVEL, "time_s,level_m,remark\n0,1,\n600,2,in feet from here\n"),
+    ] {
+        assert_refused(read(key, csv, ""), r#"unit = "?""#);
+    }
+    assert_refused(read(FLOW, "t,m3_s,step\n0,1,min\n3600,2,min\n", ""), r#"time_unit = "?""#);
+    assert_refused(read(LEVEL, "time_s,level_m,reference\n0,1,MLLW\n", ""), "offset_m = ?");
+    assert_refused(read(FLOW, "time_s,q,in\n0,1,cfs\n600,1,m3/s\n", "unit = 'cfs'"), "rows for `cfs` and for `m3/s`");
+    assert_reads(FLOW, "time_s,m3_s,measured_in\n0,1,cumecs\n", "", &[0.0, 1.0]);
 }
 
 #[test]
@@ -245,7 +267,7 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("time,m3_s\n45413,5\n45413.5,6\n", "they would span 45413 to 45413.5"),
         ("time,m3_s\n1714521600,0\n1714523400,10\n", "line 2: it has Unix times. Add the moment"),
         ("time_s,Inflow (m3/s),Outflow (m3/s)\n0,1,2\n", "line 1: can't tell which column holds `m3_s`"),
-        ("time_s,Stage (ft),Flow\n0,1,2\n", "the file has the column `Stage (ft)`"),
+        ("time_s,Stage (ft),Flow\n0,1,2\n", "the file says `Stage (ft)`"),
         ("time_s,m3_s\n0,1\n0,5\n0,20\n600,1\n", "line 4: 3 rows have the time 0 s"),
         ("key,time_s,m3_s\na,0,0\nb,0,0\na,600,1\nb,600,5\n", "line 3: 2 rows have the time 0 s"),
         ("time_s,m3_s\n600,0\n0,1\n", "line 3: `m3_s` has the time 0 s after 600 s"),
