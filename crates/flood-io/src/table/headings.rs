@@ -125,7 +125,7 @@ impl Quantity {
         let is_vouched_for = request.unit.is_some() && numeric.len() == 1 && self.unit != Unit::M;
         match rivals.iter().copied().find(stands_out) {
             Some((column, label)) if is_vouched_for || self.understands(label) => Ok(*column),
-            Some(&(column, _)) => {
+            Some(&(column, _)) if numeric.len() == 1 => {
                 let datum =
                     ". For heights over another datum than the terrain's, add that datum's height as `offset_m`";
                 let (name, datum) = (sheet.list([column]), if self.unit == Unit::M { datum } else { "" });
@@ -134,7 +134,7 @@ impl Quantity {
                     Some(column),
                 ))
             }
-            None => Err((format!("can't tell which column holds `{}`, of {}", self.key, sheet.list(others)), None)),
+            _ => Err((format!("can't tell which column holds `{}`, of {}", self.key, sheet.list(others)), None)),
         }
     }
 
