@@ -25,10 +25,12 @@ fn beyond_the_date(heading: &str) -> String {
     let is_known =
         |word: &String| [TIME_WORDS, DATE_WORDS, DATE_PARTS].iter().any(|list| is_among(word, list)) || is_layout(word);
     let is_date = |part: &str| words(part).iter().all(is_known) && !part.ends_with(['+', '-', '−', '–']);
-    let parts = heading.split([' ', '(', ')', '[', ']', ',']).filter(|part| !is_date(part));
+    let parts = heading.split(|c: char| !c.is_alphanumeric() && !"+-−–:/_.".contains(c)).filter(|part| !is_date(part));
     // An underscore parts words, unless it is in a name such as America/New_York.
     let parts = parts.flat_map(|part| if dates::zone(part).is_some() { vec![part] } else { part.split('_').collect() });
-    parts.filter(|part| !is_date(part)).collect::<String>().replace(['−', '–'], "-")
+    let rest = parts.filter(|part| !is_date(part)).collect::<String>().replace(['−', '–'], "-");
+    // A dash is a sign only before a digit.
+    rest.strip_prefix('-').filter(|name| !name.starts_with(|c: char| c.is_ascii_digit())).unwrap_or(&rest).to_owned()
 }
 
 /// Whether some text may speak of another zone than `zone`.

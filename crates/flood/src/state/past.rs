@@ -29,6 +29,8 @@ pub struct Past {
     edges: u64,
     /// The names of the gauges and sections, with hashes of their places.
     meters: Vec<(String, u64)>,
+    /// When the breaches begin.
+    breaches_s: Vec<f64>,
     history: History,
     /// Whether the terrain may have changed since time 0.
     is_regraded: bool,
@@ -55,12 +57,14 @@ pub fn settle(
     let sections =
         model.scenario.sections.iter().map(|it| (format!("section {:?}", it.name), forcing::text(&it.faces)));
     past.meters = gauges.chain(sections).collect();
+    past.breaches_s = model.scenario.weirs.iter().flat_map(|weir| &weir.breach).map(|it| it.during_s.start).collect();
 
     let (mut changed, mut kept_edges) = (Vec::new(), None);
     if let Some(state) = &state {
         let (end_s, kept) = (state.time_s(), Past::read(state)?);
         if let Some(kept) = kept {
             kept.check_meters(&past)?;
+            kept.check_breaches(&past, end_s)?;
             let now = parts(&model.scenario, end_s);
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
             let is_same_ground = changed.is_empty();
@@ -116,6 +120,17 @@ impl Past {
     fn read(state: &KeptState) -> Result<Option<Self>> {
         let read = || postcard::from_bytes(&state.bytes(FILE)?).map_err(|_| state.damaged(FILE));
         state.has(FILE).then(read).transpose().map_err(bad_input)
+    }
+
+    fn check_breaches(&self, new: &Past, end_s: f64) -> Result<()> {
+        let is_missed = |time_s: &&f64| 0.0 < **time_s && **time_s < end_s && !self.breaches_s.contains(time_s);
+        match new.breaches_s.iter().find(is_missed) {
+            Some(time_s) => Err(bad_input(format!(
+                "`continue_from`: the first run had no breach at {time_s} s, and that time is past. Times count from \
+                 the first run's start: give a `time_s` of {end_s} or more"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn check_meters(&self, new: &Past) -> Result<()> {

@@ -207,6 +207,8 @@ fn a_change_that_would_misplace_water_or_readings_is_refused() {
     let keys = |x: u32| format!("initial_level_m = 1\ngauge = [{{ name = 'g', x = {x}, y = 50 }}]\n");
     let first = days.run(None, 600, &keys(50)).unwrap();
     assert_refused(days.run(Some(&first), 900, &keys(250)), r#"readings of gauge "g" are of another place"#);
+    let breach = "weir = [{ line = [[200, 0], [200, 1000]], crest_m = 2, breach = { time_s = 100 } }]";
+    assert_refused(days.run(Some(&first), 900, breach), "no breach at 100 s");
     let horton = "infiltration_mm_h = { model = 'horton', initial_mm_h = 9, final_mm_h = 1, decay_per_h = 4 }";
     assert_refused(days.run(Some(&first), 900, horton), "another law of infiltration");
     days.grade("3");
