@@ -9,11 +9,12 @@ use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Cell;
 
-use crate::edges::faces::{Face, Judge, Opening};
+use crate::edges::faces::{Face, Judge, Law, Opening};
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::culverts::Mouth;
-use crate::kernel::{sections, weirs};
+use crate::kernel::{FILM_M, sections, weirs};
+use crate::tally::Tally;
 use crate::{Model, culverts};
 
 /// Things of one kind, by row.
@@ -145,10 +146,23 @@ impl Boundary {
         Ok(boundary)
     }
 
+    /// Notes the ways out among a block's own cells that have had water enough to flow, given their greatest depths.
+    pub fn note_ways_out(&self, model: &Model, block: &Block, depth: impl Fn(usize, usize) -> f32, tally: &mut Tally) {
+        let open = self.openings.all().filter(|(_, face)| !matches!(face.law, Law::Inlet(_)));
+        let held = self.levels.all().map(|(row, held)| (row, held.col, model.scenario.levels[held.level].edge));
+        let window = ground::window(block);
+        for (row, col, side) in open.map(|(row, face)| (row, face.col, face.edge)).chain(held) {
+            if ground::owns(block, row, col) && depth(row, col) > FILM_M {
+                let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
+                edges::notes::mark(model.scenario.terrain.grid(), side, cell, &mut tally.left);
+            }
+        }
+    }
+
     fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
         let window = ground::window(block);
         let outline = outline(block, ground);
-        if outline.is_empty() || self.inflows.items.is_empty() && !model.has_free_edges() {
+        if outline.is_empty() || self.inflows.items.is_empty() && !edges::has_free(&model.scenario) {
             return Ok(());
         }
         let (mut judge, mut openings, mut closed) = (Judge::new(model, window)?, Vec::new(), Vec::new());
@@ -157,7 +171,7 @@ impl Boundary {
                 continue;
             }
             let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
-            let edge = judge.side(cell, facing);
+            let edge = judge.side(cell, facing)?;
             match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
                 Face::Open(law) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();

@@ -185,11 +185,6 @@ impl Model {
         self.resumed.as_ref().map_or(0.0, |resumed| resumed.clock.now_s)
     }
 
-    fn has_free_edges(&self) -> bool {
-        let stretches = self.scenario.boundaries.iter().map(|stretch| stretch.kind);
-        stretches.chain([self.scenario.edges]).any(|kind| kind == io::Edges::Free)
-    }
-
     fn cell_m(&self) -> f64 {
         self.scenario.terrain.grid().cell_m()
     }

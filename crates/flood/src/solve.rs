@@ -24,7 +24,7 @@ pub struct Figures {
     pub courant: f64,
     /// The cells computed, summed over the steps.
     pub cell_updates: u64,
-    /// The walls that were made for the user.
+    /// Where water left, and the walls that were made for the user.
     pub notes: Vec<String>,
 }
 
@@ -106,7 +106,7 @@ impl Solve {
         keeper.finish(flow, &basin, &clock, tables)?;
         Ok(Figures {
             cell_updates: tally.cell_updates,
-            notes: [model.past.notes.clone(), edges::notes::of(&model, tally.walls)].concat(),
+            notes: [model.past.notes.clone(), edges::notes::of(&model, &tally)].concat(),
             ..clock.figures()
         })
     }

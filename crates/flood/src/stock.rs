@@ -65,7 +65,7 @@ pub fn open(
     model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(block, tile, tally))
 }
 
-/// Notes the water that a block holds, and the walls that it has reached.
+/// Notes the water that a block holds, and the walls and ways out that it has reached.
 pub fn measure(
     model: &Model,
     block: &Block,
@@ -75,7 +75,9 @@ pub fn measure(
     tally: &mut Tally,
 ) -> Result<()> {
     tally.stored_m3 = volume_m3(model, block, water, tile);
-    for (row, closed) in model.boundary(block, ground)?.closed.all() {
+    let boundary = model.boundary(block, ground)?;
+    boundary.note_ways_out(model, block, |row, col| tile[records::at(block, records::DEPTH, row, col)], tally);
+    for (row, closed) in boundary.closed.all() {
         if tile[records::at(block, records::ARRIVAL, row, closed.col)].is_finite() {
             tally.walls |= closed.bit;
         }

@@ -24,6 +24,8 @@ pub struct Tally {
     pub signal_m_s: f64,
     /// The walls that water has reached, of those that the scenario has free, as of the last time that it was measured.
     pub walls: u64,
+    /// The ways out that it has reached, likewise.
+    pub left: crate::edges::notes::Parts,
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
@@ -71,6 +73,11 @@ impl Tally {
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
         self.walls |= other.walls;
+        self.left
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(other.left.as_flattened())
+            .for_each(|(ours, theirs)| *ours |= theirs);
         self.cell_updates += other.cell_updates;
         if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.comes_before(&ours))) {
             self.fault = other.fault;

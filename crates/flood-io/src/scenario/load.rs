@@ -103,7 +103,7 @@ impl Scenario {
         if let Some(rain) = &keys.rain_mm_h {
             self.rain = inputs.rain(rain, &self.terrain)?;
         }
-        self.edges = keys.edges.unwrap_or(self.edges);
+        (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
             Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,
             soil => self.soil = soil,

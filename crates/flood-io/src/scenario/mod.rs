@@ -38,6 +38,8 @@ pub struct Scenario {
     pub manning: Field,
     /// What water does at the edges of the grid and of nodata.
     pub edges: Edges,
+    /// Whether that was chosen, and is not just the default, which is refused where it leaves doubt.
+    pub edges_are_stated: bool,
     /// Stretches of edge that override `edges`. No two of one edge overlap.
     pub boundaries: Vec<Boundary>,
     /// Spells of rain in time order. Each holds until the next. None falls before the first.
@@ -225,6 +227,7 @@ impl Scenario {
             dated_keys: Vec::new(),
             manning: Field::Uniform(0.05),
             edges: Edges::Free,
+            edges_are_stated: true,
             boundaries: Vec::new(),
             rain: Vec::new(),
             infiltration_m_s: 0.0,

@@ -5,7 +5,7 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
 
 use super::nodata::Search;
 use super::notes::Reason;
-use super::{ALL, FLAT_SLOPE, along, fitted_slope, is_row, outward, place, slope_error};
+use super::{FLAT_SLOPE, fitted_slope, is_row, outward, place, ring, slope_error, stated};
 use crate::kernel::{U, V};
 use crate::{GRAVITY, Model};
 
@@ -13,8 +13,6 @@ use crate::{GRAVITY, Model};
 const SLOPE_CELLS: usize = 16;
 /// At the terrain's outlet, a bed must fall by this many standard errors of that fit for its own slope to count.
 const SURE_ERRORS: f64 = 3.0;
-/// How far around a cell the nodata decides which side of the terrain it is on.
-const SIDE_CELLS: isize = 4;
 /// No water leaves while that behind it is slower than this.
 const STILL_M_S: f32 = 1e-3;
 
@@ -130,28 +128,9 @@ impl<'a> Judge<'a> {
         self.beds[row as usize * self.window.cols + col as usize]
     }
 
-    /// The cell beyond a face, if it is on the raster.
-    fn beyond(&self, cell: Cell, facing: Edge) -> Option<Cell> {
-        let (down, right) = outward(facing);
-        let beyond = Cell { row: cell.row.checked_add_signed(down)?, col: cell.col.checked_add_signed(right)? };
-        self.model.scenario.terrain.grid().window().index_of(beyond).map(|_| beyond)
-    }
-
-    /// The side of the terrain that a face is on. The steps of a slanting outline count with the side as a whole.
-    pub fn side(&self, cell: Cell, facing: Edge) -> Edge {
-        if self.beyond(cell, facing).is_none() {
-            return facing;
-        }
-        let around =
-            (-SIDE_CELLS..=SIDE_CELLS).flat_map(|down| (-SIDE_CELLS..=SIDE_CELLS).map(move |right| (down, right)));
-        // The raster's border is no part of this outline, so the cells past it repeat the last ones.
-        let grid = self.model.scenario.terrain.grid();
-        let within = |step: isize, at: usize, len: usize| step.clamp(-(at as isize), (len - 1 - at) as isize);
-        let on_grid = |(down, right)| (within(down, cell.row, grid.rows), within(right, cell.col, grid.cols));
-        let outside = around.filter(|&step| self.bed(cell, on_grid(step)).is_nan());
-        let (down, right) = outside.fold((0, 0), |sum, step| (sum.0 + step.0, sum.1 + step.1));
-        let weight = |edge: Edge| (outward(edge).0 * down + outward(edge).1 * right, edge == facing);
-        ALL.into_iter().max_by_key(|&edge| weight(edge)).unwrap_or(facing)
+    /// The side of the terrain that a face is on.
+    pub fn side(&self, cell: Cell, facing: Edge) -> Result<Edge> {
+        ring::side(&self.model.scenario.terrain, cell, facing, |cell| Ok(self.bed(cell, (0, 0))))
     }
 
     /// What a face on a side is. `is_fed` says that its cell has an inflow.
@@ -163,18 +142,18 @@ impl<'a> Judge<'a> {
         if is_fed {
             return Ok(if slope < -FLAT_SLOPE { Face::Open(Law::Inlet(-slope as f32)) } else { Face::Wall(None) });
         }
-        let mut stretches = scenario.boundaries.iter().filter(|stretch| stretch.edge == side);
-        let given = stretches.find(|stretch| along(side, stretch.cells).contains(&place(side, cell)));
-        if given.map_or(scenario.edges, |stretch| stretch.kind) == Edges::Closed || beds.len() < 2 {
+        let given = stated(scenario, side, cell);
+        if given.unwrap_or(scenario.edges) == Edges::Closed || beds.len() < 2 {
             return Ok(Face::Wall(None));
         }
-        if let Some(beyond) = self.beyond(cell, facing)
+        if let Some(beyond) = ring::beyond(&scenario.terrain, cell, facing)
             && !self.search.joins_border(beyond)?
         {
             return Ok(Face::Wall(Some(Reason::Hole)));
         }
         let is_in_doubt = slope < SURE_ERRORS * slope_error(&beds, slope, self.model.cell_m()) - FLAT_SLOPE;
-        let outlet = self.model.edges.outlets.iter().find(|outlet| is_in_doubt && outlet.valley.has(side, cell));
+        let mut outlets = self.model.edges.outlets.iter().filter(|outlet| outlet.edge == side as usize);
+        let outlet = outlets.find(|outlet| is_in_doubt && outlet.places.contains(&place(side, cell)));
         let slope = outlet.filter(|_| facing == side).map_or(slope, |outlet| outlet.slope);
         Ok(match given.map_or_else(|| self.reason_to_close(cell, side, slope), |_| None) {
             Some(reason) => Face::Wall(Some(reason)),
@@ -188,9 +167,9 @@ impl<'a> Judge<'a> {
 
     fn reason_to_close(&self, cell: Cell, side: Edge, slope: f64) -> Option<Reason> {
         let (Model { scenario, edges, .. }, bed_m) = (self.model, self.bed(cell, (0, 0)));
-        if edges.rivers.iter().any(|river| river.has(side, cell)) {
+        if edges.walls.contains(&(cell.row, cell.col, side as usize)) {
             Some(Reason::River)
-        } else if edges.seas.iter().any(|sea| sea.closes(side, bed_m)) {
+        } else if edges.seas_m[side as usize].is_some_and(|sea_m| bed_m < sea_m) {
             Some(Reason::Sea)
         } else if matches!(scenario.initial, Initial::Level(level_m) if bed_m < level_m) {
             Some(Reason::Lake)

@@ -3,12 +3,14 @@
 //! [`Edges`] is what has to be known of the whole outline: it is found once, by one task. Each block then judges its
 //! own faces, in [`faces`].
 
-mod closing;
 pub mod faces;
 mod inlets;
+mod mouths;
 pub mod nodata;
 pub mod notes;
+mod outline;
 mod profile;
+mod ring;
 
 use std::ops::Range;
 
@@ -17,13 +19,18 @@ use ledgerline_flood_io::{Cell, Edge, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::MOST_READ_BYTES;
-use closing::{Outlet, Outline, River, Sea};
 pub use inlets::{Inlet, Spread};
+use mouths::Walls;
+use outline::{Outlet, Outline};
 
 /// The four edges, in the order of their numbers.
 pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
 /// A bed that falls or rises by less than this is flat.
 const FLAT_SLOPE: f64 = 1e-5;
+/// Places on the outline that differ by less than this are equally low.
+const LEVEL_M: f64 = 0.5;
+/// No river stands higher over its bed than this.
+const REACH_M: f64 = 30.0;
 
 /// Where a scenario's water comes in, and the stretches of free edge that are closed because of it.
 #[derive(Default, Serialize, Deserialize)]
@@ -32,11 +39,12 @@ pub struct Edges {
     pub inflows: Vec<Vec<Inlet>>,
     /// The rows and columns of the cells that each level boundary holds.
     pub levels: Vec<Vec<(usize, usize)>>,
-    rivers: Vec<River>,
+    walls: Walls,
     outlets: Vec<Outlet>,
-    seas: Vec<Sea>,
-    /// The edge of an outlet that the initial level closes, if there is no other way out.
-    sealed: Option<usize>,
+    /// For each side, the height under which a level's water would run out by it.
+    seas_m: [Option<f64>; 4],
+    /// What the scenario has yet to say about its edges.
+    refusal: Option<String>,
 }
 
 impl Edges {
@@ -44,9 +52,11 @@ impl Edges {
     pub fn find(flow: &mut Flow, scenario: &Scenario, fingerprint: u64) -> Result<Self> {
         let inflow_cells = scenario.inflows.iter().map(|inflow| inlets::most(scenario, inflow));
         let level_cells = scenario.levels.iter().map(|level| level.cells.cells());
-        // No cell takes more than 32 bytes, and no source has more than four stretches closed, nor the outline more outlets.
-        let outlets = (scenario.edges == ledgerline_flood_io::Edges::Free).then_some(0);
-        let most_bytes: usize = inflow_cells.chain(level_cells).chain(outlets).map(|cells| 32 * cells + 96).sum();
+        // No source's cell takes more than 32 bytes. The rest has room for walls twice round the grid.
+        let grid = scenario.terrain.grid();
+        let walls = if scenario.inflows.is_empty() { 0 } else { grid.rows + grid.cols };
+        let outline = has_free(scenario).then_some(walls + 32);
+        let most_bytes: usize = inflow_cells.chain(level_cells).chain(outline).map(|cells| 32 * cells + 96).sum();
         if most_bytes == 0 {
             return Ok(Self::default());
         }
@@ -57,13 +67,18 @@ impl Edges {
         let (scenario, outputs) = (scenario.clone(), parts.iter().map(|part| part.write()).collect::<Vec<_>>());
         flow.task_with("find edges", fingerprint, (None::<Read<u8>>, outputs), move |_, (_, outputs)| -> Result<()> {
             let bytes = postcard::to_stdvec(&Self::of(&scenario)?)?;
+            if bytes.len() > most_bytes {
+                let fix = "Write edges = \"closed\", and open the outlet with a [[boundary]]";
+                return Err(bad_input(format!("the outline is too ragged to be walled where an inflow enters. {fix}")));
+            }
             for (output, bytes) in outputs.into_iter().zip(bytes.chunks(MOST_READ_BYTES)) {
                 output[..bytes.len()].copy_from_slice(bytes);
             }
             Ok(())
         });
         let bytes = parts.into_iter().map(|part| flow.read(part)).collect::<Result<Vec<_>>>()?.concat();
-        postcard::from_bytes::<Self>(&bytes)?.refuse_sources_on_nodata()?.refuse_a_sealed_outlet()
+        let mut edges = postcard::from_bytes::<Self>(&bytes)?.refuse_sources_on_nodata()?;
+        edges.refusal.take().map_or(Ok(edges), |refusal| Err(bad_input(refusal)))
     }
 
     fn of(scenario: &Scenario) -> Result<Self> {
@@ -72,12 +87,22 @@ impl Edges {
         for level in &scenario.levels {
             let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;
             edges.levels.push(feet.iter().flatten().map(|foot| (foot.cell.row, foot.cell.col)).collect());
-            edges.seas.extend(Sea::of(level, &feet, scenario));
         }
+        if !has_free(scenario) {
+            return Ok(edges);
+        }
+        let outline = Outline::of(scenario)?;
+        edges.outlets = outline.outlets();
         if scenario.edges == ledgerline_flood_io::Edges::Free {
-            let outline = Outline::of(scenario)?;
-            (edges.rivers, edges.outlets) = (outline.rivers(&edges.inflows), outline.outlets());
-            edges.sealed = outline.sealed_outlet(scenario, &edges).map(|edge| edge as usize);
+            let (walls, doubts) = mouths::walls(scenario)?;
+            (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
+            for level in &scenario.levels {
+                let (is_sea, top_m) = (outline.is_sea(level), level.level_m.peak());
+                for side in ALL.into_iter().filter(|&side| is_sea || side == level.edge) {
+                    let sea_m = &mut edges.seas_m[side as usize];
+                    *sea_m = Some(sea_m.map_or(top_m, |other_m| other_m.max(top_m)));
+                }
+            }
         }
         Ok(edges)
     }
@@ -93,20 +118,32 @@ impl Edges {
         }
     }
 
-    fn refuse_a_sealed_outlet(self) -> Result<Self> {
-        let Some(edge) = self.sealed.map(|edge| notes::name(ALL[edge])) else { return Ok(self) };
-        Err(bad_input(format!(
-            "the inflows and rain have no way out: an edge is a wall where its ground is under initial_level_m, and \
-             that closes the outlet. For a lake that fills, write edges = \"closed\". For a sea, add a [[level]]. \
-             For a river, open its outlet:\n\n[[boundary]]\nedge = \"{edge}\"\nkind = \"free\""
-        )))
-    }
-
     /// Every cell that an inflow or a level gives water to.
     pub fn source_cells(&self) -> impl Iterator<Item = Cell> {
         let levels = self.levels.iter().flatten().map(|&(row, col)| Cell { row, col });
         self.inflows.iter().flatten().map(Inlet::cell).chain(levels)
     }
+}
+
+/// Whether any of a scenario's outline is free.
+pub fn has_free(scenario: &Scenario) -> bool {
+    let stretches = scenario.boundaries.iter().map(|stretch| stretch.kind);
+    stretches.chain([scenario.edges]).any(|kind| kind == ledgerline_flood_io::Edges::Free)
+}
+
+/// What a `[[boundary]]` makes of a cell on a side of the terrain.
+fn stated(scenario: &Scenario, side: Edge, cell: Cell) -> Option<ledgerline_flood_io::Edges> {
+    let mut stretches = scenario.boundaries.iter().filter(|stretch| stretch.edge == side);
+    stretches.find(|stretch| along(side, stretch.cells).contains(&place(side, cell))).map(|stretch| stretch.kind)
+}
+
+/// Whether a cell on a side of the terrain is in the stretch of a `[[level]]`.
+fn is_held(scenario: &Scenario, side: Edge, cell: Cell) -> bool {
+    scenario.levels.iter().any(|level| level.edge == side && along(side, level.cells).contains(&place(side, cell)))
+}
+
+fn opposite(edge: Edge) -> Edge {
+    ALL[edge as usize ^ 1]
 }
 
 /// The step in rows and columns that leads out through an edge.

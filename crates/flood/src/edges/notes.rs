@@ -1,9 +1,20 @@
-//! Telling the user which free edges were closed for them.
+//! Telling the user where water left, and which walls it stood against.
 
-use ledgerline_flood_io::{Cell, Edge};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
-use super::{ALL, is_row};
+use ledgerline_flood_io::{Cell, Edge, Grid};
+
+use super::profile::extents;
+use super::{ALL, is_row, place};
 use crate::Model;
+use crate::tally::Tally;
+
+/// The parts of each side that water can have left by: a bit for each.
+pub type Parts = [[u64; PARTS / 64]; 4];
+const PARTS: usize = 256;
+/// The most stretches of one side that a note lists.
+const LISTED: usize = 4;
 
 /// Why a face is a wall, though the scenario has it free.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,33 +38,77 @@ impl Reason {
     }
 }
 
-/// A sentence for each kind of wall in a set of those that water reached.
-pub fn of(model: &Model, reached: u64) -> Vec<String> {
-    let sides = |reason: Reason| ALL.into_iter().filter(move |&side| reached & reason.bit(side) != 0);
+/// The part of a side that a place is in.
+fn part(grid: &Grid, side: Edge, place: usize) -> usize {
+    place * PARTS / extents(grid, side).0
+}
+
+/// Notes that a cell with a way out on a side has been wet.
+pub fn mark(grid: &Grid, side: Edge, cell: Cell, parts: &mut Parts) {
+    let part = part(grid, side, place(side, cell));
+    parts[side as usize][part / 64] |= 1 << (part % 64);
+}
+
+/// A sentence for each side that water left by, and for each kind of wall that it reached.
+pub fn of(model: &Model, tally: &Tally) -> Vec<String> {
+    let sides = |reason: Reason| ALL.into_iter().filter(move |&side| tally.walls & reason.bit(side) != 0);
     let (grid, mut notes) = (model.scenario.terrain.grid(), Vec::new());
-    for river in model.edges.rivers.iter().filter(|river| reached & Reason::River.bit(river.edge()) != 0) {
-        let centre = |place| grid.centre(Cell { row: place, col: place });
-        let (first, last) = (centre(river.places.start), centre(river.places.end - 1));
-        let (axis, from, to) = if is_row(river.edge()) { ('x', first.0, last.0) } else { ('y', last.1, first.1) };
-        let edge = name(river.edge());
-        notes.push(format!("closed the {edge} edge from {axis} = {from:.1} to {to:.1}, where an inflow enters"));
+    let walled = |side: Edge| -> BTreeSet<usize> {
+        let walls = model.edges.walls.iter().filter(|wall| wall.2 == side as usize);
+        walls.map(|&(row, col, _)| place(side, Cell { row, col })).collect()
+    };
+    for (side, m3) in ALL.into_iter().zip(tally.outflow_m3).filter(|(_, m3)| *m3 >= 0.5) {
+        let (walled, parts) = (walled(side), &tally.left[side as usize]);
+        let is_marked = |part: usize| parts[part / 64] >> (part % 64) & 1 == 1;
+        let places = (0..extents(grid, side).0).filter(|at| is_marked(part(grid, side, *at)) && !walled.contains(at));
+        notes.push(format!("{m3:.0} m³ left by the {} edge{}", name(side), stretches(grid, side, places)));
+    }
+    for side in sides(Reason::River) {
+        let there = stretches(grid, side, walled(side).into_iter());
+        notes.push(format!("an inflow enters by a wall on the {} edge{there}", name(side)));
     }
     for (reason, there) in [
-        (Reason::Sea, "where the ground is under the water of a [[level]]"),
-        (Reason::Lake, "where the ground is under initial_level_m"),
+        (Reason::Sea, "that are under the water of a [[level]]"),
+        (Reason::Lake, "that are under initial_level_m"),
         (Reason::Rise, "where the ground rises outward"),
     ] {
-        match &sides(reason).map(name).collect::<Vec<_>>()[..] {
-            [] => {}
-            [one] => notes.push(format!("closed the {one} edge {there}")),
-            [others @ .., last] => notes.push(format!("closed the {} and {last} edges {there}", others.join(", "))),
-        }
-    }
-    if let Some(last) = notes.last_mut() {
-        last.push_str(". A [[boundary]] with kind = \"free\" opens a stretch");
+        let edges = match &sides(reason).map(name).collect::<Vec<_>>()[..] {
+            [] => continue,
+            [one] => format!("{one} edge"),
+            [others @ .., last] => format!("{} and {last} edges", others.join(", ")),
+        };
+        notes.push(format!(
+            "water stood against the parts of the {edges} {there}. A [[boundary]] with kind = \"free\" opens a stretch"
+        ));
     }
     notes.extend(sides(Reason::Hole).next().map(|_| "nodata inside the terrain was a wall".to_owned()));
     notes
+}
+
+/// Some increasing places along a side, as the end of a sentence.
+fn stretches(grid: &Grid, side: Edge, places: impl Iterator<Item = usize>) -> String {
+    let places: Vec<usize> = places.collect();
+    let runs: Vec<_> = places.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1).collect();
+    let text = |run: &Range<usize>| {
+        let (axis, [from, to]) = coordinates(grid, side, run);
+        format!("from {axis} = {from:.0} to {to:.0}")
+    };
+    match &runs[..] {
+        [] => String::new(),
+        [first, .., last] if runs.len() > LISTED => {
+            format!(", in {} stretches {}", runs.len(), text(&(first.start..last.end)))
+        }
+        runs => format!(", {}", runs.iter().map(text).collect::<Vec<_>>().join(" and ")),
+    }
+}
+
+/// The axis that runs along a side, and the outer ends of some places on it, the lesser first.
+pub fn coordinates(grid: &Grid, side: Edge, places: &Range<usize>) -> (char, [f64; 2]) {
+    if is_row(side) {
+        ('x', [places.start, places.end].map(|col| grid.west + col as f64 * grid.cell_width))
+    } else {
+        ('y', [places.end, places.start].map(|row| grid.north - row as f64 * grid.cell_height))
+    }
 }
 
 /// An edge as a scenario names it.

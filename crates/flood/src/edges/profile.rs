@@ -5,11 +5,9 @@ use std::ops::Range;
 use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Grid, Raster, Window};
 
-use super::{fitted_slope, is_row, outward};
+use super::{is_row, outward};
 
-/// How many cells inward a foot's slope is fitted over.
-const SLOPE_CELLS: usize = 32;
-/// How many cells inward its floor is the median of, so that a scour hole or a sill doesn't set it.
+/// How many cells inward a foot's floor is the median of, so that a scour hole or a sill doesn't set it.
 const FLOOR_CELLS: usize = 9;
 /// How many rows or columns are followed at once, and the most cells of each that one read takes.
 const LINES: usize = 1024;
@@ -23,18 +21,11 @@ pub struct Foot {
     pub bed_m: f64,
     /// The bed there and just inside.
     pub floor_m: f64,
-    /// Positive if the ground rises inward.
-    pub slope: f64,
 }
 
 /// How many cells lie along an edge, and how many from it to the opposite one.
 pub fn extents(grid: &Grid, edge: Edge) -> (usize, usize) {
     if is_row(edge) { (grid.cols, grid.rows) } else { (grid.rows, grid.cols) }
-}
-
-/// How many cells lie between a cell and an edge.
-pub fn inward(grid: &Grid, edge: Edge, cell: Cell) -> usize {
-    from_edge(grid, edge, if is_row(edge) { cell.row } else { cell.col })
 }
 
 /// Turns a row or column into its distance from an edge, and back.
@@ -53,7 +44,7 @@ pub fn feet(terrain: &Raster, edge: Edge, places: Range<usize>) -> Result<Vec<Op
     for (first, walks) in places.clone().step_by(LINES).zip(walks.chunks_mut(LINES)) {
         let (mut read, across) = (0..0, extents(grid, edge).1);
         while read.end < across && !walks.iter().all(|walk| walk.ended) {
-            read = read.end..across.min(read.end + read.end.clamp(SLOPE_CELLS, LINES));
+            read = read.end..across.min(read.end + read.end.clamp(FLOOR_CELLS, LINES));
             let window = Window::around([cell(first, read.start), cell(first + walks.len() - 1, read.end - 1)]);
             let beds = terrain.read(window)?;
             for (place, walk) in (first..).zip(&mut *walks) {
@@ -63,7 +54,7 @@ pub fn feet(terrain: &Raster, edge: Edge, places: Range<usize>) -> Result<Vec<Op
             }
         }
     }
-    Ok(places.zip(walks).map(|(place, walk)| walk.foot(grid, |inward| cell(place, inward))).collect())
+    Ok(places.zip(walks).map(|(place, walk)| walk.foot(|inward| cell(place, inward))).collect())
 }
 
 /// One row or column, on the way in from the edge.
@@ -82,15 +73,14 @@ impl Walk {
             (_, true) => self.ended = true,
             (_, false) => {
                 self.beds.push(bed);
-                self.ended = self.beds.len() == SLOPE_CELLS;
+                self.ended = self.beds.len() == FLOOR_CELLS;
             }
         }
     }
 
-    fn foot(mut self, grid: &Grid, cell: impl Fn(usize) -> Cell) -> Option<Foot> {
-        let (bed_m, slope) = (*self.beds.first()?, fitted_slope(&self.beds, grid.cell_m()));
-        self.beds.truncate(FLOOR_CELLS);
+    fn foot(mut self, cell: impl Fn(usize) -> Cell) -> Option<Foot> {
+        let bed_m = *self.beds.first()?;
         self.beds.sort_by(f64::total_cmp);
-        Some(Foot { cell: cell(self.nodata), bed_m, floor_m: self.beds[self.beds.len() / 2], slope })
+        Some(Foot { cell: cell(self.nodata), bed_m, floor_m: self.beds[self.beds.len() / 2] })
     }
 }

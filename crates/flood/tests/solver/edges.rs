@@ -10,7 +10,11 @@ const NORMAL_M: f64 = 1.063;
 const TIDE: [(f64, f64); 3] = [(0.0, 0.0), (3600.0, 0.5), (9000.0, -0.3)];
 
 fn left_m3(run: &Run, edge: Edge) -> f64 {
-    run.json("volume.json")["outflow_by_edge_m3"][format!("{edge:?}").to_lowercase()].as_f64().unwrap()
+    run.json("volume.json")["outflow_by_edge_m3"][name(edge)].as_f64().unwrap()
+}
+
+fn name(edge: Edge) -> String {
+    format!("{edge:?}").to_lowercase()
 }
 
 /// From -1 to 1.
@@ -107,17 +111,130 @@ fn nodata_is_an_edge_however_long_its_way_to_the_border() {
 #[test]
 fn no_water_leaves_where_its_river_enters() {
     // The ground falls towards the entry for its first 200 m, as a terraced or noisy floodplain may.
-    for (turned, inside_m) in reaches().into_iter().flat_map(|turned| [(turned, 0.0), (turned, 120.0)]) {
+    for (turned, inside_m) in reaches().into_iter().flat_map(|turned| [(turned, 0.0), (turned, 35.0)]) {
         let mut scenario = reach(turned, |x, _| -0.0015 * (200.0 - x).max(0.0));
         scenario.inflows = vec![turned.point(inside_m, 60.0, 100.0)];
         let notes = assert_flows_through(turned, &scenario, 0.02).notes();
-        let edge = format!("{:?}", turned.start).to_lowercase();
-        assert!(notes.contains(&format!("closed the {edge} edge from")) && notes.contains("15.0 to 105.0"), "{notes}");
+        assert!(notes.contains(&format!("by a wall on the {} edge, from", name(turned.start))), "{notes}");
 
-        scenario.inflows = vec![turned.point(120.0, 60.0, 100.0)];
+        scenario.inflows = vec![turned.point(35.0, 60.0, 100.0)];
         scenario.boundaries = vec![turned.boundary(turned.start, Edges::Free)];
-        assert!(left_m3(&Run::of(&scenario), turned.start) > 1e4);
+        let run = Run::of(&scenario);
+        assert!(left_m3(&run, turned.start) > 1e4 && !run.notes().contains("by a wall"), "{}", run.notes());
     }
+}
+
+#[test]
+fn a_river_may_enter_at_any_angle_and_through_a_corner() {
+    // The valley's middle meets the edge at y = `middle_m`.
+    for (degrees, middle_m) in [(20.0_f64, 200.0), (45.0, 200.0), (60.0, 200.0), (45.0, 10.0)] {
+        for (turned, inside_m) in Turned::each(60, 100, 10.0).into_iter().zip([5.0, 15.0, 25.0, 35.0]) {
+            let (sin, cos) = degrees.to_radians().sin_cos();
+            let bed = move |x: f64, y: f64| {
+                let (along, across) = (x * cos + (y - middle_m) * sin, (y - middle_m) * cos - x * sin);
+                -0.001 * along + 0.3 * (across.abs() - 60.0).max(0.0) + 0.1 * rough(x, y)
+            };
+            let mut scenario = turned.scenario(1800.0, 0.035, bed);
+            scenario.inflows = vec![turned.point(inside_m, middle_m + inside_m * sin / cos, 200.0)];
+            let run = Run::of(&scenario);
+            let lost_m3 = left_m3(&run, turned.start) + left_m3(&run, turned.side);
+            assert!(lost_m3 == 0.0 && run.m3("outflow") > 0.2 * run.m3("inflow"), "{degrees}: {}", run.notes());
+        }
+    }
+}
+
+#[test]
+fn a_mouth_is_walled_across_an_island_and_along_a_ragged_margin() {
+    for turned in Turned::each(100, 30, 10.0) {
+        let bed = |x: f64, y: f64| match () {
+            () if x < 40.0 + 0.4 * y + 25.0 * rough(0.0, y) => f64::NAN,
+            () if !(10.0..290.0).contains(&y) || x < 250.0 && (140.0..160.0).contains(&y) => 50.0,
+            () => -0.001 * x - 0.002 * (300.0 - x).max(0.0),
+        };
+        let mut scenario = turned.scenario(3600.0, 0.035, bed);
+        let first_m = (0..).map(|cell| 5.0 + 10.0 * f64::from(cell)).find(|&x| !bed(x, 65.0).is_nan()).unwrap();
+        scenario.inflows = vec![turned.point(first_m + 10.0, 65.0, 200.0)];
+        let run = Run::of(&scenario);
+        assert!(run.m3("outflow") > 0.3 * run.m3("inflow"));
+        assert_eq!(left_m3(&run, turned.end), run.m3("outflow"), "{}", run.notes());
+    }
+}
+
+#[test]
+fn a_later_peak_changes_no_wall() {
+    let turned = Turned::each(60, 40, 10.0)[0];
+    let mut scenario =
+        turned.scenario(900.0, 0.035, |x, y| 0.03 * (y - 200.0).abs() - 0.002 * (x - 200.0).abs() - 0.001 * x);
+    scenario.rain = vec![rain(0.0, 100.0)];
+    let [small, large] = [1.0, 900.0].map(|peak_m3_s| {
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 1.0), (1000.0, 1.0), (2000.0, peak_m3_s)])];
+        Run::of(&scenario).bytes("depth.tif")
+    });
+    assert!(small == large);
+}
+
+/// Runs a scenario's text on a west-to-east [`reach`] that falls towards its entry at first.
+fn written(text: &str, bank_m: f64) -> Result<Run> {
+    let folder = tempfile::tempdir()?;
+    let bed = |row: u32, col: u32| {
+        let x = 5.0 + 10.0 * f64::from(col);
+        format!("{} ", -0.001 * x - 0.0015 * (200.0 - x).max(0.0) + if row % 11 == 0 { bank_m } else { 0.0 })
+    };
+    let cells: String = (0..12).flat_map(|row| (0..100).map(move |col| bed(row, col))).collect();
+    let header = "ncols 100\nnrows 12\nxllcorner 0\nyllcorner 0\ncellsize 10\n";
+    std::fs::write(folder.path().join("bed.asc"), format!("{header}{cells}"))?;
+    let path = folder.path().join("scenario.toml");
+    std::fs::write(&path, format!("terrain = 'bed.asc'\nmanning = 0.035\nduration_s = 7200\n{text}"))?;
+    Run::try_model(Model::new(Scenario::open(&path)?)?)
+}
+
+/// Checks that a scenario is refused for a reason, and runs it with the lines that the refusal proposes.
+fn mended(text: &str, bank_m: f64, why: &str) -> Run {
+    let refusal = format!("{:#}", written(text, bank_m).unwrap_err());
+    assert!(refusal.contains(why), "{refusal}");
+    let parts: Vec<&str> = refusal.split("\n\n").collect();
+    written(&format!("{}\n{text}{}", parts[1], parts[2]), bank_m).unwrap()
+}
+
+fn at(x: f64, y: f64, m3_s: f64) -> String {
+    format!("[[inflow]]\nx = {x}\ny = {y}\nm3_s = {m3_s}\n")
+}
+
+#[test]
+fn an_inflow_that_is_no_mouth_is_refused_with_the_lines_that_open_the_outlet() {
+    let inside = "is not where a river crosses an edge";
+    let cases = [
+        (at(45.0, 65.0, 100.0), inside),
+        // Near the edge, but behind a bank.
+        (at(125.0, 15.0, 100.0), inside),
+        ("[[inflow]]\nline = [[125, 0], [125, 120]]\nm3_s = 100\n".to_owned(), inside),
+        (at(5.0, 65.0, 99.0) + &at(995.0, 15.0, 1.0), "number 2 is beside the terrain's lowest way out"),
+    ];
+    for (inflows, why) in cases {
+        let run = mended(&inflows, 40.0, why);
+        assert_within(run.map("depth.tif")[650], NORMAL_M, 0.02);
+        assert_eq!(left_m3(&run, Edge::East), run.m3("outflow"));
+    }
+}
+
+#[test]
+fn free_edges_that_are_stated_are_free_and_the_notes_say_where_water_left() {
+    let run = written(&format!("edges = 'free'\n{}", at(45.0, 65.0, 100.0)), 40.0).unwrap();
+    let notes = [Edge::West, Edge::East].map(|edge| {
+        assert!(left_m3(&run, edge) > 1e4);
+        format!("{:.0} m³ left by the {} edge, from y = 10 to 110", left_m3(&run, edge), name(edge))
+    });
+    assert_eq!(run.json("report.json")["notes"], serde_json::json!(notes));
+}
+
+#[test]
+fn a_level_or_a_lake_that_may_cover_an_outlet_is_refused() {
+    let level = "[[level]]\nedge = 'west'\nlevel_m = 0.9\n";
+    let run = mended(level, 40.0, "[[level]] number 1 stands above other parts of the edge");
+    assert!(left_m3(&run, Edge::East) > 1e5);
+    // The banks are a higher way out, which the water would rise to.
+    let run = mended(&format!("initial_level_m = 0.1\n{}", at(5.0, 65.0, 100.0)), 2.0, "under initial_level_m");
+    assert_within(run.map("depth.tif")[650], NORMAL_M, 0.02);
 }
 
 #[test]
@@ -150,7 +267,7 @@ fn a_river_that_turns_back_leaves_by_the_edge_that_it_entered() {
         let run = Run::of(&scenario);
         let speeds = turned.map(&run, "max_speed.tif");
         assert!(left_m3(&run, turned.start) > 0.1 * run.m3("inflow") && speeds(5.0, 190.0) > 0.1, "{}", run.notes());
-        assert!(run.notes().contains("where an inflow enters"));
+        assert!(run.notes().contains("an inflow enters by a wall"));
     }
 }
 
@@ -159,7 +276,7 @@ fn a_boundary_overrides_the_edges_along_its_stretch() {
     for turned in reaches() {
         let mut scenario = reach(turned, |_, _| 0.0);
         (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
-        assert_eq!(assert_flows_through(turned, &scenario, 0.002).notes(), "[]");
+        assert!(!assert_flows_through(turned, &scenario, 0.002).notes().contains("wall"));
 
         (scenario.edges, scenario.boundaries) = (Edges::Free, vec![turned.boundary(turned.end, Edges::Closed)]);
         assert_eq!(Run::of(&scenario).m3("outflow"), 0.0);
@@ -209,9 +326,8 @@ fn a_sea_does_not_run_out_through_its_sides() {
         run.assert_balanced();
 
         (scenario.levels, scenario.initial) = (Vec::new(), Initial::Level(1.0));
-        scenario.inflows = vec![turned.point(500.0, 300.0, 5.0)];
         let run = Run::of(&scenario);
-        assert!(run.m3("outflow") < 0.01 * run.m3("inflow") && run.notes().contains("initial_level_m"));
+        assert!(run.m3("outflow") == 0.0 && run.notes().contains("initial_level_m"));
     }
 }
 

@@ -1,0 +1,175 @@
+//! The outline as a whole: where the terrain drains, what a sea covers, and what the scenario has to say itself.
+
+use std::ops::Range;
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Edge, Edges, Initial, LevelBoundary, Scenario};
+use serde::{Deserialize, Serialize};
+
+use super::mouths::{Doubt, NEAR_CELLS, Walls};
+use super::profile::{self, Foot, extents};
+use super::ring::Post;
+use super::{ALL, LEVEL_M, REACH_M, along, is_held, notes, opposite, place, stated};
+
+/// An outlet is lower than the opposite edge by more than this.
+const FALL_M: f64 = 0.02;
+/// Its valley ends at ground this far above its floor.
+const VALLEY_M: f64 = 5.0;
+
+/// Where the terrain drains. A bed that rises there is a sill or the end of a pool, and no hillside.
+#[derive(Serialize, Deserialize)]
+pub struct Outlet {
+    /// The number of its edge.
+    pub edge: usize,
+    /// Its places along that.
+    pub places: Range<usize>,
+    /// The fall to it from the lowest place on the opposite edge, over their distance.
+    pub slope: f64,
+}
+
+/// The terrain as it is seen from all four edges.
+pub struct Outline<'a> {
+    scenario: &'a Scenario,
+    feet: Vec<Vec<Option<Foot>>>,
+}
+
+/// What water has to pass over at a foot.
+fn crest_m(foot: &Foot) -> f64 {
+    foot.bed_m.max(foot.floor_m)
+}
+
+impl<'a> Outline<'a> {
+    /// Reads the terrain.
+    pub fn of(scenario: &'a Scenario) -> Result<Self> {
+        let feet = ALL.map(|edge| profile::feet(&scenario.terrain, edge, 0..extents(scenario.terrain.grid(), edge).0));
+        Ok(Self { scenario, feet: feet.into_iter().collect::<Result<_>>()? })
+    }
+
+    /// The outline's lowest valleys, if the terrain as a whole falls towards them.
+    pub fn outlets(&self) -> Vec<Outlet> {
+        let least_m = self.all().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
+        let outlet = |edge: Edge| {
+            let (foot, across) = (self.lowest(edge)?, self.lowest(opposite(edge))?);
+            let apart = [foot.cell.row.abs_diff(across.cell.row), foot.cell.col.abs_diff(across.cell.col)];
+            let length_m =
+                libm::hypot(apart[0] as f64, apart[1] as f64).max(1.0) * self.scenario.terrain.grid().cell_m();
+            (crest_m(foot) < least_m + LEVEL_M && crest_m(foot) < across.floor_m - FALL_M).then(|| Outlet {
+                edge: edge as usize,
+                places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + VALLEY_M),
+                slope: (across.floor_m - foot.floor_m) / length_m,
+            })
+        };
+        ALL.into_iter().filter_map(outlet).collect()
+    }
+
+    /// Whether a level is a sea: the terrain rises from it, and none of the outline is lower.
+    pub fn is_sea(&self, level: &LevelBoundary) -> bool {
+        let far_m = self.lowest(opposite(level.edge)).map_or(f64::INFINITY, crest_m);
+        let floor_m = self.floor_m(level);
+        far_m > floor_m + LEVEL_M && self.all().all(|(_, foot)| foot.bed_m >= floor_m - LEVEL_M)
+    }
+
+    /// Why the scenario can't run until it says more about its edges, with the lines to add.
+    pub fn refusal(&self, walls: &Walls, doubts: &[(usize, Doubt)]) -> Option<String> {
+        let scenario = self.scenario;
+        let unsaid = || self.all().filter(|(edge, foot)| !self.is_spoken_for(*edge, foot));
+        let open = || unsaid().filter(|(edge, foot)| !walls.contains(&(foot.cell.row, foot.cell.col, *edge as usize)));
+        let is_lake = |foot: &Foot| matches!(scenario.initial, Initial::Level(level_m) if foot.bed_m < level_m);
+        let is_fed = scenario.inflows.iter().any(|inflow| inflow.m3_s.peak() > 0.0) || scenario.has_rain();
+        let floor_m = scenario.levels.iter().map(|level| self.floor_m(level)).reduce(f64::min);
+        let is_river = |foot: &Foot| floor_m.is_some_and(|floor_m| foot.bed_m < floor_m - LEVEL_M);
+        if open().any(|(_, foot)| is_lake(foot) && (is_fed && !self.has_way_out() || is_river(foot))) {
+            return Some(format!(
+                "part of the edge is under initial_level_m, and may be the side of a lake or a river's outlet. For a \
+                 lake that fills, write edges = \"closed\". For a sea, add a [[level]] too. For a river, {}",
+                self.proposal(walls, None)
+            ));
+        }
+        if scenario.edges_are_stated || unsaid().next().is_none() {
+            return None;
+        }
+        let (why, divide) = match doubts.first() {
+            Some((index, Doubt::Inside)) => {
+                let what = format!("is not where a river crosses an edge, nor within {NEAR_CELLS} cells of that");
+                (format!("[[inflow]] number {} {what}, so its water may run back out upstream", index + 1), None)
+            }
+            Some((index, Doubt::AtTheOutlet(divide))) => {
+                (format!("[[inflow]] number {} is beside the terrain's lowest way out", index + 1), *divide)
+            }
+            None => {
+                let covers = |level: &LevelBoundary| {
+                    let top_m = level.level_m.peak();
+                    open().any(|(edge, foot)| edge != level.edge && foot.bed_m < top_m && !is_lake(foot))
+                };
+                let index = scenario.levels.iter().position(|level| !self.is_sea(level) && covers(level))?;
+                let what = "stands above other parts of the edge, which may be the sides of a sea or a river's outlet";
+                (format!("[[level]] number {} {what}", index + 1), None)
+            }
+        };
+        let is_drained = self.has_way_out() && !doubts.is_empty();
+        let or_else = "Or write edges = \"free\" to let it leave wherever the ground doesn't rise outward";
+        Some(format!(
+            "{why}. Say where water may leave. {}",
+            match (is_drained, doubts.is_empty()) {
+                (true, _) => format!("For the stretches that the scenario names, write edges = \"closed\". {or_else}"),
+                (_, true) =>
+                    format!("For a sea, write edges = \"closed\". For a river, {}", self.proposal(walls, divide)),
+                _ => format!("For the lowest way out, {}\n\n{or_else}", self.proposal(walls, divide)),
+            }
+        ))
+    }
+
+    /// The lines that open the lowest way out, as far as a divide, and close the rest.
+    fn proposal(&self, walls: &Walls, divide: Option<Post>) -> String {
+        let is_open = |edge: Edge, foot: &Foot| {
+            !self.is_spoken_for(edge, foot)
+                && !walls.contains(&(foot.cell.row, foot.cell.col, edge as usize))
+                && divide.is_none_or(|divide| divide.cell != foot.cell)
+        };
+        // A corner, or a slanting outline, is seen from two edges. Water leaves by the one that the ground falls to.
+        let open = || self.all().filter(|(edge, foot)| is_open(*edge, foot));
+        let least_m = open().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
+        let low = |edge: Edge| open().filter(move |(side, foot)| *side == edge && crest_m(foot) < least_m + LEVEL_M);
+        let fall = |edge: Edge| self.lowest(opposite(edge)).map_or(0.0, crest_m);
+        let edge =
+            ALL.into_iter().filter(|&edge| low(edge).next().is_some()).max_by(|&a, &b| fall(a).total_cmp(&fall(b)));
+        let lowest = edge.and_then(|edge| low(edge).min_by(|a, b| crest_m(a.1).total_cmp(&crest_m(b.1))));
+        let Some((edge, foot)) = lowest else { return "add a [[boundary]] with kind = \"free\"".to_owned() };
+        let places = self.around(edge, foot, |other| is_open(edge, other) && other.bed_m < foot.bed_m + REACH_M);
+        let (_, [from, to]) = notes::coordinates(self.scenario.terrain.grid(), edge, &places);
+        format!(
+            "put the first of these lines at the top of the scenario, and the others at its end:\n\nedges = \"closed\"\n\n\
+             [[boundary]]\nedge = \"{}\"\nkind = \"free\"\nfrom = {from:.2}\nto = {to:.2}",
+            notes::name(edge)
+        )
+    }
+
+    fn has_way_out(&self) -> bool {
+        !self.scenario.levels.is_empty() || self.scenario.boundaries.iter().any(|stretch| stretch.kind == Edges::Free)
+    }
+
+    fn is_spoken_for(&self, edge: Edge, foot: &Foot) -> bool {
+        stated(self.scenario, edge, foot.cell).is_some() || is_held(self.scenario, edge, foot.cell)
+    }
+
+    /// The lowest bed that a level holds.
+    fn floor_m(&self, level: &LevelBoundary) -> f64 {
+        let held = self.feet[level.edge as usize][along(level.edge, level.cells)].iter().flatten();
+        held.map(|foot| foot.bed_m).fold(f64::INFINITY, f64::min)
+    }
+
+    fn all(&self) -> impl Iterator<Item = (Edge, &Foot)> {
+        ALL.into_iter().flat_map(|edge| self.feet[edge as usize].iter().flatten().map(move |foot| (edge, foot)))
+    }
+
+    fn lowest(&self, edge: Edge) -> Option<&Foot> {
+        self.feet[edge as usize].iter().flatten().min_by(|a, b| crest_m(a).total_cmp(&crest_m(b)))
+    }
+
+    /// The unbroken run of places around a foot that pass a test.
+    fn around(&self, edge: Edge, foot: &Foot, passes: impl Fn(&Foot) -> bool) -> Range<usize> {
+        let (feet, start) = (&self.feet[edge as usize], place(edge, foot.cell));
+        let fails = |&place: &usize| !feet[place].as_ref().is_some_and(&passes);
+        (0..start).rfind(fails).map_or(0, |end| end + 1)..(start + 1..feet.len()).find(fails).unwrap_or(feet.len())
+    }
+}
