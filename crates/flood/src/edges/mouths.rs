@@ -15,6 +15,8 @@ use super::{ALL, LEVEL_M, REACH_M, is_held, opposite, stated};
 pub const NEAR_CELLS: usize = 3;
 /// Ground this far above an inflow's bed is its bank.
 const BANK_M: f64 = 2.0;
+/// The steepest slope of a river's bed between the outline and its inflow.
+const STEEPEST: f64 = 0.1;
 
 /// The faces of the outline that are walled, as their cells' rows and columns and their sides' numbers.
 pub type Walls = BTreeSet<(usize, usize, usize)>;
@@ -96,9 +98,10 @@ impl Rings {
             }
             counts.iter_mut().zip(is_near).for_each(|(count, is_near)| *count += usize::from(is_near));
         }
+        let bank_m = bed_m + BANK_M + STEEPEST * NEAR_CELLS as f64 * scenario.terrain.grid().cell_m();
         let mouth = |side: Edge| {
             let (edge_m, ring, at) = lowest[side as usize].filter(|_| counts[side as usize] == cells.len())?;
-            (edge_m < bed_m + BANK_M).then_some(Mouth { ring, at, side, bed_m })
+            (edge_m < bank_m).then_some(Mouth { ring, at, side, bed_m: bed_m.max(edge_m) })
         };
         Ok(ALL.into_iter().filter_map(mouth).collect())
     }
@@ -142,7 +145,7 @@ struct Mouth {
     ring: usize,
     at: usize,
     side: Edge,
-    /// The inflow's own lowest bed.
+    /// The inflow's own lowest bed, or the face's if that is higher.
     bed_m: f64,
 }
 
@@ -157,7 +160,7 @@ impl Mouth {
         let lowest = lowest_of(&|_| true).unwrap_or(0);
         let may_be_shut = is_spoken_for(scenario, &ring[lowest]);
         let mut open = 0..0;
-        let way_out = if ring[lowest].bed_m < self.bed_m.min(ring[0].bed_m) - LEVEL_M {
+        let way_out = if ring[lowest].bed_m < ring[0].bed_m - LEVEL_M {
             let is_high = |&at: &usize| at == 0 || ring[at].bed_m > 0.5 * (ring[lowest].bed_m + ring[0].bed_m);
             open =
                 (0..lowest).rfind(is_high).unwrap_or(0) + 1..(lowest..ring.len()).find(is_high).unwrap_or(ring.len());
@@ -170,15 +173,18 @@ impl Mouth {
                 }
                 let [onward, back] = ways.map(|way| highest(&way).map_or(0, |(at, _)| at));
                 open = onward + 1..ring.len() - back;
+            } else {
+                // The way out may reach round a corner onto this side, but only behind a bank.
+                let [onward, back] = ways(&ring, lowest).map(|way| self.is_one_valley(&way));
+                open = if onward { lowest } else { open.start }..if back { lowest } else { open.end };
             }
             lowest
         } else {
             let (own, far) = (lowest_of(&|it| it.side == self.side), lowest_of(&|it| it.side == opposite(self.side)));
             let (own, far) = (own.unwrap_or(0), far.unwrap_or(ring.len() / 2));
-            let is_one_valley = |way: &Vec<Post>| way.iter().all(|post| post.bed_m < self.bed_m + BANK_M);
             if ring[own].bed_m < ring[far].bed_m
                 && !may_be_shut
-                && !(is_alone && ways(&ring, own).iter().any(is_one_valley))
+                && !(is_alone && ways(&ring, own).iter().any(|way| self.is_one_valley(way)))
             {
                 return Err(Doubt::AtTheOutlet(None));
             }
@@ -189,6 +195,11 @@ impl Mouth {
         ways(&ring, way_out).iter().for_each(|way| wall.extend(self.up_to_the_divide(way)));
         wall.retain(|post| post.bed_m < self.bed_m + REACH_M);
         Ok(wall)
+    }
+
+    /// Whether a way along the outline crosses no bank.
+    fn is_one_valley(&self, way: &[Post]) -> bool {
+        way.iter().all(|post| post.bed_m < self.bed_m + BANK_M)
     }
 
     /// The start of a way along the outline, up to its highest ground before any other valley that is lower.

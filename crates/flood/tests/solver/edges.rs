@@ -178,7 +178,7 @@ fn written(text: &str, bank_m: f64) -> Result<Run> {
     let folder = tempfile::tempdir()?;
     let bed = |row: u32, col: u32| {
         let x = 5.0 + 10.0 * f64::from(col);
-        format!("{} ", -0.001 * x - 0.0015 * (200.0 - x).max(0.0) + if row % 11 == 0 { bank_m } else { 0.0 })
+        format!("{} ", -0.001 * x - 0.0015 * (200.0 - x).max(0.0) + if row.is_multiple_of(11) { bank_m } else { 0.0 })
     };
     let cells: String = (0..12).flat_map(|row| (0..100).map(move |col| bed(row, col))).collect();
     let header = "ncols 100\nnrows 12\nxllcorner 0\nyllcorner 0\ncellsize 10\n";
