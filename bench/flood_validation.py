@@ -58,7 +58,8 @@ def merewether(place: Path) -> str:
     inflows = "".join(
         f"[[inflow]]\nx = {382265 + east}\ny = {6354280 + north}\nm3_s = {19.7 / len(disc)}\n" for east, north in disc
     )
-    return f'terrain = "{place}/terrain.tif"\nmanning = "{place}/manning.tif"\nduration_s = 1000\n{inflows}'
+    rasters = f'terrain = "{place}/terrain.tif"\nmanning = "{place}/manning.tif"\n'
+    return f'{rasters}edges = "free"\nduration_s = 1000\n{inflows}'
 
 
 def malpasset(place: Path) -> str:

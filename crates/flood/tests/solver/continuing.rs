@@ -162,7 +162,9 @@ fn a_forecast_that_is_timed_from_its_own_start_is_refused() {
         for forecast in ["[[0, 1], [3600, 3], [7200, 0]]", "[[0, 1], [9000, 3]]", "[[5000, 3], [9000, 0]]"] {
             assert_refused(days.run(Some(&first), 14400, &format!("{key} = {forecast}")), "add 7200 s to each");
         }
-        assert_eq!(days.run(Some(&first), 14400, &format!("{key} = {before}")).unwrap().notes(), "[]");
+        let notes =
+            days.run(Some(&first), 14400, &format!("{key} = {before}")).unwrap().json("report.json")["notes"].take();
+        assert!(notes.as_array().unwrap().iter().all(|note| note.to_string().contains(" left by the ")), "{notes}");
     }
 }
 
