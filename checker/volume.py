@@ -53,9 +53,10 @@ class Volume:
             self.network.shell(f"mount -o loop,noinit_itable '{device}' '{self.folder}'")
             yield
         finally:
-            self.network.shell(f"umount --lazy '{self.folder}' || true")
+            # The device goes first. Otherwise umount would spend minutes writing what is unsynced at the slow rate.
             server.kill()
             server.wait()
+            self.network.shell(f"umount --lazy '{self.folder}' || true")
 
     def cut_power(self) -> None:
         inside = self.network.inside(self.folder)
