@@ -10,13 +10,17 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
-use ledgerline_files::about;
-use ledgerline_host::{Exec, Pin, Unready};
+use ledgerline_files::{about, create_private};
+use ledgerline_host::{Code, Exec, Pin, Unready, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
 /// The most files that a package may have.
 pub const MAX_FILES: usize = 10_000;
+
+/// In [`Package::env`], the variables that the submitter has left to each machine, with commas between them. The nodes of
+/// a package without it, from an earlier release, get all of their agent's.
+pub const HELD_BACK: &str = "LEDGERLINE_HELD_BACK";
 
 /// What to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +129,7 @@ impl Package {
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| root.join(path.strip_prefix("/").expect("checked paths are absolute"));
         let _ = fs::remove_dir_all(root);
-        fs::create_dir_all(mirror(&self.folder)).map_err(about(root))?;
+        create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let mut pins = Vec::new();
         for (index, file) in self.files.iter().enumerate() {
             let place = mirror(&file.path);
@@ -157,7 +161,19 @@ impl Package {
         }
         let mut command = ledgerline_host::command_under(self.python.as_deref(), &mirror(&self.files[0].path));
         command.args(self.args.iter().map(argument)).envs(self.env.iter().cloned()).current_dir(mirror(&self.folder));
+        for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
+            command.env_remove(name);
+        }
         Ok((Exec::of(&command), pins))
+    }
+
+    /// This machine's variables that the source in `files` mentions, and that were not set for the submitter.
+    fn strays<'a>(&self, files: impl Iterator<Item = &'a Path>) -> io::Result<Vec<String>> {
+        let value = |wanted: &str| self.env.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
+        let Some(held_back) = value(HELD_BACK) else { return Ok(Vec::new()) };
+        let code = Code::source_of(files)?;
+        let is_unnamed = |name: &String| value(name).is_none() && !held_back.split(',').any(|held| held == name);
+        Ok(set_variables().filter(|name| is_unnamed(name) && code.source_mentions(name)).collect())
     }
 }
 

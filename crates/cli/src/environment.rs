@@ -1,44 +1,126 @@
 //! The environment variables that may steer a user's program. Its nodes must get them on any machine, and its saves
 //! hold only for the values that they were made with.
+//!
+//! No name is judged to be a secret or a setting. What a program's source mentions, the user must send or hold back.
 
-use std::collections::BTreeMap;
-use std::{env, fs};
+use std::collections::{BTreeMap, BTreeSet};
+use std::env;
+use std::path::PathBuf;
 
-use ledgerline_host::{is_python, settled_environment};
+use anyhow::Result;
+use ledgerline_api::package::HELD_BACK;
+use ledgerline_host::{Code, set_variables, settled_environment};
 
+use crate::exit::bad_input;
 use crate::job::Job;
 
-/// These describe a terminal or a machine, and not a run.
-const LOCAL: &str = "_ COLORTERM COLUMNS DISPLAY HOME HOST HOSTNAME LANG LINES LOGNAME MAIL OLDPWD PWD SHELL SHLVL STY \
-                     TEMP TERM TMP TMPDIR TMUX TZ USER VIRTUAL_ENV WINDOW";
-const LOCAL_PREFIXES: &str = "CONDA_ CUDA_ LC_ LD_ LEDGERLINE_ PYTHON RUST_ SLURM_ SSH_ XDG_";
-/// What may be a secret is never stored or sent.
-const SECRET_WORDS: &str = "AUTH CREDENTIAL KEY PASS PROXY SECRET TOKEN";
+/// Each machine has its own of these, and nearly every executable holds their names, whatever its author wrote.
+const MACHINES_OWN: [&str; 12] = [
+    "HOME",
+    "HOST",
+    "HOSTNAME",
+    "LANG",
+    "LD_LIBRARY_PATH",
+    "LOGNAME",
+    "PATH",
+    "PWD",
+    "SHELL",
+    "TERM",
+    "TMPDIR",
+    "USER",
+];
 
-/// The variables that every run gets, and those whose names are in the program or its modules, as they must be for it
-/// to ask for them. The second are returned by name too.
-pub fn of(job: &Job) -> (BTreeMap<String, String>, Vec<String>) {
-    let code = job.inputs.iter().filter(|input| is_python(input)).chain([&job.program]);
-    let code: Vec<Vec<u8>> = code.filter(|_| job.built_in.is_none()).filter_map(|file| fs::read(file).ok()).collect();
-    let quotes: &[&str] = if is_python(&job.program) { &["\"", "'"] } else { &[""] };
-    let is_mentioned = |name: &str| {
-        let mut forms = quotes.iter().map(|quote| format!("{quote}{name}{quote}"));
-        forms.any(|form| code.iter().any(|code| memchr::memmem::find(code, form.as_bytes()).is_some()))
-    };
-    let (mut variables, mut mentioned) = (BTreeMap::from_iter(settled_environment()), Vec::new());
-    let set = env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    for (name, value) in set {
-        if !variables.contains_key(&name) && is_the_runs(&name) && is_mentioned(&name) {
-            mentioned.push(name.clone());
-            variables.insert(name, value);
-        }
-    }
-    (variables, mentioned)
+/// What the user has said about variables.
+#[derive(clap::Args, Clone)]
+pub struct Named {
+    /// Give the nodes your value of this environment variable. The cluster keeps it until `rm`
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
+    env: Vec<String>,
+    /// Hold back your value of a variable that the program mentions. The nodes have their machine's own, if any
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
+    no_env: Vec<String>,
 }
 
-fn is_the_runs(name: &str) -> bool {
-    let is_local = LOCAL.split(' ').any(|local| name == local)
-        || LOCAL_PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
-        || name.ends_with("PATH");
-    !is_local && !SECRET_WORDS.split(' ').any(|word| name.to_uppercase().contains(word))
+/// Parses a variable's name.
+pub fn name(text: &str) -> Result<String, &'static str> {
+    let why = "give only a name, and set the variable before the command: other users can read a command line";
+    if text.is_empty() || text.contains('=') { Err(why) } else { Ok(text.into()) }
+}
+
+/// The variables that are set here and that a program mentions, other than those that every run gets.
+#[derive(Default)]
+struct Mentioned {
+    in_source: Vec<String>,
+    in_executable: Vec<String>,
+    /// Those in an executable that describe a machine.
+    machines_own: Vec<String>,
+}
+
+impl Mentioned {
+    fn in_files(files: &[PathBuf]) -> Result<Self> {
+        let (code, settled) = (Code::of(files).map_err(bad_input)?, BTreeMap::from_iter(settled_environment()));
+        let mut found = Self::default();
+        for name in BTreeSet::from_iter(set_variables().filter(|name| !settled.contains_key(name))) {
+            if code.source_mentions(&name) {
+                found.in_source.push(name);
+            } else if !name.starts_with("LEDGERLINE_") && code.executable_holds(&name) {
+                let is_own = MACHINES_OWN.contains(&name.as_str());
+                if is_own { &mut found.machines_own } else { &mut found.in_executable }.push(name);
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The values that the saves of a user's program depend on.
+pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
+    let files = Vec::from_iter(job.inputs.iter().chain([&job.program]).cloned());
+    let Mentioned { in_source, in_executable, .. } = Mentioned::in_files(&files)?;
+    let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
+    let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
+    Ok([in_source, in_executable, job.variables.clone()]
+        .into_iter()
+        .flatten()
+        .filter_map(value)
+        .chain(settled)
+        .collect())
+}
+
+impl Named {
+    /// What the nodes of a program with these `files` get. It says what it has settled without being told.
+    pub fn for_nodes(&self, files: &[PathBuf]) -> Result<Vec<(String, String)>> {
+        if let Some(name) = self.env.iter().find(|name| self.no_env.contains(name)) {
+            return Err(bad_input(format!("{name} is given with both --env and --no-env")));
+        }
+        let Mentioned { in_source, in_executable, machines_own } = Mentioned::in_files(files)?;
+        let [unsettled, sent, kept] = [in_source, in_executable, machines_own].map(|mut names| {
+            names.retain(|name| !self.env.contains(name) && !self.no_env.contains(name));
+            names
+        });
+        if !unsettled.is_empty() {
+            let names = unsettled.join(",");
+            return Err(bad_input(format!(
+                "the program mentions variables that are set here. Say of each whether its nodes get your value, \
+                 before the program's name:\n  --env {names}\nsends them, and the cluster keeps them until `rm`.\n  \
+                 --no-env {names}\nholds them back"
+            )));
+        }
+        let mut variables = BTreeMap::new();
+        for name in self.env.iter().chain(&sent) {
+            let value = env::var(name).map_err(|error| match error {
+                env::VarError::NotPresent => bad_input(format!("--env {name}: that variable is not set")),
+                env::VarError::NotUnicode(_) => bad_input(format!("{name} can't be sent: its value is not UTF-8")),
+            })?;
+            variables.insert(name.clone(), value);
+        }
+        variables.extend(settled_environment());
+        variables.insert(HELD_BACK.into(), self.no_env.join(","));
+        if !sent.is_empty() {
+            eprintln!("the executable may ask for {}: its nodes get your values, unless --no-env", sent.join(", "));
+        }
+        if !kept.is_empty() {
+            eprintln!("the executable may ask for {}: its nodes have their machine's, unless --env", kept.join(", "));
+        }
+        Ok(variables.into_iter().collect())
+    }
 }

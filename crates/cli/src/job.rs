@@ -11,7 +11,7 @@ use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
-use ledgerline_host::is_python;
+use ledgerline_host::{Exec, is_python};
 use ledgerline_results::{Provenance, RELEASE, Source, Start};
 use ledgerline_tasks::List;
 
@@ -31,6 +31,8 @@ pub struct Job {
     pub args: Vec<OsString>,
     /// The files that it reads. For a user's program, these are the arguments that name files, and a script's own modules.
     pub inputs: Vec<PathBuf>,
+    /// The environment variables that the user says it reads, beyond those that it mentions.
+    pub variables: Vec<String>,
     /// Which of the command's own programs it is, if any.
     pub built_in: Option<BuiltIn>,
 }
@@ -45,8 +47,7 @@ impl Job {
 
     /// Whether its kernels run on the program's own thread, as Python's do.
     pub fn is_single_threaded(&self) -> bool {
-        let is_interpreter = |name: &OsStr| name.as_encoded_bytes().starts_with(b"python");
-        is_python(&self.program) || self.program.file_name().is_some_and(is_interpreter)
+        is_python(&self.program) || Exec::of(&self.command()).is_interpreter()
     }
 
     /// What it can put to use. It blocks, for a pass over a task list.
@@ -135,7 +136,7 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
             if is_python(&program) {
                 inputs.extend(own_modules(&program).map_err(bad_input)?);
             }
-            Ok(Job { program, args: rest.to_vec(), inputs, built_in: None })
+            Ok(Job { program, args: rest.to_vec(), inputs, variables: Vec::new(), built_in: None })
         }
     }
 }
@@ -160,7 +161,7 @@ fn flood(path: &Path) -> Result<Job> {
 fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
     let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
-    Ok(Job { program, args, inputs, built_in: Some(which) })
+    Ok(Job { program, args, inputs, variables: Vec::new(), built_in: Some(which) })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -2,8 +2,10 @@
 
 mod support;
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::time::Duration;
 
 use support::{Family, List, MIB, Scene, signal, size_of_tree, wait_for};
 
@@ -27,6 +29,34 @@ fn children_end_with_their_node_and_with_a_killed_launcher_whose_run_then_resume
     scene.release();
     scene.start(OPTIONS, "./model").wait().right(&list);
     assert!(family.alive().is_empty());
+}
+
+#[test]
+fn a_nodes_folder_stays_held_for_as_long_as_a_killed_child_lingers() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
+    let mut run = scene.start(OPTIONS, "./model");
+    let node = run.until_saved(FREE).nodes.remove(1);
+    let (child, folder) = (family.of(node.pid())[0] as i32, File::open(node.dir.as_ref().unwrap()).unwrap());
+    // A killed process is not gone until its tracer has waited for it, just as if it hung in the kernel.
+    // SAFETY: neither call is given a pointer.
+    assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, child, 0_usize, 0_usize) }, 0);
+    signal(run.pid(), libc::SIGKILL);
+    // A slow machine can only make this pass more easily. It outlasts any grace that would seem generous.
+    std::thread::sleep(Duration::from_secs(35));
+    assert!(folder.try_lock().is_err());
+    // SAFETY: as above.
+    unsafe { libc::waitpid(child, std::ptr::null_mut(), libc::__WALL) };
+    wait_for("the folder", || folder.try_lock().ok());
+}
+
+#[test]
+fn a_runs_state_is_private_even_if_it_was_not_before() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let state = scene.path("state/ledgerline-state");
+    fs::create_dir_all(&state).and_then(|()| fs::set_permissions(&state, fs::Permissions::from_mode(0o755))).unwrap();
+    scene.start(OPTIONS, &scene.braked(&list, FREE)).until_saved(FREE);
+    assert_eq!(state.metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
 
 #[test]

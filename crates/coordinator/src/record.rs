@@ -47,6 +47,9 @@ pub struct Record {
     /// Whether some part of the save had yet to reach its node or its backups.
     #[serde(default)]
     pub(crate) short_of_copies: bool,
+    /// The [software](crate::Process::software) of its first process.
+    #[serde(default)]
+    pub(crate) software: Vec<String>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -83,6 +86,9 @@ impl Record {
     #[must_use]
     pub fn resumed(mut self) -> Self {
         self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
+        if self.announced == 0 && self.save.is_none() {
+            self.software.clear();
+        }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {
             saves: 0,
@@ -94,6 +100,12 @@ impl Record {
             suspect_tasks: Vec::new(),
             ..self.with_layouts()
         }
+    }
+
+    /// The same record, for a user who vouches that a change of software leaves the result as it is.
+    #[must_use]
+    pub fn for_any_software(self) -> Self {
+        Self { software: Vec::new(), ..self }
     }
 
     /// The save that lost nodes restart from.

@@ -5,9 +5,10 @@
 mod framing;
 mod parallel;
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
@@ -45,6 +46,22 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 /// Makes `dir` and the folders above it, so that a power loss can't unlink what is later synced inside.
 pub fn create_durably(dir: &Path) -> io::Result<()> {
     Made::durably(dir).map(Made::keep)
+}
+
+/// Makes `dir` if need be, and shuts other users out of it and so of all that it holds.
+pub fn create_private(dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    let mode = fs::metadata(dir)?.permissions().mode();
+    if mode & 0o077 == 0 {
+        return Ok(());
+    }
+    let refusal = |why: &dyn std::fmt::Display| format!("it can't be made private ({why}): name a folder of your own");
+    // The sticky bit marks a folder such as /tmp, which others rely on.
+    if mode & 0o1000 != 0 {
+        return Err(io::Error::other(refusal(&"it is shared")));
+    }
+    let private = Permissions::from_mode(mode & !0o077);
+    fs::set_permissions(dir, private).map_err(|error| io::Error::new(error.kind(), refusal(&error)))
 }
 
 /// The folders that had to be made for a command that may yet be refused. Dropping this removes the empty ones.

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_files::{Envelope, Trailer, about, if_present, sync_parent};
+use ledgerline_files::{Envelope, Trailer, about, create_private, if_present, sync_parent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -56,11 +56,11 @@ fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Option<T>) -> io::Result<O
     decode(&bytes).map(Some).ok_or_else(damaged).map_err(about(path))
 }
 
-/// Makes `dir` and locks it. `None` means that another process still held it after `patience`.
+/// Makes `dir`, or makes it private, and locks it. `None` means that another process still held it after `patience`.
 pub async fn lock(dir: &Path, patience: Duration) -> io::Result<Option<File>> {
     let deadline = Instant::now() + patience;
     loop {
-        let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(about(dir))?;
+        let folder = create_private(dir).and_then(|()| File::open(dir)).map_err(about(dir))?;
         match folder.try_lock() {
             Ok(()) => return Ok(Some(folder)),
             Err(TryLockError::Error(error)) => return Err(about(dir)(error)),

@@ -69,6 +69,8 @@ pub struct Exec {
     pub args: Vec<OsString>,
     /// Additions to its environment.
     pub env: Vec<(OsString, OsString)>,
+    /// The variables of this process that it does not get.
+    pub unset: Vec<OsString>,
     /// Its working folder, if not this process's.
     pub folder: Option<OsString>,
 }
@@ -81,14 +83,23 @@ impl Exec {
             program: command.get_program().into(),
             args: command.get_args().map(Into::into).collect(),
             env: own.collect(),
+            unset: command.get_envs().filter(|(_, value)| value.is_none()).map(|(name, _)| name.into()).collect(),
             folder: command.get_current_dir().map(Into::into),
         }
+    }
+
+    /// Whether its executable is a Python.
+    pub fn is_interpreter(&self) -> bool {
+        Path::new(&self.program).file_name().is_some_and(|name| name.as_bytes().starts_with(b"python"))
     }
 
     /// A command that starts it.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
         command.args(&self.args).envs(self.env.iter().cloned());
+        for name in &self.unset {
+            command.env_remove(name);
+        }
         if let Some(folder) = &self.folder {
             command.current_dir(folder);
         }

@@ -4,10 +4,12 @@ pub mod disk;
 pub mod drive;
 mod exec;
 pub mod log;
+mod mentions;
 mod node;
 mod pin;
 mod process;
 mod silence;
+mod software;
 mod supervisor;
 
 use std::collections::HashMap;
@@ -27,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
+pub use mentions::{Code, set_variables};
 pub use pin::Pin;
 pub use process::{Machine, raise_descriptor_limit};
 pub use supervisor::{SUPERVISOR, Supervised, supervise};
@@ -152,6 +155,7 @@ impl Event {
 pub struct HostedNodes {
     machine: Arc<Machine>,
     setup: Preparing,
+    software: Arc<software::Software>,
     /// Holds the nodes' folders.
     disks: PathBuf,
     sink: Sink,
@@ -186,7 +190,7 @@ pub fn folders(disks: &Path) -> Vec<NodeId> {
 impl HostedNodes {
     /// It has no nodes yet. Their folders go in `disks`.
     pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
-        Self { machine, setup, disks, sink, folders: HashMap::new() }
+        Self { machine, setup, software: Arc::default(), disks, sink, folders: HashMap::new() }
     }
 
     /// Tries the setup again if it failed because of this machine.
@@ -223,7 +227,7 @@ impl HostedNodes {
         let (orders, queued) = mpsc::unbounded_channel();
         let (_kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
-        let dir = node_dir(&self.disks, instance.node);
+        let (dir, software) = (node_dir(&self.disks, instance.node), self.software.clone());
         self.reuse_folder(instance.node, Some(Alive { instance, orders, _kill }), async move {
             let setup = tokio::select! {
                 biased;
@@ -235,7 +239,9 @@ impl HostedNodes {
             };
             match setup {
                 Ok(setup) => {
-                    node::Node { machine, setup, instance, borrowed_workers, dir, sink }.live(queued, killed).await
+                    node::Node { machine, setup, software, instance, borrowed_workers, dir, sink }
+                        .live(queued, killed)
+                        .await
                 }
                 Err(Unready::Machine(why)) => sink(Event::Report(instance, Report::Broken(why))),
                 Err(Unready::Run(error)) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),

@@ -3,7 +3,7 @@
 //! The node writes to a pipe, and the file is written behind it. So a disk that is full or slow never fails or delays
 //! a `print`, and no flood of output takes more than the log's limit, on disk or in memory.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -98,7 +98,7 @@ fn shorten(log: &mut Vec<u8>, limit: usize) {
 }
 
 fn append(path: &Path, bytes: &[u8], limit: usize) -> io::Result<()> {
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    path.parent().map_or(Ok(()), ledgerline_files::create_private)?;
     let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     let length = file.metadata()?.len();
     if length + bytes.len() as u64 <= limit as u64 {
@@ -127,6 +127,8 @@ pub fn read(logs: &Path, node: NodeId) -> io::Result<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[tokio::test]

@@ -18,11 +18,12 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf, pipe};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::log::NodeLog;
 use super::process::Machine;
 use super::silence::Liveness;
+use super::software::Software;
 use super::supervisor::{Descriptors, Supervised};
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk;
@@ -40,6 +41,7 @@ const DEATH: Duration = Duration::from_secs(10);
 pub(super) struct Node {
     pub machine: Arc<Machine>,
     pub setup: Arc<Setup>,
+    pub software: Arc<Software>,
     pub instance: Instance,
     pub borrowed_workers: u32,
     pub dir: PathBuf,
@@ -81,6 +83,7 @@ impl Node {
     }
 
     async fn start(&self) -> io::Result<Started> {
+        let began = Instant::now();
         let _turn = self.machine.starting.acquire().await;
         // The supervisor holds the lock, so that a successor waits for the node's death even under another agent.
         let busy = || about(&self.dir)(io::Error::new(io::ErrorKind::ResourceBusy, "an older process still uses it"));
@@ -100,8 +103,10 @@ impl Node {
         exec.env.push((NODE_ENV.into(), "1".into()));
         let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
         let process = process.map_err(about(self.setup.exec.program.as_ref()))?;
+        // The program imports its packages meanwhile, and runs no task before it has its launch.
+        let software = self.software.describe(&self.machine, &self.setup, began).await?;
         let (instance, pid, dir) = (self.instance, process.pid, self.dir.clone());
-        (self.sink)(Event::Spawned(Process { instance, address, pid, dir }));
+        (self.sink)(Event::Spawned(Process { instance, address, pid, dir, software }));
         Ok(Started { process, control, output, shown })
     }
 

@@ -2,13 +2,13 @@
 //!
 //! It is a subreaper, so every descendant stays below it, even one that forks twice or starts its own session. When
 //! the program ends, the host asks, or the host dies, it kills them all. It then ends as the program did. It also holds
-//! the lock of a node's folder, which no descendant ever has.
+//! the lock of a node's folder, which no descendant ever has, until the last of them is gone, however long that takes.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
@@ -16,11 +16,13 @@ use command_fds::{CommandFdExt, FdMapping};
 use ledgerline_core::control::{CONTROL_FD, LISTENER_FD};
 use ledgerline_wire::frame;
 use nix::sys::signal::{SigSet, Signal as Awaited};
+use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
 use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
 
 use super::process::die_with_parent;
 use super::{Exec, Machine};
@@ -29,11 +31,8 @@ use super::{Exec, Machine};
 pub const SUPERVISOR: &str = "node-supervisor";
 /// More than the kernel lets a command line and an environment have.
 const REQUEST_BYTES: usize = 64 << 20;
-/// How long a killed descendant is waited for. It may be the node itself, behind a wrapper, and still be writing to its
-/// folder, so this allows for a busy machine. One that hangs in the kernel for longer is left.
-const GRACE: Duration = Duration::from_secs(30);
-/// The same for one that can't be killed, since it is another user's.
-const GRACE_IF_FOREIGN: Duration = Duration::from_secs(2);
+/// The longest pause between two looks at descendants that are slow to die.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// It goes over a socket, so that killing processes by their command line spares the supervisor.
 #[derive(Serialize, Deserialize)]
@@ -55,6 +54,9 @@ pub(super) struct Descriptors {
 /// A program under a supervisor. Dropping this kills it and its descendants.
 pub struct Supervised {
     supervisor: tokio::process::Child,
+    /// Brings the program's status, if the supervisor must stay behind for another user's processes.
+    socket: tokio::net::UnixStream,
+    ended: Option<ExitStatus>,
     /// The program's own process id.
     pub pid: u32,
 }
@@ -74,26 +76,34 @@ impl Supervised {
         let (ours, theirs) = UnixStream::pair()?;
         send_descriptors(&ours, node)?;
         ours.set_nonblocking(true)?;
-        let mut ours = tokio::net::UnixStream::from_std(ours)?;
+        let socket = tokio::net::UnixStream::from_std(ours)?;
         // This path works even after an upgrade has replaced the file.
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0(SUPERVISOR).stdin(OwnedFd::from(theirs)).stdout(stdout).stderr(stderr);
-        let mut started = Self { supervisor: machine.start(command).await?, pid: 0 };
-        frame::write_async(&mut ours, &Request { host: rustix::process::getpid().as_raw_pid(), exec }).await?;
-        let reply: Reply = frame::read_async(&mut ours, REQUEST_BYTES).await?;
+        let mut started = Self { supervisor: machine.start(command).await?, socket, ended: None, pid: 0 };
+        frame::write_async(&mut started.socket, &Request { host: rustix::process::getpid().as_raw_pid(), exec })
+            .await?;
+        let reply: Reply = frame::read_async(&mut started.socket, REQUEST_BYTES).await?;
         started.pid = reply.map_err(|(code, why)| code.map_or(io::Error::other(why), io::Error::from_raw_os_error))?;
         Ok(started)
     }
 
-    /// Waits until the program and its descendants are dead, and says how the program ended.
+    /// Waits until the program and its descendants are dead, and says how the program ended. Another user's processes,
+    /// which nothing here can end, are not waited for.
     pub async fn wait(&mut self) -> io::Result<ExitStatus> {
-        let was_alive = self.supervisor.id().is_some();
-        let status = self.supervisor.wait().await;
+        if let Some(status) = self.ended {
+            return Ok(status);
+        }
+        let mut raw = [0; 4];
+        let status = tokio::select! {
+            status = self.supervisor.wait() => status?,
+            Ok(4) = self.socket.read(&mut raw) => ExitStatus::from_raw(i32::from_ne_bytes(raw)),
+        };
         // If the supervisor itself was killed, this still reaches the descendants that stayed in the program's group.
-        if let Some(group) = Pid::from_raw(self.pid as i32).filter(|_| was_alive) {
+        if let Some(group) = Pid::from_raw(self.pid as i32) {
             let _ = rustix::process::kill_process_group(group, Signal::KILL);
         }
-        status
+        Ok(*self.ended.insert(status))
     }
 
     /// Has the program and its descendants killed.
@@ -161,7 +171,7 @@ pub fn supervise() -> io::Result<u8> {
             rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
         }
     };
-    kill_descendants(program);
+    kill_descendants(program, || drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
     Ok(end_like(status))
 }
 
@@ -175,24 +185,26 @@ fn start(mut command: Command, sockets: impl Iterator<Item = (OwnedFd, i32)>) ->
 }
 
 /// Kills this process's children until it has none. Each one's death makes its own children this process's.
-fn kill_descendants(program: Pid) {
+///
+/// It calls `only_foreign` once if all that are left belong to another user, and can't be killed.
+fn kill_descendants(program: Pid, only_foreign: impl FnOnce()) {
     let _ = rustix::process::kill_process_group(program, Signal::KILL);
-    let (mut last_death, mut grace) = (Instant::now(), GRACE);
+    let (mut last_death, mut only_foreign) = (Instant::now(), Some(only_foreign));
     loop {
         match rustix::process::wait(WaitOptions::NOHANG) {
             Ok(Some(_)) => last_death = Instant::now(),
-            Ok(None) if last_death.elapsed() < grace => {
-                grace = GRACE_IF_FOREIGN;
+            Ok(None) => {
                 let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
-                for child in children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
+                let children = children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+                let kills = Vec::from_iter(children.map(|child| {
                     let _ = rustix::process::kill_process_group(child, Signal::KILL);
-                    if rustix::process::kill_process(child, Signal::KILL).is_ok() {
-                        grace = GRACE;
-                    }
-                }
-                std::thread::sleep(Duration::from_millis(1));
+                    rustix::process::kill_process(child, Signal::KILL)
+                }));
+                let are_foreign = !kills.is_empty() && kills.iter().all(|kill| *kill == Err(Errno::PERM));
+                only_foreign.take_if(|_| are_foreign).into_iter().for_each(|tell| tell());
+                std::thread::sleep((last_death.elapsed() / 10).clamp(Duration::from_millis(1), LONGEST_PAUSE));
             }
-            _ => return,
+            Err(_) => return,
         }
     }
 }

@@ -50,6 +50,8 @@ pub struct Request {
     pub machines: u16,
     /// How long a node may stay stopped before it is replaced.
     pub silence: Duration,
+    /// Whether it may go on from saves that another Python environment made.
+    pub any_software: bool,
     /// When the command began.
     pub began: std::time::Instant,
 }
@@ -123,6 +125,7 @@ impl Launcher {
         let (record, disks) = state.record_and_disks();
         let settings = options.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
         let resumed = load_record(&record, &notify).map(Record::resumed);
+        let resumed = resumed.map(|record| if request.any_software { record.for_any_software() } else { record });
         let began = Instant::from_std(request.began);
         let mut coordinator = Coordinator::new(options.config(&settings), resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);

@@ -139,6 +139,11 @@ impl Disk {
         self.state.lock().log.command_bytes(from)
     }
 
+    /// Whether the entry with this index, or an earlier one, is still held.
+    pub fn holds_up_to(&self, index: u64) -> bool {
+        self.state.lock().log.entries.range(..=index).next().is_some()
+    }
+
     pub fn log(&self) -> Log {
         self.state.lock().log.clone()
     }

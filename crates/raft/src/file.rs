@@ -5,18 +5,20 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
-use ledgerline_files::{Framing, create_durably, if_present, sync};
+use ledgerline_files::{Framing, create_durably, create_private, if_present, sync};
 
 use crate::bookmark::{Bookmark, Mark, advance};
 use crate::disk::Trust;
 use crate::reserve::Reserve;
 
 const FILE: &str = "raft.log";
+/// A copy of a damaged file, for people to examine.
+pub(crate) const DAMAGED: &str = "raft.damaged";
 const FRAMING: Framing = Framing { magic: b"LLrf", length_bytes: 8 };
 /// The version of the file and of all that is in it. It opens the first frame, under that frame's checksum.
 pub(crate) const FORMAT: u8 = 3;
@@ -47,7 +49,7 @@ pub(crate) fn load(dir: &Path, bookmark: &Bookmark) -> io::Result<Loaded> {
     // The first frame is never torn, as it is synced before the file gets its name.
     let damaged = bodies.is_empty() || (1..rest.len()).any(|start| FRAMING.split(0, &rest[start..]).is_some());
     if damaged {
-        fs::copy(&path, path.with_extension("damaged"))?;
+        fs::copy(&path, dir.join(DAMAGED))?;
         eprintln!(
             "{}: damaged at byte {}; the rest must come from other machines",
             path.display(),
@@ -150,8 +152,10 @@ impl Writer {
     fn replace(&mut self, body: &[u8]) -> io::Result<()> {
         let dir = &self.dir;
         create_durably(dir)?;
+        create_private(dir)?;
         let draft = dir.join(FILE).with_extension("new");
-        let file = self.reserve.spend(|| File::create(&draft))?;
+        let file =
+            self.reserve.spend(|| File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft))?;
         let stamp = Some(birth(&file)?);
         let body = [&postcard::to_extend(&stamp, vec![FORMAT]).map_err(io::Error::other)?, body].concat();
         write_frame(&file, &body, &self.reserve)?;

@@ -40,6 +40,11 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
 
     /// Makes a change. Every member must get the same result, so it may use no clock, randomness or hash order.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
+
+    /// Whether `command` deletes something that must not stay in any member's log either.
+    fn erases(_command: &Self::Command) -> bool {
+        false
+    }
 }
 
 /// One agent in a group.

@@ -7,6 +7,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::disk::Disk;
 use crate::encoding::{decode, encode};
@@ -23,17 +24,23 @@ struct Applied<M> {
 pub(crate) struct Replica<M> {
     applied: Arc<RwLock<Applied<M>>>,
     disk: Disk,
+    /// The last entry that may have [erased](Machine::erases) something.
+    erased: watch::Sender<Option<u64>>,
 }
 
 impl<M> Clone for Replica<M> {
     fn clone(&self) -> Self {
-        Self { applied: self.applied.clone(), disk: self.disk.clone() }
+        Self { applied: self.applied.clone(), disk: self.disk.clone(), erased: self.erased.clone() }
     }
 }
 
 impl<M: Machine> Replica<M> {
     pub fn new(disk: Disk) -> Self {
-        Self { applied: Arc::default(), disk }
+        Self { applied: Arc::default(), disk, erased: watch::Sender::new(None) }
+    }
+
+    pub fn erased(&self) -> watch::Receiver<Option<u64>> {
+        self.erased.subscribe()
     }
 
     pub fn peek<T>(&self, look: impl FnOnce(&M) -> T) -> T {
@@ -46,7 +53,11 @@ impl<M: Machine> Replica<M> {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(command) => {
-                reply.0 = encode(&applied.machine.apply(decode(&command.0)?))?;
+                let command = decode(&command.0)?;
+                if M::erases(&command) {
+                    self.erased.send_replace(Some(entry.log_id.index));
+                }
+                reply.0 = encode(&applied.machine.apply(command))?;
             }
             EntryPayload::Membership(new) => applied.meta.last_membership = Membership::new(Some(entry.log_id), new),
         }
@@ -98,6 +109,8 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         let machine = decode(&snapshot)?;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
         *self.applied.write() = Applied { machine, meta: meta.clone() };
+        // The last process may have ended between this snapshot and its purge.
+        self.erased.send_replace(meta.last_log_id.map(|last| last.index));
         Ok(())
     }
 

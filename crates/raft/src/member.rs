@@ -85,9 +85,10 @@ impl<M: Machine> Local<M> {
         }
         loop {
             let raft = self.start().await?;
+            let erased = self.running.borrow().as_ref().expect("it has just started").1.erased();
             let (id, answers) = tokio::select! {
                 failed = self.report(&raft) => return failed,
-                never = crate::compaction::keep_short(&raft, &self.disk) => never,
+                never = crate::compaction::keep_short(&raft, &self.disk, &self.config.dir, erased) => never,
                 never = self.replace_lost_disks(&raft) => never,
                 needed = recovery.until_needed() => needed,
             };

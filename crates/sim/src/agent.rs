@@ -111,8 +111,13 @@ impl World {
             self.kill(index, older);
         }
         let pid = self.nodes.len();
-        let process =
-            Process { instance, address: ([127, 0, 0, 1], pid as u16).into(), pid: pid as u32, dir: "".into() };
+        let process = Process {
+            instance,
+            address: ([127, 0, 0, 1], pid as u16).into(),
+            pid: pid as u32,
+            dir: "".into(),
+            software: Vec::new(),
+        };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];
         machine.children.insert(pid, Child { process, latest: LatestReports::default(), last_order: 0 });

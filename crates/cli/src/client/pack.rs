@@ -14,7 +14,7 @@ use ledgerline_flood::io::Scenario;
 use ledgerline_results::Start;
 use walkdir::WalkDir;
 
-use crate::environment;
+use crate::environment::Named;
 use crate::exit::bad_input;
 use crate::job::{self, Job};
 use crate::program::BuiltIn;
@@ -37,6 +37,7 @@ pub(super) fn pack(
     inputs: &[PathBuf],
     shared: &[PathBuf],
     python: Option<&Path>,
+    variables: &Named,
     scratch: &Path,
 ) -> Result<Packed> {
     let job = job::prepare(words, scratch)?;
@@ -71,13 +72,10 @@ pub(super) fn pack(
         }
     }
     let args = arguments(&job, |path| numbers.get(&place(path).ok()?).copied());
-    let (env, mentioned) = environment::of(&job);
-    if !mentioned.is_empty() {
-        eprintln!("the program mentions these variables, so its nodes get your values: {}", mentioned.join(", "));
-    }
+    let env = variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
     // Its links are not followed: an environment's Python is a link to the system's.
     let python = python.map(normalized).transpose()?;
-    let (env, provenance) = (env.into_iter().collect(), start.provenance.clone());
+    let provenance = start.provenance.clone();
     let package = Package { files, args, folder, env, python, provenance };
     package.check().map_err(bad_input)?;
     Ok(Packed { package, files: local, start, size: job.size()? })

@@ -20,6 +20,7 @@ use serde_json::json;
 use super::pack::{Packed, pack};
 use super::wait;
 use crate::connect::{Connect, call, unexpected};
+use crate::environment::Named;
 use crate::options::Options;
 use crate::program::BuiltIn;
 use crate::scratch::Scratch;
@@ -45,6 +46,8 @@ pub(crate) struct Args {
     /// [default: each agent's own]
     #[arg(long, value_name = "PATH")]
     python: Option<PathBuf>,
+    #[command(flatten)]
+    variables: Named,
     /// Your submissions with one token are one run, so a script can safely repeat this command [default: random]
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
@@ -98,8 +101,8 @@ pub(super) async fn run(args: Args) -> Result<()> {
 async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
     let (words, inputs, shared, scratch) =
         (args.words.clone(), args.input.clone(), args.shared.clone(), scratch.to_owned());
-    let python = args.python.clone();
-    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, python.as_deref(), &scratch)).await?
+    let (python, variables) = (args.python.clone(), args.variables.clone());
+    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, python.as_deref(), &variables, &scratch)).await?
 }
 
 fn default_name(words: &[OsString]) -> String {

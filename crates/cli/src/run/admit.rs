@@ -28,6 +28,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let mut job = job::prepare(&args.words, scratch)?;
     job.check_syntax()?;
     job.inputs.extend(args.input.iter().cloned());
+    job.variables.clone_from(&args.env);
     let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
     let pins: Vec<Pin> = inputs.chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
     let hashes = in_parallel(&pins, |pin| pin.hash().map(|hash| (pin.path().to_owned(), hash))).map_err(bad_input)?;

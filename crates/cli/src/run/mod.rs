@@ -23,7 +23,7 @@ use self::admit::Checked;
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
 use crate::signals::Stop;
-use crate::{exit, job};
+use crate::{environment, exit, job};
 
 #[derive(clap::Args)]
 #[command(after_help = this_machine())]
@@ -44,12 +44,16 @@ pub struct Args {
     /// Delete the saves of an interrupted run, and start from the beginning
     #[arg(long)]
     fresh: bool,
-    /// Go on from the saves even if an undeclared file or variable that the program may have read has changed
+    /// Go on from the saves even if an undeclared file, a variable or a Python package that the program may have used has
+    /// changed
     #[arg(long, conflicts_with = "fresh")]
     resume: bool,
     /// A file that your program reads, other than those among its arguments. It must not change during the run
     #[arg(long, value_name = "FILE")]
     input: Vec<PathBuf>,
+    /// An environment variable that your program reads without mentioning it. It must be unchanged for a resume
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = environment::name)]
+    env: Vec<String>,
     /// How long a node may stay paused before it is replaced
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = options::seconds)]
     silence: Duration,
@@ -135,6 +139,7 @@ impl Launch {
             machines: self.args.machines.min(options.nodes),
             options: options.clone(),
             silence: self.args.silence,
+            any_software: self.args.resume,
             began: self.began,
         };
         // Printing has its own thread, so that a slow reader can't hold up a recovery.

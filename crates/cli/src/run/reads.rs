@@ -49,7 +49,7 @@ pub(super) fn changed(path: &Path, job: &Job) -> Option<String> {
     let notes = fs::read_to_string(path).ok()?;
     notes.lines().filter_map(|line| serde_json::from_str(line).ok()).find_map(|note| match note {
         Note::Variables(then) => {
-            let now = variables(job);
+            let Ok(now) = variables(job) else { return Some("the program".into()) };
             let name = then.keys().chain(now.keys()).find(|name| then.get(*name) != now.get(*name))?;
             Some(format!("the environment variable {name}"))
         }
@@ -66,7 +66,7 @@ pub(super) fn watch(path: &Path, job: &Job) -> io::Result<()> {
     let watcher = Watcher::new(job);
     let (watching, job) = (watcher.as_ref().map(drop).map_err(|&error| error.into()), job.clone());
     std::thread::spawn(move || {
-        write(&mut notes, &Note::Variables(variables(&job)))?;
+        write(&mut notes, &Note::Variables(variables(&job).map_err(io::Error::other)?))?;
         watcher?.note_files(&mut notes)
     });
     watching
@@ -145,7 +145,7 @@ fn watch_folders(inotify: &OwnedFd, job: &Job) -> HashMap<i32, PathBuf> {
     folders
 }
 
-fn variables(job: &Job) -> BTreeMap<String, String> {
-    let hash = |value: String| blake3::hash(value.as_bytes()).to_hex()[..16].into();
-    environment::of(job).0.into_iter().map(|(name, value)| (name, hash(value))).collect()
+fn variables(job: &Job) -> anyhow::Result<BTreeMap<String, String>> {
+    let hash = |value: Vec<u8>| blake3::hash(&value).to_hex()[..16].into();
+    Ok(environment::of_a_run(job)?.into_iter().map(|(name, value)| (name, hash(value))).collect())
 }

@@ -317,15 +317,3 @@ fn killed_submissions_do_not_pile_up_in_the_temporary_space() {
     let left: Vec<_> = fs::read_dir(scene.path("tmp")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert_eq!(left, ["ledgerline-notes"]);
 }
-
-#[test]
-fn a_variable_that_the_program_asks_for_has_the_submitters_value_and_a_secret_stays_behind() {
-    let scene = Scene::new();
-    let cluster = StandIn::up(&scene, "--machines 2");
-    let program = scene.path("program");
-    scene.script("model", &format!("test -z \"$API_TOKEN\"\nexec '{}' random ${{STORM:-1}}", program.display()));
-    let mut submit = cluster.command("ana", "submit --nodes 2 --out out ./model");
-    submit.env("STORM", "7").env("API_TOKEN", "x");
-    Run::start(&scene, submit).wait().complete().says(0, &["STORM"]);
-    scene.ledgerline("verify --recompute out ./program random 7").says(0, &[]);
-}

@@ -126,8 +126,13 @@ impl Stage {
                         self.run.handle(self.now, Event::Persisted);
                     }
                     Action::Spawn { machine, instance, .. } => {
-                        let process =
-                            Process { instance, address: ([127, 0, 0, 1], 1).into(), pid: 1, dir: "d".into() };
+                        let process = Process {
+                            instance,
+                            address: ([127, 0, 0, 1], 1).into(),
+                            pid: 1,
+                            dir: "d".into(),
+                            software: Vec::new(),
+                        };
                         self.run.handle(self.now, Event::Spawned(machine, process.clone()));
                         let (latest, status) = Default::default();
                         self.nodes.insert(instance.node, Node { machine, process, latest, status, start: None });

@@ -1,0 +1,71 @@
+"""Prints what a script's results may depend on, a line each. Its arguments are the script and its own modules.
+
+That is this Python, the installed packages that they import, and all that those require. Nothing is imported from them.
+"""
+
+import sys
+
+sys.path[:] = filter(None, sys.path)
+
+import ast  # noqa: E402
+import hashlib  # noqa: E402
+import re  # noqa: E402
+from collections.abc import Iterator  # noqa: E402
+from importlib import metadata, util  # noqa: E402
+from pathlib import Path  # noqa: E402
+
+
+def imports(file: str) -> Iterator[str]:
+    try:
+        tree = ast.parse(Path(file).read_bytes())
+    except (SyntaxError, ValueError):
+        return
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.partition(".")[0] for alias in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            yield node.module.partition(".")[0]
+
+
+def code_of(module: str) -> list[Path]:
+    spec = util.find_spec(module)
+    if spec and spec.submodule_search_locations:
+        files = (file for folder in spec.submodule_search_locations for file in sorted(Path(folder).rglob("*")))
+        return [file for file in files if file.suffix in (".py", ".so") and file.is_file()]
+    return [Path(spec.origin)] if spec and spec.origin and Path(spec.origin).is_file() else []
+
+
+def installers(module: str) -> list[metadata.Distribution]:
+    """The distributions that put a module where Python finds it."""
+    spec = util.find_spec(module)
+    places = (spec.submodule_search_locations or [spec.origin or ""]) if spec else []
+    folders = {str(Path(place).parent) for place in places}
+    listed = re.compile(rf"\n{module}[/.]")
+    return [it for it in metadata.distributions(path=list(folders)) if listed.search(f"\n{it.read_text('RECORD')}")]
+
+
+def describe(files: list[str]) -> dict[str, str]:
+    found, unread = {"Python": "{}.{}.{}".format(*sys.version_info)}, []
+    for module in {name for file in files for name in imports(file)} - sys.stdlib_module_names - {"__main__"}:
+        if distributions := installers(module):
+            unread += distributions
+        elif code := code_of(module):
+            # It is on PYTHONPATH, or installed to be edited, so no version vouches for it.
+            digest = hashlib.sha256(b"".join(hashlib.sha256(file.read_bytes()).digest() for file in code))
+            found[module] = f"with hash {digest.hexdigest()[:12]}"
+    while unread:
+        about = unread.pop().metadata
+        name = re.sub(r"[-_.]+", "-", str(about["Name"])).lower()
+        if name not in found:
+            found[name] = str(about["Version"])
+            for need in about.get_all("Requires-Dist") or []:
+                # An extra is used only by a script that imports it.
+                if not re.search(r";.*\bextra\b", need):
+                    unread += list(metadata.distributions(name=re.split(r"[^\w.-]", need)[0]))[:1]
+    # Its own releases say whether they can go on from a save.
+    found.pop("ledgerline", None)
+    return found
+
+
+for line in sorted(describe(sys.argv[1:]).items()):
+    print("uses", *line)
