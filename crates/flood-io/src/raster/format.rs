@@ -1,7 +1,7 @@
 //! What the reader of each format gives.
 
 use super::crs::Crs;
-use super::notes::Notes;
+use super::notes::{Notes, is_always_nodata};
 use crate::{Result, Window};
 
 /// What a raster file says before its cells.
@@ -36,8 +36,8 @@ pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {
 /// Whether a stored value stands for nodata.
 ///
 /// The marker is text in both formats, often with fewer digits than the cells have, so they are compared to the digits
-/// of single precision, as in GDAL. The largest floats are markers whether they are declared or not.
+/// of single precision, as in GDAL.
 pub(super) fn is_nodata(value: f64, marker: Option<f64>) -> bool {
     let is_near = |marker: f64| marker.is_finite() && (value - marker).abs() <= f64::from(f32::EPSILON) * marker.abs();
-    value.is_nan() || value.abs() > 1e30 || marker.is_some_and(is_near)
+    is_always_nodata(value) || marker.is_some_and(is_near)
 }

@@ -40,6 +40,10 @@ impl Display for Doubt {
 impl Measure {
     /// The size in metres and seconds of a unit of this measure.
     pub fn size(self, text: &str) -> Option<f64> {
+        // Soil surveys give conductivity in micrometres a second.
+        if let Some(period) = ["um/", "µm/", "μm/"].into_iter().find_map(|start| text.strip_prefix(start)) {
+            return self.size(&format!("mm/{period}")).map(|size| size / 1000.0);
+        }
         let unit = Unit::given(text).or_else(|| Label::read(text).unit());
         let size_as = |dimension| unit.filter(|unit| unit.dimension == dimension).map(|unit| unit.size);
         let text = text.to_lowercase().replace('³', "3").replace("⁻¹", "-1");

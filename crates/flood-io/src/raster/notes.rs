@@ -36,12 +36,16 @@ impl Notes {
     /// Adds what other notes say. Returns the name of a thing that the two state differently.
     pub(super) fn add(&mut self, other: Notes) -> Option<&'static str> {
         let mut clash = None;
+        // A marker that is nodata in any file gives way to one that has to be declared.
+        let needs_declaring = |marker: &f64| !is_always_nodata(*marker);
+        self.nodata = self.nodata.filter(|ours| other.nodata.is_none() || needs_declaring(ours));
+        let nodata = other.nodata.filter(|theirs| self.nodata.is_none() || needs_declaring(theirs));
         for (name, ours, theirs) in [
-            ("nodata value", &mut self.nodata, other.nodata),
+            ("nodata value", &mut self.nodata, nodata),
             ("scale", &mut self.scale, other.scale),
             ("offset", &mut self.offset, other.offset),
         ] {
-            if ours.zip(theirs).is_some_and(|(a, b)| (a - b).abs() > 1e-6 * a.abs() && a.abs().min(b.abs()) < 1e30) {
+            if ours.zip(theirs).is_some_and(|(a, b)| (a - b).abs() > 1e-6 * a.abs()) {
                 clash = Some(name);
             }
             *ours = theirs.or(*ours);
@@ -52,6 +56,11 @@ impl Notes {
         self.is_down |= other.is_down;
         clash
     }
+}
+
+/// NaN and the largest floats are markers whether they are declared or not.
+pub(super) fn is_always_nodata(value: f64) -> bool {
+    value.is_nan() || value.abs() > 1e30
 }
 
 /// Reads `<GDALMetadata>` or `<PAMDataset>`, as far as they concern the first band.

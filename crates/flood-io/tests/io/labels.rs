@@ -158,6 +158,7 @@ fn notes_beside_a_raster_add_to_it_and_may_not_contradict_it() {
     assert_eq!(on("t.tif", &band("<Scale>2.0</Scale>")).unwrap().0[1], 6.0);
     assert_refused(on("t.tif", &band("<Scale>10</Scale>")), "another scale");
     assert_eq!(on("t.asc", &band("<NoDataValue>-9.999E+03</NoDataValue>")).unwrap().0, [500.0, 1.0, 6.5]);
+    assert_eq!(on("t.asc", &band("<NoDataValue>-3.4E+38</NoDataValue>")).unwrap().0, [500.0, 1.0, 6.5]);
     assert_refused(on("t.asc", &band("<NoDataValue>1.0E+00</NoDataValue>")), "another nodata value");
     assert_eq!(on("t.asc", &band("<Description>Height (cm)</Description>")).unwrap().0[1], 0.01);
     assert_eq!(on("t.asc", &band("<Description>Lidar at 1 m</Description>")).unwrap().0[1], 1.0);
@@ -230,6 +231,7 @@ fn every_soil_raster_follows_its_unit() {
         ("", 16.0, "suction_mm", "", 0.016),
         ("kPa", 16.0, "suction_mm", ", unit = 'cm'", 0.16),
         ("cm/day", 8.0, "conductivity_mm_h", "", 0.08 / 86_400.0),
+        ("um/s", 2.0, "conductivity_mm_h", "", 2e-6),
         ("1/min", 0.5, "decay_per_h", "", 0.5 / 60.0),
         ("day-1", 48.0, "decay_per_h", "", 2.0 / 3600.0),
         ("", 0.5, "decay_per_h", ", unit = 'per hour'", 0.5 / 3600.0),

@@ -171,3 +171,18 @@ fn a_windows_letter_in_a_citation_hides_nothing_after_it() {
     assert_eq!(run.run("gdalsrsinfo -o proj4 out/d.tif"), folder.run("gdalsrsinfo -o proj4 t.tif"));
     assert_refused(folder.scenario_on("t.tif", ""), "distorts");
 }
+
+#[test]
+fn keys_may_give_angles_in_grads() {
+    let folder = Folder::new().with_flat("t.tif", 1.0, &placed("EPSG:27572", 6e5, 2.4e6));
+    let unnamed = r#"s/,AUTHORITY\["EPSG","27572"\]//; s/Lambert zone II/own/"#;
+    folder.run(&format!("gdalsrsinfo --single-line -o wkt1 t.tif | sed '{unnamed}' > own.wkt"));
+    folder.run("gdal_translate -a_srs own.wkt t.tif d.tif");
+    // An older GDAL writes the latitude in degrees, though it names the grad.
+    let mut bytes = std::fs::read(folder.path("d.tif")).unwrap();
+    let in_degrees = |word: &[u8]| (f64::from_le_bytes(word.try_into().unwrap()) - 46.8).abs() < 1e-9;
+    if let Some(at) = bytes.windows(8).position(in_degrees) {
+        bytes[at..at + 8].copy_from_slice(&52f64.to_le_bytes());
+    }
+    folder.with("d.tif", bytes).scenario_on("t.tif", "initial_depth = 'd.tif'").unwrap();
+}

@@ -69,7 +69,9 @@ impl Crs {
             // The library may use another shift than the one that it selected, or one for another part of the world.
             let TransformOutcome { coord: place, operation, .. } =
                 shift.convert_with_diagnostics((x, y)).map_err(|_| nowhere())?;
-            let is_certain = operation.accuracy.is_some_and(|accuracy| accuracy.meters <= 0.5 * grid.cell_m())
+            // A program that lacks the grid of a shift draws the line up to 26 m from where the grid puts it.
+            let is_certain = !operation.uses_grids
+                && operation.accuracy.is_some_and(|accuracy| accuracy.meters <= 0.5 * grid.cell_m())
                 && operation.area_of_use.as_ref().is_some_and(|area| area.contains_point(middle.into()));
             // Datums that the registry takes for one, such as WGS 84 and ETRS89, are one in the programs that draw lines.
             let is_still = on_own_datum.convert((x, y)).is_ok_and(|own| distance_m(own, place) < 0.01);

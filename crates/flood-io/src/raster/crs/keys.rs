@@ -12,6 +12,7 @@ use crate::units::{FOOT_M, US_FOOT_M};
 const MODEL_GEOGRAPHIC: u16 = 2;
 /// The transverse Mercator of southern Africa's narrow zones.
 const SOUTH_ORIENTED_MERCATOR: u16 = 27;
+const GRAD: u16 = 9105;
 const SEMI_MAJOR_AXIS: u16 = 2057;
 const SEMI_MINOR_AXIS: u16 = 2058;
 const INVERSE_FLATTENING: u16 = 2059;
@@ -137,9 +138,15 @@ fn parameters(keys: &GeoKeyDirectory, datum: Option<u32>, unit_m: f64) -> Option
     if let Some(latitude) = double(keys, &[3081]).filter(|_| method == 15) {
         text += &format!(" +lat_0={} +lat_ts={latitude}", 90f64.copysign(latitude));
     }
+    let size = |name| match name {
+        "x_0" | "y_0" => unit_m,
+        "k_0" | "alpha" | "gamma" => 1.0,
+        _ if keys.get_short(geokeys::GEOG_ANGULAR_UNITS) == Some(GRAD) => 0.9,
+        _ => 1.0,
+    };
     for (name, among) in PARAMETERS {
         if let Some(value) = double(keys, among).filter(|_| !text.contains(&format!("+{name}="))) {
-            text += &format!(" +{name}={}", if ["x_0", "y_0"].contains(&name) { value * unit_m } else { value });
+            text += &format!(" +{name}={}", value * size(name));
         }
     }
     Some(format!("+proj={name} {text}"))
