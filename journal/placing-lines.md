@@ -28,7 +28,7 @@ The first rule trusted the library too far: given an area, it still picks a shif
 other, and it may fall back from the one that it selected. It also carries Canada's grid for NAD27. That is probably nearer the
 truth than GDAL without it, but a line should come back where its author's program had it, so those are refused.
 The last two, EPSG:20824 and 22033, use a shift that the registry rates at 1 and 3 m, and GDAL chooses otherwise. That was not traced.
-Most refusals are datums with no shift to WGS 84 in the registry. Each prints the `ogr2ogr` command.
+Half of the refusals are datums with no shift to WGS 84 in the registry, and 44 are distorted terrains. A refused line gets the `ogr2ogr` command.
 
 Datums that the registry takes for one, such as NAD83 and WGS 84, pass whatever the cell size. Their stated accuracy of up to
 4 m would refuse every lidar terrain, although the program that wrote the line made the same assumption.
