@@ -1,6 +1,6 @@
 """Times tasks that don't concern a node, in CPU time.
 
-Run it on two nodes: all the tiles are node 1's, and node 0 reports.
+Run it on two nodes: all the tiles are node 1's, and node 0 prints its times.
 """
 
 import ctypes
@@ -23,7 +23,7 @@ def timed(name: str, add: Callable[[], None]) -> None:
         began = time.thread_time()
         add()
         times.append(time.thread_time() - began)
-    flow.report(f"ns_{name}", round(float(np.median(times)) / TASKS * 1e9, 1))
+    print(f"ns_{name}", round(float(np.median(times)) / TASKS * 1e9, 1))
 
 
 def single() -> None:

@@ -12,10 +12,11 @@ from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, ov
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _effects, _outer, _outputs, _process, _script, _values
+from . import _outputs, _process, _script, _values
 from ._dataset import Crs, Dataset
 from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
 from ._source import number_of
+from ._state import State, Watcher
 
 Shape: TypeAlias = SupportsIndex | Sequence[SupportsIndex]
 Block: TypeAlias = tuple[slice, ...]
@@ -59,8 +60,9 @@ class Flow:
             raise Error(_SECOND_FLOW)
         self._settings.enter_context(_process.one_thread_each())
         self._settings.enter_context(_process.catching_compiled_errors())
-        self._settings.enter_context(_effects.script_reading(_script.Block(sys._getframe(1))))
         self._opened = Session()
+        self._state = State(self._opened, sys._getframe(1))
+        self._settings.enter_context(self._state.opened())
         Flow._first = self if _process.LAUNCHED else None
         return self
 
@@ -72,10 +74,11 @@ class Flow:
             with contextlib.suppress(Error):
                 for dataset in self._datasets.values():
                     dataset._finish()
-        if error is None and _process.LAUNCHED:
-            with contextlib.suppress(Error):
-                for checksum in _outer.checksums_of_draws(_script.files_of(sys._getframe(1))):
-                    self._session.note_data(checksum)
+            try:
+                self._state.finish()
+            except Error as refusal:
+                with self._settings:
+                    self._session.close(str(refusal))
         if error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1)):
             # To end here might pass the first of several flows off as the whole script.
             atexit.register(self._close_at_exit)
@@ -175,6 +178,9 @@ class Flow:
         if fixed is not None:
             self._session.note_data(_values.checksum(fixed))
 
+        if callable(boundary):
+            boundary = _watched(boundary, boundary)
+
         def recipe(cells: NDArray[Any], window: Block) -> None:
             cells[...] = _values.unmasked(what, boundary(*np.ogrid[window])) if callable(boundary) else fixed
             within = tuple(slice(max(s.start, 0), min(s.stop, n)) for s, n in zip(window, (rows, cols), strict=True))
@@ -257,7 +263,7 @@ class Flow:
         self._session.write_file(name, content.encode() if isinstance(content, str) else content)
 
     def report(self, key: str, value: object) -> None:
-        """Adds a field to `report.json`."""
+        """Adds a field to `report.json`. Its last value must be the same on every node."""
         self._session.report(key, json.dumps(value, allow_nan=False, default=_plain))
 
     def show(self, label: str, value: object) -> None:
@@ -338,7 +344,14 @@ class Reduction:
 def _scripts_own(function: Callable[..., None], label: str = "") -> _Code:
     """For a function of the script's that writes into its first argument."""
     body = _values.refusing_masks(_outputs.guard_first(function))
-    return _Code(_effects.guard(body, function), number_of(function, label), pure=False)
+    return _Code(_watched(body, function), number_of(function, label), pure=False)
+
+
+def _watched(body: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
+    """`body`, which calls the script's `function`, for the tasks of the call that is being made."""
+    watcher = Watcher(body, function)
+    watcher.native.pass_call()
+    return watcher.run
 
 
 def _sizes(shape: Shape, axes: int = 1) -> list[int]:

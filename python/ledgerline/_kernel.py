@@ -11,9 +11,10 @@ from typing import Annotated, Any, TypeAlias, overload
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _effects, _outer, _outputs
+from . import _outputs
 from ._native import Each, Kernel
 from ._source import inner, name_of, number_of
+from ._state import Watcher
 from ._values import unmasked
 
 
@@ -60,8 +61,8 @@ def kernel(function: Callable[..., None] | None = None, *, pure: bool = False) -
     modes = {key: _mode(parameter.annotation, names) for key, parameter in signature.parameters.items()}
     outputs = {key: place for place, (key, mode) in enumerate(modes.items()) if mode not in (None, Mode.READ)}
     body = _outputs.guard(_by_position(function, signature), outputs)
-    _outer.register(function)
-    made = _make(name, body if pure else _effects.guard(body, function), modes, signature, (number_of(function), pure))
+    watcher = Watcher(body, function, pure)
+    made = _make(name, watcher.run, modes, signature, (number_of(function), pure, watcher.native))
     functools.update_wrapper(made, function, updated=())
     return made
 
@@ -87,7 +88,7 @@ def compiled(function: Any, /, *, returns_status: bool = False, pure: bool = Fal
     if address is None:
         raise ValueError(f"{name} is a null pointer")
     signature = inspect.Signature([inspect.Parameter(key, inspect.Parameter.POSITIONAL_OR_KEYWORD) for key in modes])
-    return _make(name, function, modes, signature, (address, pure), (address, slots, returns_status))
+    return _make(name, function, modes, signature, (address, pure, None), (address, slots, returns_status))
 
 
 def each(values: Iterable[Any]) -> Each:

@@ -13,6 +13,7 @@ from ._native import fail_compiled_kernel
 
 # The `ledgerline` command sets this, along with the hash seed and the numbers of threads.
 LAUNCHED = "LEDGERLINE_LAUNCHED" in os.environ
+ON_NODE = "LEDGERLINE_NODE" in os.environ
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS")
 

@@ -1,59 +1,29 @@
 """Reads the script around a flow's `with` block."""
 
 import ast
+import inspect
 import sys
 import types
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
 
+from ._contents import is_own
 from ._source import names_in, nodes_around, tree_of
 
 _LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)
 _SCOPES = (ast.Module, ast.FunctionDef, ast.Lambda)
 
 
-class Reads(NamedTuple):
-    """The variables and attributes that some code reads, outside the functions that it defines, and those it calls."""
-
-    names: frozenset[str]
-    calls: frozenset[str]
-
-
-class Block:
-    """The `with` block that a frame is entering."""
-
-    def __init__(self, frame: types.FrameType) -> None:
-        around = nodes_around(frame.f_code, frame.f_lineno)
-        self._own = [_reads(node) for node in around if isinstance(node, ast.With)][-1:]
-        self._functions: dict[str, list[Reads]] = {}
-        for node in ast.walk(around[0]) if around else ():
-            if isinstance(node, ast.FunctionDef):
-                self._functions.setdefault(node.name, []).append(_reads(node))
-
-    def names_read(self, skipped: set[str]) -> set[str]:
-        """What it reads, also through the functions and methods of its file, other than those in `skipped`."""
-        found, seen = list(self._own), set(skipped)
-        for reads in found:
-            found += [more for name in reads.calls - seen for more in self._functions.get(name, ())]
-            seen |= reads.calls
-        return {name for reads in found for name in reads.names}
-
-
-def _reads(code: ast.AST) -> Reads:
-    nodes = list(ast.iter_child_nodes(code))
-    for node in nodes:
-        if not isinstance(node, ast.FunctionDef | ast.Lambda):
-            nodes += ast.iter_child_nodes(node)
-    names = {name for node in nodes if isinstance(node, ast.Name | ast.Attribute) for name, _ in names_in(node)}
-    calls = {next(names_in(node.func), ("", 0))[0] for node in nodes if isinstance(node, ast.Call)}
-    if isinstance(code, ast.FunctionDef):
-        stored = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
-        shared = {name for node in nodes if isinstance(node, ast.Global | ast.Nonlocal) for name in node.names}
-        # Its own variables are others than a kernel's of the same name, unless it defines that kernel.
-        if not any(isinstance(node, ast.FunctionDef | ast.Lambda) for node in nodes):
-            names -= (stored - shared) | {node.arg for node in nodes if isinstance(node, ast.arg)}
-    return Reads(frozenset(names), frozenset(calls))
+def block_around(opener: types.FrameType) -> tuple[types.FrameType, range]:
+    """The frame and the lines of the `with` block whose flow `opener` opens. Without one, all later lines."""
+    for frame in _outwards(opener):
+        blocks = [node for node in nodes_around(frame.f_code, frame.f_lineno) if isinstance(node, ast.With)]
+        is_manager = frame.f_code.co_flags & inspect.CO_GENERATOR
+        if blocks and frame.f_lineno <= blocks[-1].body[0].lineno and not is_manager:
+            return frame, range(blocks[-1].lineno, (blocks[-1].end_lineno or 0) + 1)
+    frames = (frame for frame in _outwards(opener) if is_own(frame.f_globals.get("__name__")))
+    frame = next(frames, opener)
+    return frame, range(frame.f_lineno, sys.maxsize)
 
 
 def may_open_another_flow(frame: types.FrameType) -> bool:

@@ -54,15 +54,6 @@ def variables_of(function: types.FunctionType) -> dict[str, object]:
     return values
 
 
-def with_helpers(function: types.FunctionType) -> list[types.FunctionType]:
-    """A function, and those of its module that it names, directly or through each other."""
-    functions = [function]
-    for known in functions:
-        named = [value for _, value in sorted(variables_of(known).items()) if isinstance(value, types.FunctionType)]
-        functions += [it for it in named if it.__globals__ is function.__globals__ and it not in functions]
-    return functions
-
-
 def nested(code: types.CodeType) -> Iterator[types.CodeType]:
     """A function's code, and that of the functions and comprehensions inside it."""
     yield code

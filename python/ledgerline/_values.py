@@ -70,7 +70,7 @@ def checksum(values: NDArray[Any]) -> int:
     values = values[*(slice(None if stride else 1) for stride in values.strides), ...]
     if values.dtype.names:
         return zlib.crc32(repr([checksum(values[name]) for name in values.dtype.names]).encode())
-    if _is_mapped(values) and values.size > _RUNS * _RUN:
+    if is_mapped(values) and values.size > _RUNS * _RUN:
         flat = (values.T if values.flags.f_contiguous else values).flat
         values = np.concatenate([flat[at : at + _RUN] for at in np.linspace(0, values.size - _RUN, _RUNS, dtype=int)])
     as_type = np.complex128 if values.dtype.char in "gG" else None
@@ -81,7 +81,8 @@ def checksum(values: NDArray[Any]) -> int:
     return total
 
 
-def _is_mapped(values: Any) -> bool:
+def is_mapped(values: Any) -> bool:
+    """Whether an array is part of a mapped file."""
     while isinstance(values, np.ndarray):
         values = values.base
     return isinstance(values, mmap.mmap)

@@ -1,53 +1,251 @@
-"""A kernel's outer variables are the same on every node, or the run fails."""
+"""What tasks read outside their tiles is the same on every node, or the run fails and names it."""
+
+import textwrap
+from pathlib import Path
 
 import numpy as np
 import pytest
 from test_program_order import both_ways, kernel, program
 
-# What is set up, what the block does before each call, and how a kernel reads the draw.
-DRAWS = {
-    "array": ("noise = np.random.default_rng().random(8)", "", "noise[0]"),
-    "in the block": ("", "shift = 2 * np.random.rand()", "shift"),
-    "function": ("from random import gauss\ndef draw(): return gauss(0, 1)\nrates = {'a': draw()}", "", "rates['a']"),
-    "attribute": ("c = types.SimpleNamespace(seed=None)\nc.n = np.random.default_rng(c.seed).random()", "", "c.n"),
-    "in place": ("order = list(range(99))\nrandom.shuffle(order)", "", "order[0]"),
+NODES = "--nodes", 3
+STEPS = "for t in range(30):\n    step.map(y)"
+RAIN = (
+    "class Rain:\n    def __init__(self): self.amount = time.time()\n    def fall(self, h: ll.Update): h += self.amount"
+)
+
+# What is set up, what the block does before each call, how the kernel reads the value, and the name in the error.
+DIFFERENT = {
+    "an array": ("noise = np.random.default_rng().random(8)", "", "noise[0]", "noise"),
+    "a large array": ("noise = np.zeros(1 << 20)\nnoise[-7] = os.getpid()", "", "noise.sum()", "noise"),
+    "an array beside work space": (
+        "kit = {'noise': np.random.rand(1), 'work': np.zeros(1)}",
+        "",
+        "np.add(h, kit['noise'], out=kit['work'])",
+        "kit['noise']",
+    ),
+    "a draw in the block": ("", "shift = 2 * np.random.rand()", "shift", "shift"),
+    "a clock": ("began = time.time_ns()", "", "began % 7", "began"),
+    "a dict": ("rates = {'a': [os.getpid()]}", "", "rates['a'][0]", "rates"),
+    "text": ("import uuid\nhost = uuid.uuid1().hex", "", "ord(host[5])", "host"),
+    "an attribute": ("c = types.SimpleNamespace(n=os.getpid(), rate=1)", "", "c.n", "c.n"),
+    "a class": ("class Setup:\n    seed = os.getpid()", "", "Setup().seed", "Setup.seed"),
+    "objects in a list": (f"{RAIN}\nrains = [Rain()]", "", "rains[0].amount", "rains"),
+    "a closure": ("def make(at): return lambda: at\nwhen = make(time.time())", "", "when()", "at"),
+    "a default": ("def when(at=time.time()): return at", "", "when()", "at"),
+    "a partial": ("when = functools.partial(max, time.time())", "", "when(0)", "when"),
+    "a function in a dict": ("at = time.time()\nways = {'a': lambda: at}", "", "ways['a']()", "at"),
+    "another module": ("import settings", "", "settings.pid", "settings.pid"),
+    "its function": ("from settings import get", "", "get()", "settings.pid"),
+    "a library's object": ("import datetime\nnow = datetime.datetime.now()", "", "now.microsecond", "now"),
+    "a name in text": ("pid = os.getpid()", "", "eval('pid + 1')", "pid"),
+    "a shuffle": ("order = list(range(99))\nrandom.shuffle(order)", "", "order[0]", "order"),
+    "the order of a set": (
+        "class Site:\n    def __init__(self, n): self.n = n\n"
+        "    def __hash__(self): return hash((self.n, os.getpid()))\nsites = {Site(n) for n in range(30)}",
+        "",
+        "next(iter(sites)).n",
+        "sites",
+    ),
+    "one call only": ("", "rate = os.getpid() if t == 21 else 0", "rate", "rate"),
+    "one call only, in place": ("rates = np.zeros(4)", "rates[2] = os.getpid() * (t == 21)", "rates[2]", "rates"),
 }
 
 
-@pytest.mark.parametrize("draw", DRAWS)
-def test_an_unseeded_draw_that_a_kernel_reads_fails_the_run(scene, draw):
-    before, block, value = DRAWS[draw]
-    script = program(scene, before + kernel(f"h += {value}"), f"{block}\nstep.map(y)")
-    assert "the nodes walk different lists" in scene.fail("--nodes", 3, script)
+@pytest.mark.parametrize("case", DIFFERENT)
+def test_a_variable_that_differs_between_nodes_is_named(scene, case):
+    before, block, value, name = DIFFERENT[case]
+    Path("settings.py").write_text("import os\npid = os.getpid()\ndef get(): return pid")
+    script = program(scene, before + kernel(f"h += {value}"), f"for t in range(30):\n    {block}\n    step.map(y)")
+    error = scene.fail(*NODES, script)
+    assert f"the variable `{name}" in error and "differs between nodes" in error
 
 
-@pytest.mark.parametrize("body", ["np.add(h, noise, out=h)", "stir(h, noise)"])
-def test_so_does_one_that_it_passes_on(scene, body):
-    before = "noise = np.zeros(1) + np.random.rand()\ndef stir(to, by): to += by"
-    assert "the nodes walk different lists" in scene.fail(
-        "--nodes", 3, program(scene, before + kernel(body), "step.map(y)")
-    )
+@pytest.mark.parametrize(
+    ("before", "block", "name"),
+    [
+        (RAIN, "ll.kernel(Rain().fall).map(y)", "self.amount"),
+        ("pid = os.getpid()", "flow.array('z', 6, tile=1, init=lambda z, at: z.fill(pid * at[0].start))", "pid"),
+        ("pid = os.getpid()", "flow.grid('z', (4, 4), block=2, boundary=lambda row, col: pid * (row > 3))", "pid"),
+        ("pid = os.getpid()\n@ll.kernel(pure=True)\ndef step(h: ll.Update): h += pid", "step.map(y)", "pid"),
+        ("", "flow.report('took', time.time())", "took"),
+        ("", "flow.write_file('log.txt', str(time.time()))", "log.txt"),
+        ("", "flow.write_file('log.txt', str(time.time()))\nadd.map(y)", "log.txt"),
+    ],
+)
+def test_so_is_one_of_another_kind_of_task_or_result(scene, before, block, name):
+    error = scene.fail(*NODES, program(scene, before, block))
+    assert f"`{name}`" in error and "differs between nodes" in error
 
 
-def test_seeded_draws_work_arrays_and_start_times_pass(scene):
-    before = """
-noise, began = np.random.default_rng(1).random(8), time.time()
-work, spare, label = np.empty_like(noise), noise.copy(), random.random()
-"""
-    body = "assert time.time() > began\nwork[:] = noise + h\nnp.add(work, h, out=spare)\nh += spare[0]"
-    script = program(scene, before + kernel(body), "add(y[0], 1)\nstep.map(y)")
-    first = np.random.default_rng(1).random()
-    np.testing.assert_allclose(scene.run("--nodes", 3, script)["y"], first + np.array([3, 0, 0, 0, 0, 0]))
+LATE = "h += 1\nif h[0] > 20:\n    "
+FLAG = "if h[0] > 99:\n    {set}\nh += 2 if {get} else 1"
+ONE_TRIPS = f"add(y[0], 80)\n{STEPS}"
+
+# What is set up, the kernel, the block, and the name in the error.
+LEFT = {
+    "a count for the report": ("n = [0]", LATE + "n[0] += 1", STEPS + "\nflow.report('n', n[0])", "n"),
+    "a global for the report": ("n = 0", "global n\n" + LATE + "n += 1", STEPS + "\nflow.report('n', n)", "n"),
+    "a large array for a file": (
+        "bins = np.zeros(1 << 18)",
+        LATE + "bins[-1] += 1\ntime.sleep(0)",
+        "for t in range(60):\n    step.map(y)\nflow.write_file('sum', str(bins.sum()))",
+        "bins",
+    ),
+    "a module's list, through its function": (
+        "import settings",
+        LATE + "settings.note()",
+        STEPS + "\nflow.report('n', settings.count())",
+        "settings.seen",
+    ),
+    "a flag that ends the loop": (
+        "c = types.SimpleNamespace(done=False)",
+        LATE + "c.done = True",
+        "while not c.done:\n    step.map(y)",
+        "c.done",
+    ),
+    "a count that no node gets far with": ("n = 0", "global n\nn += 1\nh += n == 150", STEPS, "n"),
+    "a flag": ("wet = {'now': False}", FLAG.format(set="wet['now'] = True", get="wet['now']"), ONE_TRIPS, "wet"),
+    "a flag in an array": ("wet = np.zeros(1)", FLAG.format(set="wet[0] = 1", get="wet[0]"), ONE_TRIPS, "wet"),
+    "a flag in a set": ("wet = set()", FLAG.format(set="wet.add(1)", get="wet"), ONE_TRIPS, "wet"),
+    "a flag that was None": ("wet = None", "global wet\n" + FLAG.format(set="wet = 1", get="wet"), ONE_TRIPS, "wet"),
+    "a flag that is set and cleared": ("on = [0]", LATE + "on[0] = 1 - on[0]\n    h += on[0]", STEPS, "on"),
+    "a default": ("def bump(n=[0]):\n    n[0] += 1\n    return n[0]", LATE + "h += bump()", STEPS, "n"),
+    "a late draw": ("rng = np.random.default_rng(1)", LATE + "h += rng.random()", STEPS, "rng"),
+    "a late draw from NumPy's own": ("np.random.seed(1)", LATE + "h += np.random.rand()", STEPS, "numpy.random"),
+    "a late item": ("items = (i for i in range(999))", LATE + "h += next(items)", STEPS, "items"),
+    "a cache of a tile": ("first = {}", "h += 1 + first.setdefault('h', h[0])", ONE_TRIPS, "first"),
+    "a cache of a draw": ("@functools.cache\ndef draw(): return time.time()", "h += draw()", STEPS, "draw"),
+}
 
 
 @both_ways
-def test_a_kernel_may_not_read_what_another_assigns(scene, way):
-    before = "peak = 0" + kernel("global peak\npeak = 5\nh += 1", "find") + kernel("h += peak")
-    error = scene.fail(*way.split(), program(scene, before, "find(y[0])\nstep.map(y)"))
-    assert "step reads `peak`, which find assigns" in error
+@pytest.mark.parametrize("case", LEFT)
+def test_what_a_task_leaves_for_later_is_named(scene, case, way):
+    before, body, block, name = LEFT[case]
+    Path("settings.py").write_text("seen = []\ndef note(): seen.append(1)\ndef count(): return len(seen)")
+    assert f"`{name}`" in scene.fail(*way.split(), "--audit", 0, program(scene, before + kernel(body), block))
+
+
+@both_ways
+@pytest.mark.parametrize("reader", ["step.map(y)", "step(y[5])"])
+@pytest.mark.parametrize("peak", ["[0]", "np.zeros(1)"])
+def test_a_kernel_may_not_read_what_another_leaves(scene, way, peak, reader):
+    before = f"peak = {peak}" + kernel("peak[0] = 5\nh += 1", "find") + kernel("h += peak[0]")
+    error = scene.fail(*way.split(), program(scene, before, f"find(y[0])\n{reader}"))
+    assert "step" in error and "`peak`" in error
+
+
+def test_a_closures_count_may_not_reach_the_script(scene):
+    script = scene.script(
+        """
+        def main():
+            count = 0
+            @ll.kernel
+            def step(h: ll.Update):
+                nonlocal count
+                h += 1
+                count += int(h[0] > 20)
+            with ll.Flow() as flow:
+                y = flow.array("y", 6, tile=1)
+                for _ in range(30):
+                    step.map(y)
+                flow.report("count", count)
+        main()
+        """
+    )
+    assert "changes `count` (in main), which the script reads" in scene.fail(*NODES, script)
+
+
+# What is set up, and a kernel that adds 1.
+LEGAL = {
+    "a seeded draw": ("noise = np.random.default_rng(1).random(8)", "h += noise[0] < 1"),
+    "an unset work array": ("work = np.random.rand(1)", "np.add(h, 1, out=work)\nh[:] = work"),
+    "a large one": ("work = np.random.rand(1 << 18)", "work[:] = h + 1\nh[:] = work[-1]"),
+    "one that is first used late": (
+        "work = np.random.rand(1)",
+        "if h[0] > 20:\n    work[:] = h\n    h[:] = work\nh += 1",
+    ),
+    "one with a fixed rim": ("pad = np.ones(2)", "pad[0] = h[0]\nh[:] = pad.sum()"),
+    "one that is made when needed": (
+        "work = None",
+        "global work\nif work is None:\n    work = np.empty(1)\nwork[:] = h + 1\nh[:] = work",
+    ),
+    "an object's": (
+        "class Solver:\n    began = time.time()\n    def solve(self, h):\n"
+        "        self.tmp = h + 1\n        h[:] = self.tmp\nsolver = Solver()",
+        "solver.solve(h)",
+    ),
+    "a cache": ("known = {}", "h[:] = known.setdefault(h[0], h[0] + 1)"),
+    "a remembering function": ("@functools.cache\ndef after(n): return n + 1", "h[:] = after(h[0])"),
+    "counts and logs that nothing reads": (
+        "calls, spent, log = 0, {'s': 0}, []",
+        "global calls\ncalls += 1\nspent['s'] += time.time()\nlog.append(os.getpid())\nh += 1",
+    ),
+    "a temporary file": (
+        "import pathlib\npath = pathlib.Path(tempfile.mkdtemp(dir='.')).absolute() / 'one'\npath.write_text('1')",
+        "h += int(path.read_text())",
+    ),
+    "an address": (
+        "import ctypes\none = np.ones(1)\nat = one.ctypes.data",
+        "h += ctypes.c_double.from_address(at).value",
+    ),
+    "a logger and a lock": (
+        "import logging, threading\nlog, lock = logging.getLogger('a'), threading.Lock()",
+        "with lock:\n    log.debug('step')\n    h += 1",
+    ),
+    "a generator that is seeded in the kernel": ("", "np.random.seed(int(h[0]))\nh += np.random.rand() < 1"),
+}
+
+
+@both_ways
+@pytest.mark.parametrize("case", LEGAL)
+def test_work_space_caches_and_handles_may_differ(scene, case, way):
+    before, body = LEGAL[case]
+    script = program(scene, before + kernel(body), f"add(y[0], 5)\n{STEPS}")
+    assert scene.run(*way.split(), script)["y"].tolist() == [35] + [30] * 5
 
 
 def test_kernels_may_share_a_cache_that_a_helper_assigns(scene):
     before = "known = None\ndef rate():\n    global known\n    known = known or 2\n    return known"
     script = program(scene, before + kernel("h += rate()", "a") + kernel("h *= rate()", "b"), "a.map(y)\nb.map(y)")
-    assert scene.run("--nodes", 3, script)["y"].tolist() == [4] * 6
+    assert scene.run(*NODES, script)["y"].tolist() == [4] * 6
+
+
+def test_a_work_array_survives_a_lost_node(scene):
+    before = "work = np.random.rand(1)" + kernel("time.sleep(0.002)\nwork[:] = h + 1\nh[:] = work")
+    results = scene.run_and_lose_a_node(program(scene, before, "for _ in range(300):\n    step.map(y)"))
+    assert (results["y"] == 300).all() and results.report["recoveries"] >= 1
+
+
+def test_a_variable_that_differs_after_a_restart_is_named(scene):
+    # The process ends once, and finds the mark when it starts again.
+    mark = str(scene.folder / "mark")
+    before = f"rate = 1 + os.path.exists({mark!r})" + kernel("time.sleep(0.002)\nh += rate")
+    block = f"""
+        for t in range(99):
+            step.map(y)
+            if t == 50 and rate == 1:
+                open({mark!r}, "w")
+                os._exit(9)
+    """
+    error = scene.fail("--nodes", 1, "--save-every", 0.02, program(scene, before, block))
+    assert "`rate` differs between two starts of node 0" in error
+
+
+@pytest.mark.parametrize(("value", "refused"), [("np.exp(h - h)", True), ("np.sqrt(h - h + 1)", False)])
+def test_processors_that_round_differently_are_refused_if_kernels_can_tell(scene, value, refused):
+    # The first node to start stands for a machine whose `exp` differs in the last bit.
+    other = f"""
+        try:
+            os.mkdir({str(scene.folder / "first")!r})
+            exp = np.exp
+            np.exp = lambda x: np.nextafter(exp(x), 9)
+            np.exp.nin = 1
+        except FileExistsError:
+            pass
+    """
+    script = program(scene, textwrap.dedent(other) + kernel(f"h += {value}"), "step.map(y)")
+    if refused:
+        assert "what `exp` computes" in scene.fail(*NODES, script)
+    else:
+        np.testing.assert_array_equal(scene.run(*NODES, script)["y"], 1)

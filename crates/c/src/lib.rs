@@ -10,10 +10,8 @@ mod results;
 
 use std::ffi::{c_char, c_int, c_void};
 
-use std::sync::Mutex;
-
 use anyhow::{Context, anyhow, bail, ensure};
-use ledgerline::raw::{Access, Foreign, Kernel, Mode, NODE_ENV, Shape, exit_code, fold_bytes};
+use ledgerline::raw::{Access, Foreign, Kernel, Mode, Shape, exit_code, fold_bytes};
 use ledgerline::{Arg, Flow, Group};
 use smallvec::SmallVec;
 
@@ -25,9 +23,6 @@ pub struct ll_flow {
     /// The addresses of the kernels that are declared pure.
     pure: Vec<usize>,
 }
-
-/// On a node, the flow that the program has closed. It ends when the program does, so that a second one is noticed.
-static CLOSED: Mutex<Option<Flow>> = Mutex::new(None);
 
 /// A tile's number. Tiles are numbered from 0 as they are declared.
 pub type ll_tile = u32;
@@ -69,23 +64,7 @@ pub type ll_kernel = Option<unsafe extern "C" fn(views: *const ll_view, count: u
 /// Joins the run that started this process, or else begins a sequential one. A run on nodes has one flow.
 #[unsafe(no_mangle)]
 pub extern "C" fn ll_open() -> *mut ll_flow {
-    end_closed(Err(anyhow!(
-        "the program opens a second flow, and a run has one. Put all the work in one flow, or start a run for each"
-    )));
     Box::into_raw(Box::new(ll_flow { flow: Flow::open(), pure: Vec::new() }))
-}
-
-/// Ends the flow that a node's program has closed, if there is one, and then never returns.
-fn end_closed(outcome: anyhow::Result<()>) {
-    if let Some(flow) = CLOSED.lock().ok().and_then(|mut closed| closed.take()) {
-        // SAFETY: a null stream stands for all of them.
-        unsafe { libc::fflush(std::ptr::null_mut()) };
-        _ = flow.close(outcome);
-    }
-}
-
-extern "C" fn at_exit() {
-    end_closed(Ok(()));
 }
 
 /// Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
@@ -95,13 +74,7 @@ pub unsafe extern "C" fn ll_close(flow: *mut ll_flow) -> c_int {
     if flow.is_null() {
         return exit_code(Err(anyhow!("the flow is null"))).into();
     }
-    let flow = unsafe { Box::from_raw(flow) }.flow;
-    let on_node = std::env::var_os(NODE_ENV).is_some() && flow.check().is_ok();
-    match CLOSED.lock() {
-        Ok(mut closed) if on_node && unsafe { libc::atexit(at_exit) } == 0 => *closed = Some(flow),
-        _ => return exit_code(flow.close(Ok(()))).into(),
-    }
-    0
+    exit_code(unsafe { Box::from_raw(flow) }.flow.close_at_exit(Ok(()))).into()
 }
 
 /// Fails the run with a message, unless it has failed already. Call ll_close next.

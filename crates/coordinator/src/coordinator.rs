@@ -25,6 +25,7 @@ use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
+use crate::values::Comparison;
 use crate::walks::Walks;
 use crate::{Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, Time, View, view};
 
@@ -48,6 +49,7 @@ pub struct Coordinator {
     lossy: LossyLinks,
     deadlock: Deadlock,
     walks: Walks,
+    values: Comparison,
     names: Names,
     collection: Collection,
 }
@@ -80,6 +82,7 @@ impl Coordinator {
             lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
             walks: Walks::default(),
+            values: Comparison::default(),
             names: Names::default(),
             collection,
             run,
@@ -442,6 +445,7 @@ impl Coordinator {
             Report::Status(status) => self.status(node, status),
             Report::Readout(readout) => run.readout.update(readout),
             Report::Marks(marks) => self.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
+            Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
             Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),
@@ -460,6 +464,7 @@ impl Coordinator {
             Report::Computed => {
                 run.nodes.edit(node, |state| state.computed = true);
                 if run.all_computed() {
+                    self.values.judge().unwrap_or_else(|error| run.fail(error));
                     self.collection.all_computed(run.now());
                 }
             }

@@ -46,6 +46,7 @@ mod saves;
 mod stall;
 mod startup;
 mod text;
+mod values;
 mod view;
 mod walks;
 

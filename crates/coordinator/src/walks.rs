@@ -9,8 +9,8 @@ use ledgerline_core::{NodeId, Position};
 const MARKS_KEPT: usize = 4096;
 
 pub(crate) const ADVICE: &str = "Every node must declare the same tiles and tasks in the same order: don't let them \
-     depend on the order of a hash map or set, a clock, random numbers, or the machine. First values, and the random \
-     numbers that kernels read, must be the same on every node too: seed each generator";
+     depend on the order of a hash map or set, a clock, random numbers, or the machine. First values must be the \
+     same on every node too: seed each generator";
 
 #[derive(Default)]
 pub(crate) struct Walks {

@@ -6,6 +6,7 @@
 
 mod layout;
 mod readout;
+mod values;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::layout::RunLayout;
 pub(crate) use self::layout::Spillover;
 pub use self::readout::{Readout, SmallMap};
+pub use self::values::{Values, Variable};
 use crate::manifest::Ack;
 use crate::{Incarnation, NodeId, Position, SaveId, TileId};
 
@@ -343,4 +345,6 @@ pub enum Report {
         /// Whether the cause is bad input or usage, which is exit code 2.
         bad_input: bool,
     },
+    /// See [`Values`]. The last comes before [`Report::Walked`].
+    Values(Values),
 }

@@ -147,6 +147,7 @@ pub(crate) struct Reached {
     pub position: Position,
     pub hash: u64,
     pub list_hash: Option<u64>,
+    pub values_hash: u64,
     pub tasks: u64,
     pub tiles: u32,
     pub ended: bool,
@@ -246,6 +247,8 @@ pub struct Walk {
     placement_hash: u64,
     /// Of what [`Walk::note_data`] was given, or 0.
     data_hash: u64,
+    /// Of what [`Walk::note_value`] was given, or 0.
+    values_hash: u64,
     next_stop: Position,
     read_bytes: usize,
     saved_walked: Position,
@@ -287,6 +290,7 @@ impl Walk {
             list_hash: GOLDEN,
             placement_hash: 0,
             data_hash: 0,
+            values_hash: 0,
             next_stop: 1,
             read_bytes: 0,
             saved_walked: restored.map_or(0, |cut| cut.walked),
@@ -435,6 +439,11 @@ impl Walk {
         self.data_hash = absorb(self.data_hash, digest);
     }
 
+    /// Like [`Walk::note_data`], for a value that older saves don't cover.
+    pub fn note_value(&mut self, digest: u64) {
+        self.values_hash = absorb(self.values_hash, digest);
+    }
+
     /// Whether [`Walk::stop`] is due. Check after every task and read.
     #[inline(always)]
     pub fn at_stop(&self) -> bool {
@@ -449,11 +458,12 @@ impl Walk {
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
-        // Release 0.1.0 saved no hash of the data.
+        // Release 0.1.0 saved no hash of the data, and 0.2.0 none of the values.
+        let (data, values) = (self.data_hash, self.values_hash);
         let is_as_saved = if self.saved_in_any_layout {
-            self.saved_hash == self.list_hash ^ self.data_hash
+            [values, 0].contains(&(self.saved_hash ^ self.list_hash ^ data))
         } else {
-            self.saved_hash == hash || self.saved_hash == hash ^ self.data_hash
+            [0, values, values ^ data].contains(&(self.saved_hash ^ hash))
         };
         Stop {
             mark: (next_mark(position - 1) == position).then_some(hash),
@@ -584,12 +594,12 @@ impl Walk {
     }
 
     fn walk_hash(&self) -> u64 {
-        absorb(self.list_hash, self.placement_hash) ^ self.data_hash
+        absorb(self.list_hash, self.placement_hash) ^ self.data_hash ^ self.values_hash
     }
 
     fn publish<K>(&self, batch: &mut Batch<K>) {
         let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
-        batch.reached =
-            Reached { position, hash, list_hash: Some(self.list_hash ^ self.data_hash), tasks, tiles, ended: false };
+        let (list_hash, values_hash) = (Some(self.list_hash ^ self.data_hash ^ self.values_hash), self.values_hash);
+        batch.reached = Reached { position, hash, list_hash, values_hash, tasks, tiles, ended: false };
     }
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use ledgerline_core::TileId;
+use ledgerline_core::control::Values;
 use ledgerline_core::walk::{Group, Step, Walk};
 pub use ledgerline_node_io::WaitWrapper;
 
@@ -47,6 +48,9 @@ pub(crate) trait Backend: Send {
     fn stop(&mut self, _walk: &mut Walk, _what: &dyn Fn() -> String) -> Result<()> {
         Ok(())
     }
+
+    /// Offers the program's values for comparison with the other nodes'.
+    fn compare(&mut self, _values: &Values) {}
 
     /// The program says how far it has got, from 0 to 1.
     fn progress(&mut self, _share: f64) {}

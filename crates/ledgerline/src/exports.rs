@@ -115,6 +115,10 @@ impl Exports {
         Ok(())
     }
 
+    pub fn fields(&self) -> &[(String, Value)] {
+        &self.fields
+    }
+
     /// Whether the program has asked for any file.
     pub fn has_files(&self) -> bool {
         !(self.tiles.is_empty() && self.files.is_empty())

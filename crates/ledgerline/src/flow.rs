@@ -1,5 +1,6 @@
 //! The list that a program writes.
 
+pub(crate) mod compared;
 mod foreign;
 mod snapshots;
 
@@ -26,6 +27,7 @@ pub struct Flow {
     pub(crate) exports: Exports,
     pub(crate) planning: bool,
     pub(crate) calls: foreign::Calls,
+    pub(crate) compared: compared::Compared,
     pub(crate) snapshots: snapshots::Snapshots,
     pub(crate) totals: Totals,
     pub(crate) node: NodeId,
@@ -37,6 +39,7 @@ pub struct Flow {
 impl Flow {
     /// Joins the run that started this process, or else begins a sequential one. [`main`](crate::main) calls this.
     pub fn open() -> Self {
+        crate::only_flow::refuse_a_second();
         crate::node::join().or_else(Self::for_plan).unwrap_or_else(|| Self::alone(Sequential::from_env()))
     }
 
@@ -57,6 +60,7 @@ impl Flow {
             backend,
             planning: false,
             calls: Default::default(),
+            compared: Default::default(),
             snapshots: Default::default(),
             totals: Totals::default(),
             node,
@@ -70,6 +74,10 @@ impl Flow {
     /// serves the others until the run ends.
     pub fn close(mut self, outcome: Result<()>) -> Result<()> {
         let finished = self.error.take().map_or(outcome, Err).and_then(|()| self.snapshots.check(&self.walk));
+        if finished.is_ok() {
+            self.compare_report();
+        }
+        self.send_values();
         let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.exports));
         finished.inspect_err(|error| self.backend.fail(&self.walk, error))
     }
@@ -162,11 +170,15 @@ impl Flow {
 
     /// Like [`Flow::write_file`], at an offset: a header for exported tiles, say.
     pub fn write_file_at(&mut self, file: &str, offset: u64, bytes: impl Into<Vec<u8>>) {
-        let written = self.exports.write(&mut self.walk, file, offset, bytes.into());
+        let bytes = bytes.into();
+        if offset == 0 && self.nodes > 1 {
+            self.compared.file(file, &bytes);
+        }
+        let written = self.exports.write(&mut self.walk, file, offset, bytes);
         self.keep(written);
     }
 
-    /// Adds a field to `report.json`.
+    /// Adds a field to `report.json`. Its last value must be the same on every node.
     pub fn report(&mut self, key: &str, value: impl Into<serde_json::Value>) {
         let added = self.exports.field(key, value.into());
         self.keep(added);

@@ -29,6 +29,7 @@ pub mod grid;
 mod moves;
 mod node;
 pub mod npy;
+mod only_flow;
 mod patches;
 mod placement;
 pub mod plan;
@@ -62,10 +63,11 @@ pub use tiling::{Block, Tiling};
 /// Runs `program`: as a node if `ledgerline run` started this process, and otherwise sequentially.
 ///
 /// A sequential run writes its results to the folder in `LEDGERLINE_OUT`. Without that, it writes them to
-/// `ledgerline-out`, if the program exports anything.
+/// `ledgerline-out`, if the program exports anything. On a node the results are delivered only when the program
+/// exits, so it can't read them, and a second call fails the run.
 pub fn main(program: impl FnOnce(&mut Flow) -> Result<()>) -> ExitCode {
     let mut flow = Flow::open();
     let outcome = catch_unwind(AssertUnwindSafe(|| program(&mut flow)))
         .unwrap_or_else(|panic| Err(anyhow::anyhow!("the program panicked: {}", kernel::panic_message(&*panic))));
-    error::exit_code(flow.close(outcome)).into()
+    error::exit_code(flow.close_at_exit(outcome)).into()
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_core::TileId;
-use ledgerline_core::control::PART_FILE;
+use ledgerline_core::control::{PART_FILE, Values};
 use ledgerline_core::walk::{Step, Walk};
 use ledgerline_node_io::{Program, WaitWrapper};
 use ledgerline_results::{PartWriter, READS_FILE, trace_share};
@@ -80,6 +80,10 @@ impl Backend for OnNode {
 
     fn stop(&mut self, walk: &mut Walk, what: &dyn Fn() -> String) -> Result<()> {
         Ok(self.0.stop(walk, what)?)
+    }
+
+    fn compare(&mut self, values: &Values) {
+        self.0.compare(values.clone());
     }
 
     fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {

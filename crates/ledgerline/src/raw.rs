@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-pub use ledgerline_core::control::NODE_ENV;
+pub use ledgerline_core::control::{NODE_ENV, Variable};
 pub use ledgerline_core::job::View;
 pub use ledgerline_core::names::MAX_TILE_BYTES;
 pub use ledgerline_core::stamp::{GOLDEN, scramble};
@@ -19,6 +19,7 @@ pub use crate::array::RawArray;
 pub use crate::backend::{Shape, WaitWrapper};
 pub use crate::error::exit_code;
 pub use crate::exports::Rows;
+pub use crate::flow::compared::digest_of;
 pub use crate::kernel::{Foreign, Kernel};
 pub use crate::reduce::{Op, RawReduction, folding};
 use crate::{Error, Flow, Group, Result};
@@ -74,7 +75,7 @@ impl Flow {
         let value = self.backend.read(&mut self.walk, tile).map_err(|error| misuse(error, || "a read".into()))?;
         if self.walk.at_stop() {
             let tasks = self.walk.tasks();
-            self.backend.stop(&mut self.walk, &|| format!("the read of tile {tile} after task {tasks}"))?;
+            self.stop(&|| format!("the read of tile {tile} after task {tasks}"))?;
         }
         Ok(value)
     }
@@ -115,7 +116,7 @@ impl Flow {
                 self.snapshots.check(&self.walk)?;
             }
             let output = step.accesses.iter().find(|access| access.mode.is_output()).map_or(0, |access| access.tile);
-            self.backend.stop(&mut self.walk, &|| format!("task {number} ({name}, writing tile {output})"))?;
+            self.stop(&|| format!("task {number} ({name}, writing tile {output})"))?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_core::control::{Launch, Report};
+use ledgerline_core::control::{Launch, Report, Values};
 use ledgerline_core::engine::Content;
 use ledgerline_core::walk::{Group, Step, Walk, WalkError};
 use ledgerline_core::{Buffer, Name, TileId};
@@ -109,6 +109,11 @@ impl Program {
             self.gather(found)
         }
         Ok(())
+    }
+
+    /// Offers the program's values for comparison with the other nodes'.
+    pub fn compare(&mut self, values: Values) {
+        self.process.update(|state| state.node.compare(values));
     }
 
     /// Has `wrapper` make each of this thread's waits. Says whether it is the first.

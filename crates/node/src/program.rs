@@ -3,7 +3,7 @@
 //! The program makes the same calls in every [`Phase`] that walks. The phase decides which walk it gets, what becomes
 //! of its findings, and when each wait is over.
 
-use ledgerline_core::control::Report;
+use ledgerline_core::control::{Report, Values};
 use ledgerline_core::engine::Work;
 use ledgerline_core::walk::Walk;
 
@@ -119,6 +119,13 @@ impl<K: Named> Node<K> {
             self.engine.fill();
         }
         self.program.wait = wait.or(self.engine.window_is_full().then_some(Wait::Window));
+    }
+
+    /// Offers the program's values for comparison with the other nodes'.
+    pub fn compare(&mut self, values: Values) {
+        if self.phase.computes() {
+            self.out.push(Action::Report(Report::Values(values)));
+        }
     }
 
     /// Changes how many unfinished tasks the walk may be ahead by. Any size is safe at any time.

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use smallvec::SmallVec;
 
-use crate::call::{self, Call, Cells, Operand, Operands, describe, give};
+use crate::call::{self, Call, Cells, Operand, Operands, describe};
 use crate::cell::Cell;
 use crate::kernel::Kernel;
 use crate::session::Code;
@@ -199,7 +199,7 @@ impl Grid {
         kernel.walker(&operands, Some(&this.walker))?;
         operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(this))?;
         let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
-        give(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
+        kernel.pass_call(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
         let call = Arc::new(kernel.call(operands));
         this.walker.patiently(py, |flow| {
             call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow, only));

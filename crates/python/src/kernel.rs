@@ -15,6 +15,7 @@ use crate::grid::Grid;
 use crate::tiles::{Array, Tile, Tiles};
 use crate::value::{Each, Value};
 use crate::walker::Walker;
+use crate::watch::Watch;
 
 /// `map` looks for Ctrl-C after this many tasks.
 const TASKS_BETWEEN_SIGNALS: usize = 1 << 16;
@@ -30,6 +31,8 @@ pub struct Kernel {
     pub code: Foreign,
     /// Turns keywords and defaults into positional arguments.
     bind: Py<PyAny>,
+    /// The outer variables that a Python function names.
+    watch: Option<Py<Watch>>,
 }
 
 #[pymethods]
@@ -41,7 +44,7 @@ impl Kernel {
         parameters: Vec<(String, Option<usize>)>,
         function: Py<PyAny>,
         bind: Py<PyAny>,
-        identity: (usize, bool),
+        identity: (usize, bool, Option<Py<Watch>>),
         compiled: Option<(usize, Vec<Declared>, bool)>,
     ) -> PyResult<Self> {
         let parameters = parameters.into_iter().map(|(name, mode)| (name, mode.map(|mode| Mode::ALL[mode]))).collect();
@@ -52,7 +55,7 @@ impl Kernel {
             None => Body::Python(Arc::new(function)),
         };
         let code = Foreign { id: identity.0, pure: identity.1 };
-        Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, code, bind })
+        Ok(Self { name: intern(name), fingerprint: name.fold(0), parameters, body, code, bind, watch: identity.2 })
     }
 
     #[pyo3(signature = (*args, **keywords))]
@@ -60,7 +63,7 @@ impl Kernel {
         let (py, mut accesses, mut operands) = (args.py(), Accesses::new(), Operands::new());
         self.parse(args, keywords, 0, false, &mut operands)?;
         let walker = self.walker(&operands, None)?.clone();
-        give(py, &operands, 1)?;
+        self.pass_call(py, &operands, 1)?;
         let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
         let kernel = || {
             let call = self.call(operands);
@@ -77,7 +80,7 @@ impl Kernel {
         let (py, mut operands) = (args.py(), Operands::new());
         self.parse(args, keywords, 0, true, &mut operands)?;
         let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
-        give(py, &operands, count)?;
+        self.pass_call(py, &operands, count)?;
         let call = Arc::new(self.call(operands));
         let add = |flow: &mut Flow, at| self.add(flow, &call, at);
         for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
@@ -129,6 +132,13 @@ impl Kernel {
             Some(&(_, Some(mode @ (Mode::Update | Mode::Read)))) => self.check_dtype(0, dtype).map(|()| mode),
             _ => Err(PyTypeError::new_err(format!("{}: {rule}", self.name))),
         }
+    }
+
+    /// Takes note of a call that adds `count` tasks, whichever nodes run them.
+    #[inline]
+    pub fn pass_call(&self, py: Python, operands: &[Operand], count: usize) -> PyResult<()> {
+        give(py, operands, count)?;
+        self.watch.as_ref().map_or(Ok(()), |watch| watch.get().pass_call(py))
     }
 
     /// Adds task `at` of a call.

@@ -12,6 +12,7 @@ mod total;
 mod value;
 mod views;
 mod walker;
+mod watch;
 
 use pyo3::prelude::*;
 
@@ -33,5 +34,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<tiles::Tile>()?;
     module.add_class::<tiles::Tiles>()?;
     module.add_class::<value::Each>()?;
+    module.add_class::<watch::Slot>()?;
+    module.add_class::<watch::Trail>()?;
+    module.add_class::<watch::Watch>()?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline::grid::Layout;
-use ledgerline::raw::{self, Foreign, Op, RawArray, RawReduction, Shape, TileId, View, intern};
+use ledgerline::raw::{self, Foreign, Op, RawArray, RawReduction, Shape, TileId, Variable, View, intern};
 use ledgerline::{Arg, Block, Flow, Group, Tiling};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
@@ -359,6 +359,20 @@ impl Session {
     fn note_data(&self, digest: u64) -> PyResult<()> {
         self.walker.quickly(|flow| {
             flow.note_data(digest);
+            Ok(())
+        })
+    }
+
+    fn compare_value(&self, what: &str, digest: u64) -> PyResult<()> {
+        self.walker.quickly(|flow| {
+            flow.compare_value(what, digest);
+            Ok(())
+        })
+    }
+
+    fn compare_variable(&self, what: String, digest: u64, changed: bool, readers: Vec<(String, bool)>) -> PyResult<()> {
+        self.walker.quickly(|flow| {
+            flow.compare_variable(Variable { what, digest, changed, readers });
             Ok(())
         })
     }

@@ -107,13 +107,14 @@ impl Reshard {
             }
         }
         batch.clear();
-        let Reached { position, list_hash, tasks, ended, .. } = batch.reached;
+        let Reached { position, list_hash, values_hash, tasks, ended, .. } = batch.reached;
+        // Release 0.2.0 saved no hash of the values.
+        let is_as_saved = list_hash.is_some_and(|hash| [0, values_hash].contains(&(hash ^ self.check.1)));
         if !self.is_cut && tasks >= self.last_task && self.read_bytes >= self.longest_log.log_bytes() {
             self.cut_at(batch.reached);
         }
         // A walk that differs at the check fails there, unless it waits at that very position for a read.
-        let is_checked =
-            ended || position > self.check.0 || (position, list_hash) == (self.check.0, Some(self.check.1));
+        let is_checked = ended || position > self.check.0 || (position == self.check.0 && is_as_saved);
         match (self.is_cut && is_checked, ended || self.is_past_log()) {
             (true, _) => Ok(Some(std::mem::take(&mut self.part))),
             (false, true) => Err(ReshardError::OtherList),

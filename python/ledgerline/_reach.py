@@ -1,0 +1,324 @@
+"""Finds the outer variables that some code names, also through the script's functions, objects and modules."""
+
+import ast
+import contextlib
+import dis
+import functools
+import inspect
+import re
+import types
+from collections.abc import Container, Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ._contents import fields, is_generator, is_own, is_record, items_of
+from ._native import Kernel
+from ._source import first_line, names_in, nested, nodes_around
+
+# Code with these reaches attributes, or globals, without naming them as such.
+_ALL_ATTRIBUTES = frozenset({"vars", "asdict", "astuple", "__dict__", "getattr"})
+_GLOBALS_IN_TEXT = frozenset({"eval", "exec", "evaluate", "globals"})
+_DEEPEST, _MOST_SEARCHED = 8, 10_000
+
+
+class Place(NamedTuple):
+    """Where a value is found: under a key of a dict or else an attribute, and so on along the keys."""
+
+    root: object
+    keys: tuple[str, ...]
+    # What has the last key.
+    owner: object
+    value: object
+    # What code calls it.
+    name: str
+
+    def key(self) -> str:
+        """The last key, if it has any."""
+        return self.keys[-1] if self.keys else ""
+
+    def is_cell(self) -> bool:
+        """Whether it is a variable of an enclosing function."""
+        return isinstance(self.owner, types.CellType)
+
+
+class Names(NamedTuple):
+    """What some instructions name."""
+
+    globals: frozenset[str]
+    assigned_globals: frozenset[str]
+    locals: frozenset[str]
+    # With text that may stand for one, and the operators `@` and `**`.
+    attributes: frozenset[str]
+    assigned_attributes: frozenset[str]
+
+
+def names_of(steps: Iterable[dis.Instruction]) -> Names:
+    """Sorts the names in some instructions."""
+    loaded, assigned, own, attributes, stored, texts = (set[str]() for _ in range(6))
+    last = None
+    for step in steps:
+        if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+            loaded.add(step.argval)
+        elif step.opname == "STORE_GLOBAL":
+            assigned.add(step.argval)
+        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "IMPORT_FROM"):
+            attributes.add(step.argval)
+        elif step.opname == "STORE_ATTR":
+            stored.add(step.argval)
+        elif "LOAD_FAST" in step.opname or step.opname == "LOAD_DEREF":
+            own.update(step.argval if isinstance(step.argval, tuple) else [step.argval])
+        elif step.opname == "LOAD_CONST" and isinstance(step.argval, str):
+            texts.add(step.argval)
+        elif step.opname == "BINARY_OP" and step.argrepr[:2] in ("@", "@=", "**") and last != 2:
+            attributes.add(step.argrepr.rstrip("="))
+        last = step.argval if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT") else None
+    if (loaded | attributes) & _GLOBALS_IN_TEXT:
+        words = {word for text in texts for word in re.findall(r"[^\W\d]\w*", text)}
+        loaded, attributes = loaded | words, attributes | words
+    attributes |= loaded & _ALL_ATTRIBUTES
+    return Names(*map(frozenset, (loaded, assigned, own, attributes, stored)))
+
+
+@functools.lru_cache(maxsize=4096)
+def _names_in_code(code: types.CodeType) -> Names:
+    return names_of(step for part in nested(code) for step in dis.get_instructions(part))
+
+
+@functools.lru_cache(maxsize=4096)
+def _only_written(code: types.CodeType, file: str) -> frozenset[str]:
+    """The variables and attributes that a function only assigns, adds to or appends to, and so learns nothing from."""
+    around = nodes_around(code, code.co_firstlineno)
+    defined = [node for node in around if isinstance(node, ast.FunctionDef) and first_line(node) == code.co_firstlineno]
+    if not defined or defined[-1].name != code.co_name:
+        return frozenset()
+    targets: list[ast.expr] = []
+    for node in ast.walk(defined[-1]):
+        match node:
+            case ast.Assign(targets=some):
+                targets += some
+            case ast.AugAssign(target=target):
+                targets.append(target)
+            case ast.Expr(value=ast.Call(func=ast.Attribute(attr="append" | "extend" | "add", value=target))):
+                targets.append(target)
+    for target in targets:
+        targets += [target.value] if isinstance(target, ast.Subscript) else []
+    written = [target for target in targets if isinstance(target, ast.Name | ast.Attribute)]
+    read = [name for name, _ in names_in(defined[-1])]
+    names = [node.id if isinstance(node, ast.Name) else node.attr for node in written]
+    for name, node in zip(names, written, strict=True):
+        if isinstance(node.ctx, ast.Load):
+            read.remove(name)
+    return frozenset(names) - set(read)
+
+
+class Reach:
+    """The variables that can be reached from some values by the names in the code that is met on the way.
+
+    `inside` has the functions that each variable held when it was first met. A cache may hold others later, on some
+    nodes only. Code in `skipped` is not followed.
+    """
+
+    def __init__(self, inside: dict[str, list[object]], skipped: Container[types.CodeType] = ()) -> None:
+        self.places: dict[str, Place] = {}
+        self.codes: set[types.CodeType] = set()
+        self.attributes: set[str] = set()
+        # The libraries that it uses, and the names of their functions that it holds in variables.
+        self.libraries: set[str] = set()
+        self.caches: dict[int, Any] = {}
+        self._assigned: set[str] = set()
+        self._inside, self._skipped = inside, skipped
+        self._seen: dict[int, object] = {}
+
+    def explore(self, places: dict[str, Place], values: Iterable[tuple[str, object]] = ()) -> "Reach":
+        """Follows variables and other values, until the code that it meets has no new names."""
+        known = -1
+        while known != len(self.attributes) + len(self._assigned):
+            known, self._seen, self.places = len(self.attributes) + len(self._assigned), {}, {}
+            for label, place in places.items():
+                self._variable(label, place)
+            for label, value in values:
+                self._follow(label, value)
+        return self
+
+    def reads(self, name: str) -> bool:
+        """Whether any of the code may use the value of a variable or an attribute with this name."""
+        naming = [code for code in self.codes if any(name in names for names in _names_in_code(code))]
+        naming += [code for code in self.codes if name in code.co_freevars]
+        return not naming or any(name not in _only_written(code, code.co_filename) for code in naming)
+
+    def _is_new(self, value: object) -> bool:
+        is_new = id(value) not in self._seen
+        self._seen[id(value)] = value
+        return is_new
+
+    def _held(self, label: str, value: object) -> None:
+        self._variable(label, _held(label, value))
+
+    def _variable(self, label: str, place: Place) -> None:
+        value = place.value
+        if label not in self._inside and (is_record(value) or isinstance(value, Kernel | types.FunctionType)):
+            self._attributes(label, place)
+            if not isinstance(value, types.FunctionType):
+                return
+        elif isinstance(value, types.ModuleType | type):
+            self._follow(label, value)
+            return
+        self.places[label] = place
+        if not isinstance(value, types.FunctionType):
+            if label not in self._inside:
+                self._inside[label] = _search(value)
+                arrays = [key for key, item in items_of(value) if isinstance(item, np.ndarray) and isinstance(key, str)]
+                self._inside[label] += arrays[:32] if type(value) is dict else []
+            for item in self._inside[label]:
+                if isinstance(item, str) and isinstance(value, dict):
+                    self.places[f"{label}[{item!r}]"] = _below(place, item, value.get(item))._replace(name=place.name)
+                else:
+                    self._follow(label, item)
+        self._follow(label, type(value) if is_record(value) else value)
+
+    def _attributes(self, label: str, place: Place) -> None:
+        value, kind = place.value, type(place.value)
+        if len(place.keys) == _DEEPEST:
+            return
+        is_function = isinstance(value, Kernel | types.FunctionType)
+        if not is_function:
+            if not self._is_new(value):
+                return
+            self._follow(kind.__name__, kind)
+        own = fields(value)
+        names = own.keys() if self.attributes & _ALL_ATTRIBUTES else own.keys() & self.attributes
+        for name in sorted(names | (own.keys() & self._assigned if is_function else self._assigned)):
+            shared = inspect.getattr_static(kind, name, None)
+            is_computed = hasattr(type(shared), "__get__") and not isinstance(shared, types.MemberDescriptorType)
+            if not is_computed and not name.startswith("__"):
+                self._variable(f"{label}.{name}", _below(place, name, own.get(name, shared)))
+
+    def _follow(self, label: str, value: Any) -> None:
+        if isinstance(value, types.MethodType):
+            self._held(f"self (a {type(value.__self__).__name__})", value.__self__)
+            self._follow(label, value.__func__)
+        elif isinstance(value, functools.partial):
+            for name, held in [*enumerate(value.args), *value.keywords.items()]:
+                self._held(f"{name} (given to {label})" if isinstance(name, str) else f"{label}.args[{name}]", held)
+            self._follow(getattr(value.func, "__name__", label), value.func)
+        elif isinstance(value, staticmethod | classmethod):
+            self._follow(label, value.__func__)
+        elif isinstance(value, property | functools.cached_property):
+            self._follow(label, value.fget if isinstance(value, property) else value.func)
+        elif isinstance(value, Kernel):
+            pass
+        elif is_record(value):
+            self._attributes(f"self (a {type(value).__name__})", _held(label, value))
+        elif not self._is_new(value):
+            pass
+        elif isinstance(value, types.ModuleType):
+            self._module(value)
+        elif isinstance(value, type):
+            self._class(value)
+        elif isinstance(value, types.FunctionType) and is_own(value.__globals__.get("__name__")):
+            self._function(value)
+        else:
+            self._class(type(value))
+            self._library_object(label, value)
+
+    def _library_object(self, label: str, value: Any) -> None:
+        self.libraries.add(str(getattr(value if inspect.isroutine(value) else type(value), "__module__", "builtins")))
+        if not callable(value):
+            return
+        self.libraries.add(f".{getattr(value, '__name__', '')}")
+        owner = getattr(value, "__self__", None)
+        if owner is not None and not isinstance(owner, types.ModuleType | type):
+            self._held(f"{label}.__self__", owner)
+        wrapped = getattr(value, "__wrapped__", None)
+        if isinstance(wrapped, types.FunctionType) and is_own(wrapped.__module__):
+            self._follow(label, wrapped)
+            if hasattr(value, "cache_clear"):
+                self.caches[id(value)] = value
+
+    def _function(self, function: types.FunctionType) -> None:
+        code = function.__code__
+        if code in self._skipped:
+            return
+        names, scope = _names_in_code(code), function.__globals__
+        self.codes.add(code)
+        self.attributes |= names.attributes
+        self._assigned |= names.assigned_attributes
+        for name in sorted(names.globals & scope.keys() | names.assigned_globals):
+            self._variable(*global_place(scope, name))
+        outer = function.__qualname__.rpartition(".<locals>.")[0]
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            value = None
+            with contextlib.suppress(ValueError):
+                value = cell.cell_contents
+            self._variable(f"{name} (in {outer})", Place(cell, ("cell_contents",), cell, value, name))
+        positional = reversed(code.co_varnames[: code.co_argcount])
+        defaults = dict(zip(positional, reversed(function.__defaults__ or ()), strict=False))
+        for name, value in (defaults | (function.__kwdefaults__ or {})).items():
+            self._held(f"{name} (a default of {function.__qualname__})", value)
+
+    def _class(self, kind: type) -> None:
+        for base in kind.__mro__:
+            if not is_own(base.__module__):
+                self.libraries.add(base.__module__)
+                continue
+            for name, value in list(vars(base).items()):
+                is_special, is_named = name.startswith("__"), name in self.attributes | self._assigned
+                if hasattr(type(value), "__get__"):
+                    if (is_special or is_named) and not isinstance(value, types.GetSetDescriptorType):
+                        self._follow(name, value)
+                elif is_named and not is_special:
+                    self._variable(f"{base.__name__}.{name}", Place(base, (name,), base, value, name))
+
+    def _module(self, module: types.ModuleType) -> None:
+        scope = vars(module)
+        if is_own(module.__name__):
+            for name in sorted(self.attributes & scope.keys() | self._assigned):
+                self._variable(*global_place(scope, name))
+            return
+        self.libraries.add(module.__name__)
+        if module is np and "random" in self.attributes:
+            self._follow("", np.random)
+        for name in sorted(self.attributes & scope.keys()):
+            value = scope[name]
+            if isinstance(value, types.ModuleType):
+                self._follow(name, value)
+            elif is_generator(owner := inspect.isroutine(value) and getattr(value, "__self__", None)):
+                if "seed" not in self.attributes:
+                    self._held(module.__name__, owner)
+            elif isinstance(value, int | float | np.ndarray) and module.__name__ not in ("numpy", "math"):
+                label, place = global_place(scope, name)
+                self.places[label] = place
+
+
+def global_place(scope: dict[str, Any], name: str) -> tuple[str, Place]:
+    """A module's variable, with what to call it."""
+    module = scope.get("__name__", "__main__")
+    return name if module == "__main__" else f"{module}.{name}", Place(scope, (name,), scope, scope.get(name), name)
+
+
+def _held(label: str, value: object) -> Place:
+    """For a value that a function, a method or a `partial` holds."""
+    return Place(value, (), None, value, label)
+
+
+def _below(place: Place, key: str, value: object) -> Place:
+    return Place(place.root, (*place.keys, key), place.value, value, key)
+
+
+def _search(value: object) -> list[object]:
+    """The functions and the script's classes inside a container."""
+    found, seen = [value], {id(value)}
+    code: dict[int, object] = {}
+    for item in found:
+        if item is not value and is_record(item):
+            code[id(type(item))] = type(item)
+        elif item is not value and callable(item):
+            code[id(item)] = item
+        for _, part in items_of(item) if isinstance(item, dict | list | tuple) or is_record(item) else ():
+            if len(found) == _MOST_SEARCHED:
+                break
+            if not isinstance(part, int | float | str) and id(part) not in seen:
+                seen.add(id(part))
+                found.append(part)
+    return list(code.values())
