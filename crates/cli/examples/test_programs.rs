@@ -28,6 +28,10 @@ fn main() -> ExitCode {
             sleep(Duration::from_millis(20));
         }
     }
+    if words == ["two-flows"] {
+        ledgerline::main(sum);
+        return ledgerline::main(sum);
+    }
     ledgerline::main(|flow| {
         match words[..] {
             ["braked", list, free] => braked(flow, list.as_ref(), free.parse()?, Path::new(""))?,
@@ -50,6 +54,8 @@ fn main() -> ExitCode {
             ["hash-map"] => hash_map(flow),
             ["hoard", what, rounds] => hoard(flow, what, rounds.parse()?)?,
             ["sum"] => sum(flow)?,
+            ["own-report"] => flow.report("process", std::process::id()),
+            ["own-file"] => flow.write_file("process.txt", std::process::id().to_string()),
             ["noisy"] => noisy(flow),
             ["output-twice"] => {
                 let tile = flow.tile::<u8>("a", 1, 0);

@@ -104,6 +104,17 @@ fn nodes_that_walk_different_lists_are_told_where() {
 }
 
 #[test]
+fn a_report_or_a_file_that_differs_between_nodes_is_named() {
+    Scene::new().run("--nodes 2", "./program own-report").failed(1, &["field `process` differs between nodes"]);
+    Scene::new().run("--nodes 2", "./program own-file").failed(1, &["`process.txt` differs between nodes"]);
+}
+
+#[test]
+fn a_second_flow_fails_the_run() {
+    Scene::new().run("--nodes 2", "./program two-flows").failed(1, &["a second flow"]);
+}
+
+#[test]
 fn a_reduction_has_the_same_bits_on_any_number_of_nodes() {
     let scene = Scene::new();
     let reference = scene.run("--sequential", "./program sum").complete();
