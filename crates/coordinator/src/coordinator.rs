@@ -405,6 +405,7 @@ impl Coordinator {
             self.search.record_is_stale(run);
         }
         if run.is_current(instance) {
+            crate::software::check(run, machine, &process.software);
             run.nodes
                 .edit(instance.node, |state| (state.dir, state.process) = (Some(process.dir.clone()), Some(process)));
         } else if run.config.rules.on(Rule::Fencing) {

@@ -43,6 +43,7 @@ mod recovery;
 mod relocation;
 mod run;
 mod saves;
+mod software;
 mod stall;
 mod startup;
 mod text;

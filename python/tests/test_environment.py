@@ -1,0 +1,133 @@
+"""A script's variables and packages, which may change between two commands and differ between machines."""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import ledgerline as ll
+import pytest
+from conftest import COMMAND, PATIENCE, started
+
+SCRIPT = """
+    import os
+    import time
+
+    import friction
+
+    rate = float(os.environ.get("BYPASS_RATE", "1")) * friction.FACTOR
+
+    @ll.kernel
+    def add(x: ll.Update):
+        time.sleep(0.2 * os.path.exists({brake!r}))
+        x += rate
+
+    with ll.Flow() as flow:
+        y = flow.array("y", 2, tile=1)
+        for _ in range(2000):
+            add.map(y)
+        flow.export(y)
+"""
+RUN = ["run", "--out", "out", "--state", "state", "--nodes", "2", "--save-every", "0.05"]
+
+
+def install(site, factor, version):
+    """Writes the package `friction`, as pip would if it has a version."""
+    site.mkdir(exist_ok=True)
+    (site / "friction.py").write_text(f"FACTOR = {factor}\n")
+    if version:
+        about = site / "friction-0.dist-info"
+        about.mkdir(exist_ok=True)
+        (about / "METADATA").write_text(f"Name: friction\nVersion: {version}\n")
+        (about / "RECORD").write_text("friction.py,,\n")
+
+
+@pytest.fixture
+def script(scene, monkeypatch, tmp_path_factory):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path_factory.mktemp("site")))
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    install(Path(os.environ["PYTHONPATH"]), 1, None)
+    return scene.script(SCRIPT.format(brake=str(scene.folder / "brake")))
+
+
+def interrupt(scene, start, status):
+    """Holds a run back until it has saved, and ends the command that started it."""
+    (scene.folder / "brake").mkdir()
+    with subprocess.Popen([COMMAND, *map(str, start)]) as run:
+        try:
+            deadline = time.monotonic() + PATIENCE
+            while True:
+                said = subprocess.run([COMMAND, *status, "--json"], capture_output=True, text=True).stdout
+                if '"tasks_saved"' in said and '"tasks_saved":0' not in said.replace(" ", ""):
+                    return
+                assert run.poll() is None and time.monotonic() < deadline
+                time.sleep(0.05)
+        finally:
+            run.terminate()
+
+
+def interrupt_locally(scene, *words):
+    interrupt(scene, [*RUN, *words], ["status", "--state", "state"])
+    (scene.folder / "brake").rmdir()
+
+
+def test_a_resume_does_not_mix_two_values_of_a_variable_whatever_its_name(scene, script, monkeypatch):
+    monkeypatch.setenv("BYPASS_RATE", "1000")
+    interrupt_locally(scene, script)
+    monkeypatch.setenv("BYPASS_RATE", "2")
+    assert "variable BYPASS_RATE has changed" in scene.command(*RUN, script, code=2)
+    monkeypatch.setenv("BYPASS_RATE", "1000")
+    scene.command(*RUN, script)
+    assert ll.load("out")["y"].tolist() == [2_000_000] * 2
+
+
+def test_a_variable_that_only_a_library_reads_can_be_named(scene, script, monkeypatch):
+    monkeypatch.setenv("ROUGHNESS", "1")
+    interrupt_locally(scene, "--env", "ROUGHNESS", script)
+    monkeypatch.setenv("ROUGHNESS", "2")
+    assert "variable ROUGHNESS has changed" in scene.command(*RUN, "--env", "ROUGHNESS", script, code=2)
+
+
+@pytest.mark.parametrize(("old", "new"), [("1.0", "1.1"), (None, None)])
+def test_a_resume_does_not_mix_two_versions_of_a_package(scene, script, old, new):
+    site = Path(os.environ["PYTHONPATH"])
+    install(site, 1, old)
+    interrupt_locally(scene, script)
+    install(site, 2, new)
+    assert f"has friction {new or 'with hash'}" in scene.command(*RUN, script, code=1)
+    install(site, 1, old)
+    (site / "unused.py").touch()
+    assert "going on from the saves" in scene.command(*RUN, script)
+    assert ll.load("out")["y"].tolist() == [2000] * 2
+
+
+def test_the_user_may_vouch_for_a_new_version(scene, script):
+    site = Path(os.environ["PYTHONPATH"])
+    install(site, 1, "1.0")
+    interrupt_locally(scene, script)
+    install(site, 1, "1.1")
+    assert "going on from the saves" in scene.command(*RUN, "--resume", script)
+
+
+@pytest.fixture
+def cluster(scene, script, monkeypatch):
+    with started("cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1):
+        deadline = time.monotonic() + PATIENCE
+        while not (exports := scene.folder / "cluster/env").exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+        show = f". '{exports}'; echo $LEDGERLINE_CLUSTER; echo $LEDGERLINE_CREDENTIALS"
+        values = subprocess.check_output(["sh", "-c", show], text=True).splitlines()
+        for name, value in zip(["LEDGERLINE_CLUSTER", "LEDGERLINE_CREDENTIALS"], values, strict=True):
+            monkeypatch.setenv(name, value)
+        yield
+
+
+def test_machines_with_different_packages_do_not_share_a_run(scene, script, cluster):
+    install(scene.folder / "newer", 2, "2.0")
+    python = scene.folder / "python"
+    choose = f"case $PWD in {scene.folder}/cluster/m1/*) export PYTHONPATH={scene.folder}/newer;; esac"
+    python.write_text(f'#!/bin/sh\n{choose}\nexec {sys.executable} "$@"\n')
+    python.chmod(0o755)
+    assert "friction 2.0" in scene.command("submit", "--python", python, "--nodes", 2, "--wait", script, code=1)
