@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report};
 use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
-use ledgerline_host::{Command, Event, HostedNodes, Machine, Preparing, Setup, Unready};
+use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
 use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
 use ledgerline_registry::{Contents, Spec};
 use parking_lot::Mutex;
@@ -64,6 +64,7 @@ impl State {
 struct Hosted {
     nodes: HostedNodes,
     spec: Arc<Spec>,
+    repairs: bool,
     processes: HashMap<NodeId, (Process, LatestReports)>,
     workplace: Option<Workplace>,
     output: Output,
@@ -111,9 +112,13 @@ impl Runs {
         self.state.lock().uplink = None;
     }
 
-    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, sources, hold }: Opening) {
-        // This machine was cut off while the run was stopped, and resumed with another node count.
-        if self.state.lock().hosted.get(&run).is_some_and(|hosted| hosted.spec.options != spec.options) {
+    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, repairs, sources, hold }: Opening) {
+        // This machine was cut off while the run was stopped or resumed.
+        let differs = |Hosted { spec: old, repairs: repaired, .. }: &Hosted| {
+            (&old.options, &old.settings, old.secret, *repaired)
+                != (&spec.options, &spec.settings, spec.secret, repairs)
+        };
+        if self.state.lock().hosted.get(&run).is_some_and(differs) {
             self.close(run, Keep::Saves);
         }
         let state = &mut *self.state.lock();
@@ -126,14 +131,15 @@ impl Runs {
                 runs.note(run, event);
             }
         });
-        let prepare = self.prepare(run, spec.clone(), sources);
+        let prepare = self.prepare(run, spec.clone(), repairs, sources);
         let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
         let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.options.config(&spec.settings).replay_budget);
-        state
-            .hosted
-            .insert(run, Hosted { nodes, spec, processes, workplace: None, output, releasing_output: false, thinner });
+        state.hosted.insert(
+            run,
+            Hosted { nodes, spec, repairs, processes, workplace: None, output, releasing_output: false, thinner },
+        );
     }
 
     pub fn obey(self: &Arc<Self>, run: RunId, command: &Command) {
@@ -141,7 +147,9 @@ impl Runs {
         match (self.state.lock().hosted.get_mut(&run), command) {
             (Some(hosted), _) => {
                 if matches!(command, Command::Spawn { .. }) {
-                    hosted.nodes.prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), Vec::new()));
+                    hosted
+                        .nodes
+                        .prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), hosted.repairs, Vec::new()));
                 }
                 hosted.nodes.obey(command);
             }
@@ -285,12 +293,18 @@ impl Runs {
     }
 
     /// Fetches the run's files and lays them out, once a node waits for that.
-    fn prepare(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, sources: Vec<Vec<SocketAddr>>) -> Preparing {
+    fn prepare(
+        self: &Arc<Self>,
+        run: RunId,
+        spec: Arc<Spec>,
+        repairs: bool,
+        sources: Vec<Vec<SocketAddr>>,
+    ) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
         let runs = Arc::downgrade(self);
         let prepare = async move {
             let mut sources = sources.into_iter();
-            for file in spec.package.files.iter().filter(|file| !file.shared) {
+            for file in spec.package.files.iter().filter(|file| !file.shared && !repairs) {
                 let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.options.stall_timeout);
                 fetched.await.map_err(|unready| unready.about(&file.path))?;
                 if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
@@ -299,9 +313,11 @@ impl Runs {
             }
             blocking(move || {
                 create_durably(&dir).map_err(about(&dir))?;
+                claim(&dir, &logs, &spec).map_err(about(&dir))?;
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
-                let laid_out = spec.package.lay_out(&files, &agent.store);
+                let laid_out =
+                    if repairs { Ok((copier(), Vec::new())) } else { spec.package.lay_out(&files, &agent.store) };
                 let (exec, pins) = laid_out.inspect_err(|_| drop(std::fs::remove_dir_all(&files)))?;
                 let workplace = Workplace::new(run, files, Disk::of(&dir)?);
                 if let Some(runs) = runs.upgrade() {
@@ -319,6 +335,31 @@ impl Runs {
         };
         prepare.boxed().shared()
     }
+}
+
+/// What copies a stopped run's save: this agent's own executable. So a repair needs nothing of the run's program,
+/// which may be the very thing that no longer starts.
+fn copier() -> Exec {
+    Exec::of(std::process::Command::new(format!("/proc/{}/exe", std::process::id())).arg("copy-saves"))
+}
+
+/// Marks `dir` as this run's, after clearing it of another run that had the same number. A registry that has lost its
+/// last submissions can give a number out again, and the new run must not go on from the old one's saves.
+///
+/// The mark is a folder's name, which a power loss can't tear.
+fn claim(dir: &Path, logs: &Path, spec: &Spec) -> io::Result<()> {
+    const MARK: &str = "run-";
+    let own = format!("{MARK}{}", &blake3::hash(&spec.secret).to_hex()[..32]);
+    for entry in std::fs::read_dir(dir)? {
+        let name = entry?.file_name();
+        if name.to_string_lossy().starts_with(MARK) && name != *own {
+            let mut nodes = ledgerline_host::folders(dir).into_iter();
+            nodes.try_for_each(|node| std::fs::remove_dir_all(ledgerline_host::node_dir(dir, node)))?;
+            let _ = std::fs::remove_dir_all(logs);
+            std::fs::remove_dir(dir.join(name))?;
+        }
+    }
+    create_durably(&dir.join(own))
 }
 
 /// Gets a run's file, asking the leader where it is whenever `sources` fail.

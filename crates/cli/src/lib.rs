@@ -60,6 +60,9 @@ enum Command {
     Credentials(credentials::Args),
     #[command(hide = true)]
     Program(program::Args),
+    /// What an agent runs in place of a stopped run's program, to copy its save
+    #[command(hide = true)]
+    CopySaves,
 }
 
 /// Exits on bad usage. An `--out` after the program is the program's own, which "--out is required" doesn't explain.
@@ -90,6 +93,7 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Command::Agent(args) => agent::run(args),
         Command::Cluster(command) => cluster::run(command),
         Command::Program(args) => program::run(args),
+        Command::CopySaves => program::copy_saves(),
     };
     exit::code(result)
 }

@@ -37,10 +37,18 @@ impl BuiltIn {
 
 /// Runs the program, as a node or as the sequential reference.
 pub fn run(Args { program, input }: Args) -> anyhow::Result<()> {
-    let code = ledgerline::main(|flow| match program {
+    outcome(ledgerline::main(|flow| match program {
         BuiltIn::Tasks => ledgerline_tasks::program(flow, &input),
         BuiltIn::Flood => ledgerline_flood::program(flow, &input),
-    });
+    }))
+}
+
+/// Runs as a node that only copies a stopped run's save. Such a node never walks a list, so this program has none.
+pub fn copy_saves() -> anyhow::Result<()> {
+    outcome(ledgerline::main(|_| Ok(())))
+}
+
+fn outcome(code: ExitCode) -> anyhow::Result<()> {
     // The library has printed the error already.
     match code {
         ExitCode::SUCCESS => Ok(()),

@@ -100,11 +100,15 @@ impl Coordinator {
 
     /// Makes the lost copies of a stopped run's save again, and moves those on draining machines. The nodes run no
     /// task and make no save. The outcome is [`Outcome::Complete`] once every copy is made.
+    ///
+    /// A save of fewer nodes than copies gets processes that only back it up. They end when the run next saves.
     pub fn repairing(config: Config, record: Record, now: Time) -> Self {
         let record = record.with_layouts();
         let config = Config { nodes: record.saved_layout.nodes(), time_limit: None, ..config };
         let mut this = Self::new(config, Some(record), now);
         this.run.repairs = true;
+        this.run.grow_to(this.run.keepers());
+        this.pass_on_changes();
         this
     }
 
@@ -201,7 +205,8 @@ impl Coordinator {
             run.outbox.close();
         }
         run.outbox.drain(|| {
-            run.record.short_of_copies = run.nodes.tally.short_of_copies > 0;
+            // A process that only backs a save up is short of nothing itself, yet its new folder is empty.
+            run.record.short_of_copies = run.nodes.tally.short_of_copies > 0 || run.repairs && !run.nodes.all_running();
             run.record.clone()
         })
     }

@@ -126,10 +126,10 @@ impl Recovery {
         let homes: Option<Vec<MachineId>> = run.nodes.ids().map(|node| run.machine_of(node)).collect();
         let Some(homes) = homes.filter(|_| take(&mut self.moved)) else { return };
         // The layout's nodes back each other up, so that the other processes can end at the next commit.
-        let in_layout = run.layout().nodes();
-        choose_backups(run, &homes[..in_layout.into()], 0);
-        if run.has_node(in_layout) {
-            choose_backups(run, &homes, in_layout);
+        let keepers = run.keepers();
+        choose_backups(run, &homes[..keepers.into()], 0);
+        if run.has_node(keepers) {
+            choose_backups(run, &homes, keepers);
         }
     }
 }
@@ -143,7 +143,8 @@ fn place_new_nodes(run: &mut Run) -> bool {
         let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
         let has_folder_at_home = folders.clone().any(|machine| machine == home);
         let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
-        run.to_spawn.insert(node, (Destination::At(folder.unwrap_or(home)), run.now()));
+        let to = folder.or((!run.repairs).then_some(home)).map_or(Destination::Elsewhere, Destination::At);
+        run.to_spawn.insert(node, (to, run.now()));
     }
     true
 }

@@ -244,14 +244,19 @@ impl Run {
         }
     }
 
+    /// How many processes back each other up: the layout's nodes, and in a repair at least one for each copy.
+    pub fn keepers(&self) -> NodeId {
+        self.layout().nodes().max(if self.repairs { self.config.copies.into() } else { 0 })
+    }
+
     /// How many machines the run must span for each save's copies to be on different ones.
     pub fn machines_needed(&self) -> usize {
-        usize::from(self.config.copies.max(2)).min(self.config.nodes.into())
+        usize::from(self.config.copies.max(2)).min(self.keepers().into())
     }
 
     /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
     pub fn has_elsewhere(&self, node: NodeId) -> bool {
-        (self.record.save.is_none() || self.config.nodes > 1)
+        (self.record.save.is_none() || self.keepers() > 1)
             && self.hosts.iter().any(|(id, host)| Some(id) != self.machine_of(node) && host.accepts_nodes(self.now()))
     }
 

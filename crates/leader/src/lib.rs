@@ -20,7 +20,7 @@ mod sizes;
 mod submit;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,7 +84,7 @@ pub struct Leader {
     live: Mutex<Live>,
     /// Tells the queue that a run or some room may have turned up.
     requeue: Notify,
-    /// Changes whenever a run ends, or is delivered.
+    /// Changes whenever a run or a repair ends, or a run is delivered.
     endings: watch::Sender<()>,
 }
 
@@ -98,6 +98,8 @@ struct Live {
     used: OnceCell<Room>,
     files: Files,
     repairs: Repairs,
+    /// The machines whose agents have started anew, and have yet to send their inventories.
+    restarted: HashSet<MachineId>,
     queue: Queue,
     load: Load,
 }

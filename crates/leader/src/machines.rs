@@ -283,9 +283,14 @@ impl Leader {
             let mut machines: Vec<_> = registry.members().map(view).collect();
             machines.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
             let load = Load { seconds: self.began.elapsed().as_secs_f64(), ..live.load };
+            let parts_short = |(&id, run)| match live.under_way(id) {
+                Some(active) => u64::from(active.view.short_of_copies),
+                None => live.kept_parts_short(registry, id, run).into(),
+            };
+            let saves_short: u64 = registry.runs.iter().map(parts_short).sum();
             ClusterView {
                 machines,
-                short_of_copies: live.short_of_copies(registry).len() as u64,
+                short_of_copies: live.short_of_copies(registry).len() as u64 + saves_short,
                 revoked: registry.revoked.0.iter().cloned().collect(),
                 leaders: self.fencing_token,
                 load,

@@ -98,7 +98,7 @@ impl Leader {
         })
     }
 
-    pub(super) fn run(&self, id: RunId) -> Verdict {
+    fn run(&self, id: RunId) -> Verdict {
         self.with_run(id, |live, registry, run| Ok(Reply::Run(live.run_view(registry, id, run, true).into())))
     }
 
@@ -243,10 +243,16 @@ impl Leader {
 }
 
 impl Live {
-    fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
+    pub(super) fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
         let ending = run.ending();
         let view = ending.map(|ending| &ending.view).or(self.under_way(id).map(|active| &active.view));
         let mut view = view.cloned().unwrap_or_default();
+        if let Some(record) = run.record().filter(|_| self.under_way(id).is_none()) {
+            view.tasks_saved = view.tasks_saved.max(record.tasks_saved());
+            view.counters.tasks_done = view.counters.tasks_done.max(view.tasks_saved);
+            view.tasks_done = view.tasks_done.max(view.tasks_saved);
+            view.short_of_copies = self.kept_parts_short(registry, id, run);
+        }
         if !whole {
             (view.nodes, view.missing_tiles, view.readout.map) = Default::default();
         }

@@ -4,24 +4,24 @@
 use std::time::SystemTime;
 
 use ledgerline_api::options::RunOptions;
-use ledgerline_api::{Line, Reply, RunId};
+use ledgerline_api::{Line, Reply, RunId, RunView};
 use ledgerline_coordinator::{Outcome, Record};
 use ledgerline_core::NodeId;
+use ledgerline_core::control::Settings;
 use ledgerline_queue::{Allotment, Demand};
-use ledgerline_registry::{Edit, Run};
+use ledgerline_registry::{Edit, Registry, Run, Spec};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
 use super::requests::may_change;
-use super::{Leader, schedule, sizes};
+use super::{Leader, Live, schedule, sizes};
 
 impl Leader {
     /// A run that has not ended is left as it is, which makes the request safe to repeat.
     pub(super) async fn resume(&self, role: &Role, id: RunId, nodes: Option<NodeId>) -> Result<Reply, String> {
-        let (has_ended, is_driven, nodes) = self.with_run(id, |live, registry, run| {
+        let size = self.with_run(id, |live, registry, run| {
             may_change(role, id, run)?;
             let before = run.spec.options.nodes;
-            let nodes = nodes.unwrap_or(before);
             match run.ending() {
                 Some(ending) if ending.outcome == Outcome::Complete => Err(format!("run {id} is complete")),
                 Some(ending) if !ending.resumable => Err(format!(
@@ -29,27 +29,51 @@ impl Leader {
                 )),
                 Some(_) => {
                     run.spec.package.check_release()?;
-                    if nodes != before {
-                        RunOptions { nodes, ..run.spec.options.clone() }.check()?;
-                        let demand = Demand { nodes: nodes.into(), ..schedule::demand(id, run) };
-                        sizes::check_fits(registry, &demand, "--nodes")?;
-                    }
-                    Ok((true, live.under_way(id).is_some(), nodes))
+                    live.size_on_resume(registry, id, run, nodes).map(Some)
                 }
-                None if nodes != before => Err(format!(
+                None if nodes.is_some_and(|nodes| nodes != before) => Err(format!(
                     "run {id} has not ended, so its node count stays {before}: `ledgerline cancel {id}` first"
                 )),
-                None => Ok((false, true, nodes)),
+                None => Ok(None),
             }
         })?;
-        if has_ended && is_driven {
-            return Ok(Reply::Later("the run's nodes are still being stopped".into()));
-        } else if has_ended {
+        if let Some((options, settings)) = size {
+            if self.live.lock().under_way(id).is_some() {
+                return Ok(Reply::Later("the run's nodes are still being stopped".into()));
+            }
             let line = Line { at: SystemTime::now(), printed: false, text: format!("resumed by {role}") };
+            let nodes = options.nodes;
+            self.commit(Edit::Refit(id, Box::new((options, settings)))).await;
             self.commit(Edit::Resume(id, nodes, line)).await;
             self.requeue.notify_one();
         }
-        self.run(id)
+        self.with_run(id, |live, registry, run| {
+            let view = live.run_view(registry, id, run, true);
+            // The queue has yet to look at the run, so only its size can be known to hold it up.
+            let waiting = view.waiting.as_ref().and_then(|_| live.why_too_large(registry, id, run));
+            Ok(Reply::Run(RunView { waiting, ..view }.into()))
+        })
+    }
+}
+
+impl Live {
+    /// A count that the user gives is kept from then on. One that the cluster chose follows the machines that are up.
+    fn size_on_resume(
+        &self,
+        registry: &Registry,
+        id: RunId,
+        run: &Run,
+        nodes: Option<NodeId>,
+    ) -> Result<(RunOptions, Settings), String> {
+        let given = nodes.map(|nodes| run.spec.with_nodes(nodes));
+        let Spec { options, settings, .. } = given.as_ref().unwrap_or(&run.spec);
+        let size = (options.clone(), settings.clone());
+        if options.fit_to.is_some() {
+            return Ok(self.refit(registry, id, run).unwrap_or(size));
+        }
+        options.check()?;
+        sizes::check_fits(registry, &Demand { nodes: options.nodes.into(), ..schedule::demand(id, run) }, "--nodes")?;
+        Ok(size)
     }
 }
 

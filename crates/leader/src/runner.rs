@@ -41,7 +41,7 @@ pub struct Active {
     /// Where its nodes are, or are going.
     pub placed: Allotment,
     pub view: View,
-    /// Whether the run is stopped, and its nodes only copy its save.
+    /// Whether the run is stopped or queued, and its nodes only copy its save.
     pub repairs: bool,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
     pub made_way: bool,
@@ -79,7 +79,7 @@ impl Active {
 
 /// Starts to drive a run. It goes on until the run ends, the handle is dropped, or this leader steps down.
 ///
-/// A run that has ended is driven only to repair its save. Its nodes may then go to any machine in `allotment`.
+/// A run that is not under way is driven only to repair its save. Its nodes may then go to any machine in `allotment`.
 pub fn launch(
     leader: &Arc<Leader>,
     registry: &Registry,
@@ -93,7 +93,7 @@ pub fn launch(
     let mut config = spec.options.config(&spec.settings);
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
-    let repairs = run.ending().is_some();
+    let repairs = !run.is_under_way();
     let mut coordinator = match record.cloned() {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
@@ -331,7 +331,8 @@ impl Runner {
             let live = self.leader.live.lock();
             let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
             let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
-            session.send(Down::Open(self.id, Opening { spec: self.spec.clone(), sources, hold }));
+            session
+                .send(Down::Open(self.id, Opening { spec: self.spec.clone(), repairs: self.repairs, sources, hold }));
         }
         session.send(Down::Command(self.id, command));
     }

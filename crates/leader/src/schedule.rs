@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::future::join_all;
 use ledgerline_api::RunId;
 use ledgerline_api::options::{LONGEST, Size};
 use ledgerline_coordinator::{MachineId, Record, View};
@@ -92,8 +93,10 @@ impl Live {
 
     /// Why a queued run has not started.
     pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
+        if let Some(why) = self.why_too_large(registry, id, run) {
+            return why;
+        }
         match self.queue.kept_for() {
-            _ if demand(id, run).place(&self.capacity(registry)).is_none() => "too few machines are up for it".into(),
             Some(head) if head == id => "cores are being kept free for it".into(),
             Some(head) => format!("cores are being kept free for run {head}"),
             None if !resume::saved_on(run).is_empty() => "the machines that hold its saves are busy".into(),
@@ -116,8 +119,7 @@ impl Leader {
                     return Vec::new();
                 }
                 let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
-                // A resumed run waits for its repair to stop.
-                let queued = queued.filter(|(id, _)| !live.runs.contains_key(id));
+                let queued = queued.filter(|&(&id, _)| live.under_way(id).is_none());
                 let capacity = live.capacity(registry);
                 let situation = Situation {
                     waiting: queued.map(|(&id, run)| demand(id, run).at(resume::saved_on(run), &capacity)).collect(),
@@ -130,6 +132,7 @@ impl Leader {
                 live.queue.decide(&situation)
             });
             if !starts.is_empty() {
+                join_all(starts.iter().map(|&(id, _)| self.stop_repair(id))).await;
                 self.commit(Edit::Start(starts, SystemTime::now())).await;
                 self.launch_started();
             }

@@ -96,6 +96,7 @@ impl Leader {
         }
         self.check_reach(id, &hello.profile).await?;
         if enrolled.is_none_or(|it| it.profile != hello.profile) {
+            self.live.lock().restarted.insert(id);
             self.commit(Edit::Enrol(hello.profile.clone())).await;
         }
         Ok(Verdict::Welcome { cluster })
@@ -104,6 +105,9 @@ impl Leader {
     async fn listen(&self, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {
         loop {
             let batch: Vec<Up> = session::hear(&mut from).await?;
+            if let Some(Up::Inventory(inventory, _)) = batch.first() {
+                self.skip_used_numbers(inventory).await;
+            }
             let live = &mut *self.live.lock();
             if session.ended.is_cancelled() {
                 return Ok(());
@@ -141,6 +145,15 @@ impl Leader {
         }
     }
 
+    /// A registry that has lost its last submissions must not give their numbers to other runs.
+    async fn skip_used_numbers(&self, inventory: &[(RunId, Presence)]) {
+        let highest = inventory.iter().map(|&(run, _)| run).max().unwrap_or(0);
+        if self.group.peek(|registry| registry.last_run < highest) {
+            log(format_args!("a machine has had run {highest}, of which the registry knows nothing"));
+            self.commit(Edit::SkipTo(highest)).await;
+        }
+    }
+
     /// Takes a machine into use, and has it drop what it keeps for runs that are over.
     fn enter(
         &self,
@@ -155,7 +168,7 @@ impl Leader {
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
-        live.repairs.check_folders(registry, session.id, &inventory);
+        live.repairs.check_folders(registry, session.id, live.restarted.remove(&session.id), &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);
         }

@@ -99,7 +99,7 @@ pub struct Spec {
     pub settings: Settings,
     /// The program and its files.
     pub package: Package,
-    /// Proves to a node that a peer belongs to the run.
+    /// Proves to a node that a peer belongs to the run, and to an agent that a folder does. So it never changes.
     pub secret: [u8; 32],
 }
 
@@ -204,9 +204,9 @@ impl Ending {
 }
 
 impl Run {
-    /// Whether it is queued with nothing to go on from.
-    pub fn has_never_started(&self) -> bool {
-        matches!(self.stage, Stage::Queued) && self.kept.is_none()
+    /// Whether it has left the queue, and has not ended.
+    pub fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Started(..))
     }
 
     /// How it ended, if it has.
@@ -305,7 +305,7 @@ pub enum Edit {
     Stand(MachineId, Standing),
     /// Queues the run, unless its owner has used the token before.
     Submit(String, Fingerprint, Box<Run>),
-    /// Gives a run other nodes and settings, if it has never started.
+    /// Gives a run other nodes and settings, unless it is under way.
     Refit(RunId, Box<(RunOptions, Settings)>),
     /// Starts queued runs on these machines, at this time.
     Start(Vec<(RunId, Allotment)>, SystemTime),
@@ -323,6 +323,8 @@ pub enum Edit {
     Revoke(String, bool),
     /// Stores the latest record of the coordinator that repairs a stopped run's save.
     Repair(RunId, Box<Record>),
+    /// Gives no new run a number up to this one, which a machine has seen in use.
+    SkipTo(RunId),
 }
 
 impl Registry {
@@ -359,7 +361,7 @@ impl Registry {
             }
             Edit::Submit(..) => {}
             Edit::Refit(id, fitted) => {
-                let run = self.runs.get_mut(&id).filter(|run| run.has_never_started())?;
+                let run = self.runs.get_mut(&id).filter(|run| !run.is_under_way())?;
                 let ((options, settings), Spec { package, secret, .. }) = (*fitted, &*run.spec);
                 run.spec = Arc::new(Spec { options, settings, package: package.clone(), secret: *secret });
             }
@@ -399,6 +401,7 @@ impl Registry {
                 self.runs.get(&id)?.ending()?;
                 self.runs.remove(&id);
             }
+            Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),
             Edit::Revoke(name, false) => _ = self.revoked.0.remove(&name),
         }

@@ -123,6 +123,8 @@ pub enum Keep {
 pub struct Opening {
     /// What to run.
     pub spec: Arc<Spec>,
+    /// Whether its nodes only copy its save, for which they need neither its program nor its files.
+    pub repairs: bool,
     /// Some machines that hold each of its shipped files.
     pub sources: Vec<Vec<SocketAddr>>,
     /// How long the agent may hold back the reports that can wait.

@@ -10,13 +10,14 @@ use super::submit::warn_of_one_node;
 use super::{fetch, run_view, wait};
 use crate::connect::Connect;
 use crate::options::node_count;
-use crate::text::say;
+use crate::text::{printable, say};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The run's number, which it keeps
     run: RunId,
-    /// Go on with this many nodes, 1 to 1000, each as large as before [default: as many as it had]
+    /// Go on with this many nodes, 1 to 1000, each as large as before [default: as many as it had, or
+    /// as fit the machines that are up if the cluster chose the count]
     #[arg(long, value_name = "N", value_parser = node_count())]
     nodes: Option<NodeId>,
     #[command(flatten)]
@@ -36,6 +37,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     if !args.then.waits() {
+        run.waiting.iter().for_each(|why| eprintln!("{}", printable(why)));
         return Ok(());
     }
     let folder = folder.map(|folder| fetch::begin(folder, &run)).transpose()?;

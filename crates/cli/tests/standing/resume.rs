@@ -14,7 +14,7 @@ use crate::support::{List, Scene, Status, wait_for};
 const FREE: u64 = 200;
 
 /// Submits run 1, and waits until it has saved the tasks before the brake. It reads `list.compiled` as an input.
-fn start(scene: &Scene, cluster: &StandIn, options: &str) -> (List, Status) {
+pub fn start(scene: &Scene, cluster: &StandIn, options: &str) -> (List, Status) {
     let list = List::ring(8, 16384, 1000);
     let body = format!("test -s list.jsonl\ncd '{}'\ntest ! -e broken", scene.path("").display());
     scene.script(
@@ -25,15 +25,15 @@ fn start(scene: &Scene, cluster: &StandIn, options: &str) -> (List, Status) {
     (list, until(cluster, 1, |now| now.tasks_saved >= FREE && now.short_of_copies == 0))
 }
 
-fn until(cluster: &StandIn, run: u64, wanted: impl Fn(&Status) -> bool) -> Status {
+pub fn until(cluster: &StandIn, run: u64, wanted: impl Fn(&Status) -> bool) -> Status {
     wait_for("a status", || Status::deserialize(cluster.json("ana", &format!("ps {run} --json"))).ok().filter(&wanted))
 }
 
-fn machines_with_saves(cluster: &StandIn) -> usize {
+pub fn machines_with_saves(cluster: &StandIn) -> usize {
     cluster.machines.iter().filter(|machine| machine.dir.join("runs/1").exists()).count()
 }
 
-fn finish(scene: &Scene, cluster: &StandIn, list: &List) {
+pub fn finish(scene: &Scene, cluster: &StandIn, list: &List) {
     scene.release();
     let ended = cluster.ask("ana", "resume 1 --out out").right(list);
     assert!(ended.count("tasks_executed") <= list.tasks() - FREE, "{}", ended.report);
@@ -214,91 +214,6 @@ fn a_stopped_runs_saves_outlast_the_queue_and_a_drain_and_go_with_rm() {
     assert_eq!(machines_with_saves(&cluster), 4);
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
-}
-
-#[test]
-fn a_machine_with_the_last_copy_of_saves_that_no_repair_moves_is_not_drained() {
-    let scene = Scene::new();
-    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
-    let (list, status) = start(&scene, &cluster, "--nodes 1");
-    cluster.ask("ana", "cancel 1").says(0, &[]);
-    let drain = format!("cluster drain {}", status.nodes[0].machine.as_ref().unwrap());
-    cluster.ask("admin", &drain).says(2, &["run 1", "last copy"]);
-    finish(&scene, &cluster, &list);
-    cluster.ask("admin", &drain).says(0, &[]);
-}
-
-/// Starts five voters, and cancels a run on two of them. Returns those two.
-fn cancel_on_two_of_five(scene: &Scene) -> (StandIn<'_>, List, [usize; 2]) {
-    let cluster = StandIn::up(scene, "--machines 5 --voters 5 --cores 1");
-    wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
-    let (list, status) = start(scene, &cluster, "--nodes 2");
-    cluster.ask("ana", "cancel 1").says(0, &[]);
-    let machine =
-        |node: usize| cluster.machines.iter().position(|it| Some(&it.name) == status.nodes[node].machine.as_ref());
-    let holders = [0, 1].map(|node| machine(node).unwrap());
-    (cluster, list, holders)
-}
-
-fn destroy(cluster: &StandIn, machine: usize) {
-    cluster.kill(&[machine]);
-    fs::remove_dir_all(cluster.machines[machine].dir.join("runs")).unwrap();
-}
-
-/// Waits until a leader has logged `words`.
-fn until_logged(cluster: &StandIn, words: &str) {
-    let logs = || cluster.machines.iter().map(|it| fs::read_to_string(it.dir.with_extension("log")).unwrap());
-    wait_for(words, || logs().any(|log| log.contains(words)).then_some(()));
-}
-
-#[test]
-fn a_cancelled_runs_saves_outlast_the_loss_of_both_their_machines_in_turn() {
-    let scene = Scene::new();
-    let (cluster, list, [first, second]) = cancel_on_two_of_five(&scene);
-    destroy(&cluster, first);
-    until_logged(&cluster, "the saves of run 1 are copied");
-    assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "cancelled");
-    destroy(&cluster, second);
-    finish(&scene, &cluster, &list);
-}
-
-#[test]
-fn a_cancelled_runs_saves_return_to_an_emptied_disk_and_move_off_drained_machines() {
-    let scene = Scene::new();
-    let (mut cluster, list, holders) = cancel_on_two_of_five(&scene);
-    destroy(&cluster, holders[0]);
-    cluster.restart(holders[0]);
-    wait_for("a second folder", || (machines_with_saves(&cluster) == 2).then_some(()));
-    for machine in holders {
-        cluster.ask("admin", &format!("cluster drain {}", cluster.machines[machine].name)).says(0, &[]);
-        cluster.kill(&[machine]);
-        let _ = fs::remove_dir_all(cluster.machines[machine].dir.join("runs"));
-    }
-    finish(&scene, &cluster, &list);
-}
-
-#[test]
-fn a_run_is_resumed_or_removed_in_the_middle_of_a_repair_which_takes_no_room() {
-    for is_removed in [false, true] {
-        let scene = Scene::new();
-        let (cluster, list, [first, _]) = cancel_on_two_of_five(&scene);
-        // Node processes wait at their start while this folder exists, so the repair can't end.
-        fs::create_dir(scene.path("gate")).unwrap();
-        destroy(&cluster, first);
-        wait_for("a folder on another machine", || (machines_with_saves(&cluster) == 2).then_some(()));
-        assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "cancelled");
-        cluster.ask("ana", "wait 1").says(1, &["cancelled"]);
-        let tasks = scene.tasks(&list);
-        cluster.ask("ana", &format!("submit --nodes 4 --wait {tasks}")).says(0, &[]);
-        cluster.ask("ana", if is_removed { "rm 1" } else { "resume 1" }).says(0, &[]);
-        until_logged(&cluster, "gave up copying the saves of run 1");
-        if is_removed {
-            wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
-        } else {
-            fs::remove_dir(scene.path("gate")).unwrap();
-            finish(&scene, &cluster, &list);
-        }
-    }
 }
 
 #[test]

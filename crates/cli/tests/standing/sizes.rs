@@ -1,6 +1,7 @@
 //! The size that a run gets when its user names none.
 
 use crate::commands::endless;
+use crate::resume::{start, until};
 use crate::stand_in::StandIn;
 use crate::support::{List, Scene, Task, wait_for};
 
@@ -37,4 +38,49 @@ fn a_run_gets_the_machines_that_it_can_use_and_is_fitted_again_when_one_is_lost(
         cluster.ask("ana", &format!("fetch {run} --out out")).exact(&wide);
         assert_eq!(reported("out"), 2, "run {run}");
     }
+}
+
+#[test]
+fn a_resumed_run_is_fitted_to_the_machines_that_are_up_if_the_cluster_chose_its_size() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 5 --voters 5");
+    wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
+    let lose = |machine: usize| {
+        cluster.kill(&[machine]);
+        wait_for("the loss to be seen", || (cluster.count_machines("up") == machine).then_some(()));
+        until(&cluster, 1, |now| now.short_of_copies == 0);
+    };
+    let nodes = || cluster.json("ana", "ps 1 --json")["node_count"].clone();
+    let (list, before) = start(&scene, &cluster, "--name unsized");
+    assert_eq!(nodes(), 5);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    lose(4);
+    scene.model("other", &endless(), 0, "");
+    assert_eq!(cluster.json("ana", "submit --nodes 8 ./other"), 2);
+    until(&cluster, 2, |now| now.state == "running");
+    cluster.ask("ana", "resume 1").says(0, &["queued"]);
+    assert_eq!(nodes(), 4);
+    lose(3);
+    cluster.ask("ana", "cancel 2").says(0, &[]);
+    scene.release();
+    let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
+    assert_eq!(ended.count("nodes"), 3);
+    assert!(ended.count("tasks_executed") <= list.tasks() - before.tasks_saved, "{}", ended.report);
+}
+
+#[test]
+fn a_run_whose_given_size_no_longer_fits_says_so() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    let (list, _) = start(&scene, &cluster, "--name unsized");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.kill(&[3]);
+    wait_for("the loss to be seen", || (cluster.count_machines("up") == 3).then_some(()));
+    cluster.ask("ana", "resume 1 --nodes 4").says(0, &["too few machines are up", "4 nodes", "3 machines"]);
+    cluster.ask("admin", &format!("cluster leave {}", cluster.machines[3].name)).says(0, &[]);
+    cluster.ask("ana", "ps 1").says(0, &["can never start", "ledgerline resume 1 --nodes N"]);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "resume 1").says(2, &["could never start", "lower --nodes"]);
+    scene.release();
+    cluster.ask("ana", "resume 1 --nodes 3 --out out").right(&list);
 }
