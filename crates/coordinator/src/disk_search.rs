@@ -291,16 +291,16 @@ impl DiskSearch {
         }
     }
 
-    /// Puts each node in the folder that holds most of `save`.
+    /// Puts each node in the folder that holds most of `save`. One on a draining machine is a last resort.
     fn return_to_folders_with(&self, run: &mut Run, save: SaveId) {
         for node in run.nodes.ids() {
             let folders = self.manifests.range((node, 0)..=(node, MachineId::MAX));
             let held =
                 folders.map(|(&(_, machine), acks)| (acks.iter().filter(|ack| ack.save == save).count(), machine));
             let home = run.machine_of(node);
-            let best = held
-                .filter(|&(_, machine)| run.hosts.is_connected(machine))
-                .max_by_key(|&(count, machine)| (count, Some(machine) == home));
+            let best = held.filter(|&(_, machine)| run.hosts.is_connected(machine)).max_by_key(|&(count, machine)| {
+                (count > 0 && !run.hosts[machine].draining, count, Some(machine) == home)
+            });
             if let Some((_, machine)) = best.filter(|&(_, machine)| Some(machine) != home) {
                 run.restart(node, Destination::At(machine));
             }
