@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytesize::ByteSize;
 use futures_util::StreamExt;
 use ledgerline_api::options::random;
-use ledgerline_api::package::Arg;
+use ledgerline_api::package::{Arg, Package};
 use ledgerline_api::{Reply, Submission};
 use ledgerline_blobs::Blob;
 use ledgerline_registry::{Edit, Fingerprint, Log, Registry, Run, Spec, Stage};
@@ -23,8 +23,11 @@ impl Leader {
     pub(super) async fn submit(self: &Arc<Self>, owner: &str, submission: Submission) -> Result<Reply, String> {
         check(&submission)?;
         let (token, fingerprint) = (submission.token.clone(), fingerprint(&submission));
+        let package = submission.package.clone();
+        let is_alike =
+            |id| self.group.peek(|it| it.runs.get(&id).is_none_or(|run| runs_alike(&run.spec.package, &package)));
         let confirmed = || match self.group.peek(|registry| registry.submitted(owner, &token)) {
-            Some((run, same)) if same == fingerprint => Some(Ok(Reply::Submitted(run))),
+            Some((run, same)) if same == fingerprint && is_alike(run) => Some(Ok(Reply::Submitted(run))),
             Some((run, _)) => {
                 Some(Err(format!("the token {token:?} already stands for run {run}, which is another job")))
             }
@@ -92,6 +95,13 @@ fn fingerprint(Submission { options, package, .. }: &Submission) -> Fingerprint 
     let files: Vec<Blob> = package.files.iter().map(|file| file.blob).collect();
     let job: (_, _, &[Arg]) = (options.nodes, files, &package.args);
     blake3::hash(&postcard::to_stdvec(&job).expect("these types always serialise")).into()
+}
+
+/// Whether the same files get the same variables and the same Python. Another release may send other variables.
+///
+/// The fingerprint leaves these out, since it outlives its run and must tell nothing of a secret.
+fn runs_alike(a: &Package, b: &Package) -> bool {
+    a.python == b.python && (a.env == b.env || a.provenance.release != b.provenance.release)
 }
 
 /// Settles what the submission leaves open, and refuses a run that could never start.

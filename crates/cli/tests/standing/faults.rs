@@ -395,3 +395,18 @@ fn a_crowd_submits_while_the_leader_is_killed_and_each_run_happens_once() {
         cluster.ask("ana", &format!("wait {id} --out out")).right(&list);
     }
 }
+
+#[test]
+fn a_token_does_not_stand_for_the_same_program_with_other_variables() {
+    let (scene, list) = (Scene::new(), List::ring(3, 64, 2));
+    let cluster = StandIn::up(&scene, "--machines 2");
+    scene.model("model", &list, u64::MAX, "echo \"$RAIN_MM\"");
+    let submit = |rain: &str| {
+        let mut command = cluster.command("ana", "submit --nodes 2 --token monday ./model");
+        command.env("RAIN_MM", rain);
+        crate::support::Run::start(&scene, command).wait()
+    };
+    (0..2).for_each(|_| drop(submit("10").says(0, &[])));
+    submit("20").says(2, &["already stands for run 1"]);
+    assert_eq!(cluster.runs(), 1);
+}
