@@ -255,8 +255,8 @@ pub enum Standing {
 pub struct ClusterView {
     /// The machines that have not left, by name.
     pub machines: Vec<MachineView>,
-    /// How many programs, inputs and parts of results have fewer copies than the machines that are up and active
-    /// could give them, or fewer than two.
+    /// How many programs, inputs, and parts of saves and results have fewer copies than the machines that are up and
+    /// active could give them, or fewer than two.
     pub short_of_copies: u64,
     /// The modelers who are shut out.
     pub revoked: Vec<String>,

@@ -19,7 +19,7 @@ type Labels = Vec<(&'static str, String)>;
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 const OF_THE_CLUSTER: &[Metric<ClusterView>] = &[
-    ("files_short_of_copies", "Programs, inputs and results that are short of a copy", |cluster| {
+    ("files_short_of_copies", "Programs, inputs, saves and results that are short of a copy", |cluster| {
         Some(cluster.short_of_copies as f64)
     }),
     ("registry_leaders_total", "Leaders that the registry has had", |cluster| Some(cluster.leaders as f64)),
