@@ -71,6 +71,13 @@ fn the_job_ends_with_the_commands_exit_code() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
+    let scene = Scene::new();
+    sbatch(&scene, "--nodes=2 --mem=1G", "./ledgerline submit --nodes 2 sleep 9999").says(1, &["before run 1"]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn one_machine_or_no_allocation_is_refused() {
     let scene = Scene::new();
     let mut outside = scene.command("cluster slurm true");

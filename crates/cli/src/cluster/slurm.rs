@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ledgerline_api::options::Size;
+use ledgerline_api::{Reply, Request};
 use ledgerline_host::Machine;
 use ledgerline_wire::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,7 @@ pub async fn run(args: Args) -> Result<()> {
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
-            Some(0) => Ok(()),
+            Some(0) => check_none_is_left(&connect).await,
             code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
         }
     };
@@ -93,6 +94,18 @@ pub async fn run(args: Args) -> Result<()> {
     drop(input);
     let _ = timeout(STOPPING, srun.wait()).await;
     result
+}
+
+/// The cluster's runs go with it, so a command that leaves one unfinished has not succeeded.
+async fn check_none_is_left(connect: &Connect) -> Result<()> {
+    let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else { bail!("the cluster lists no runs") };
+    match runs.iter().find(|run| run.outcome.is_none()) {
+        None => Ok(()),
+        Some(run) => bail!(
+            "the command ended before run {}, which is lost with the cluster: use `submit --out DIR` or `wait --out DIR`",
+            run.id
+        ),
+    }
 }
 
 fn variable(name: &str) -> Result<String> {
