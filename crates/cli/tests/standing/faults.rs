@@ -402,7 +402,7 @@ fn a_token_does_not_stand_for_the_same_program_with_other_variables() {
     let cluster = StandIn::up(&scene, "--machines 2");
     scene.model("model", &list, u64::MAX, "echo \"$RAIN_MM\"");
     let submit = |rain: &str| {
-        let mut command = cluster.command("ana", "submit --nodes 2 --token monday ./model");
+        let mut command = cluster.command("ana", "submit --nodes 2 --token monday --env RAIN_MM ./model");
         command.env("RAIN_MM", rain);
         crate::support::Run::start(&scene, command).wait()
     };
