@@ -438,4 +438,9 @@ impl ledgerline_raft::Machine for Registry {
         }
         self.fencing_token
     }
+
+    /// A run holds its variables' values and its nodes' secret.
+    fn erases(change: &Change) -> bool {
+        matches!(change, Change::In(_, Edit::Remove(_)))
+    }
 }

@@ -8,6 +8,7 @@ mod full_disks;
 mod hosting;
 mod machines;
 mod network;
+mod privacy;
 mod repair;
 mod resume;
 mod sizes;

@@ -33,6 +33,7 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
         }
         assert!(runs[3]["tasks_saved"].as_u64() >= before[3]["tasks_saved"].as_u64(), "it went on from its save");
         assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
+        assert!(cluster.machines.iter().all(|machine| crate::privacy::is_private(&machine.dir)));
         cluster.kill(&[0, 1]);
         (0..2).for_each(|machine| cluster.restart(machine));
     }

@@ -1,0 +1,79 @@
+//! Which variables the nodes get, and who else can read them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crate::stand_in::StandIn;
+use crate::support::{Ended, Run, Scene, wait_for};
+
+/// It has no repeats, so compression leaves it whole.
+const PASSWORD: &str = "Zq8#kV3!wX5%mB7";
+
+fn submit(scene: &Scene, cluster: &StandIn, words: &str) -> Ended {
+    let mut command = cluster.command("ana", &format!("submit --nodes 2 --out out {words}"));
+    command.env("BYPASS_RATE", "7").env("DATABASE_URL", PASSWORD);
+    Run::start(scene, command).wait()
+}
+
+fn model(scene: &Scene, prelude: &str) {
+    scene.script("model", &format!("{prelude}\nexec '{}' random ${{BYPASS_RATE:-1}}", scene.path("program").display()));
+}
+
+pub fn is_private(dir: &Path) -> bool {
+    dir.metadata().unwrap().permissions().mode() & 0o077 == 0
+}
+
+#[test]
+fn the_user_sends_or_holds_back_each_variable_that_a_script_mentions() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    model(&scene, "test -z \"$DATABASE_URL\"");
+    submit(&scene, &cluster, "./model").says(2, &["--env BYPASS_RATE,DATABASE_URL", "--no-env"]);
+    submit(&scene, &cluster, "--env BYPASS_RATE ./model").says(2, &["--env DATABASE_URL"]);
+    submit(&scene, &cluster, "--env BYPASS_RATE=7 ./model").says(2, &["only a name"]);
+    submit(&scene, &cluster, "--env ABSENT_ONE --no-env BYPASS_RATE,DATABASE_URL ./model").says(2, &["not set"]);
+    assert_eq!(cluster.runs(), 0);
+    submit(&scene, &cluster, "--env BYPASS_RATE --no-env DATABASE_URL ./model").complete();
+    scene.ledgerline("verify --recompute out ./program random 7").says(0, &[]);
+}
+
+#[test]
+fn an_executable_gets_the_variables_whose_names_it_holds() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    fs::write(scene.path("shell"), [fs::read("/bin/sh").unwrap(), b"aBYPASS_RATEb".into()].concat()).unwrap();
+    fs::set_permissions(scene.path("shell"), fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(scene.path("steps"), format!("exec '{}' random ${{BYPASS_RATE:-1}}", scene.path("program").display()))
+        .unwrap();
+    submit(&scene, &cluster, "./shell steps").complete().says(0, &["BYPASS_RATE"]);
+    scene.ledgerline("verify --recompute out ./program random 7").says(0, &[]);
+}
+
+#[test]
+fn an_agents_variable_reaches_a_script_that_mentions_it_only_if_it_is_left_to_the_machine() {
+    let scene = Scene::new();
+    let cluster = StandIn::up_within(&scene, &["env".into(), "BYPASS_RATE=5".into()], "--machines 2");
+    model(&scene, "");
+    for (options, seed) in [("", 1), ("--no-env BYPASS_RATE ", 5)] {
+        cluster.ask("ana", &format!("submit --nodes 2 --out out {options}./model")).complete();
+        scene.ledgerline(&format!("verify --recompute out ./program random {seed}")).says(0, &[]);
+    }
+}
+
+#[test]
+fn a_value_is_private_while_its_run_is_kept_and_on_no_disk_after_rm() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let holders = || {
+        let files = cluster.machines.iter().flat_map(|machine| walkdir::WalkDir::new(&machine.dir)).flatten();
+        let holds = |bytes: Vec<u8>| bytes.windows(PASSWORD.len()).any(|it| it == PASSWORD.as_bytes());
+        files.filter(|file| fs::read(file.path()).is_ok_and(holds)).count()
+    };
+    model(&scene, "test -n \"$DATABASE_URL\"");
+    submit(&scene, &cluster, "--env BYPASS_RATE,DATABASE_URL ./model").complete();
+    assert!(holders() >= 2);
+    assert!(cluster.machines.iter().all(|machine| is_private(&machine.dir)));
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the value to leave the disks", || (holders() == 0).then_some(()));
+}
