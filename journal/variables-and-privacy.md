@@ -53,3 +53,6 @@ coordinator holds every process to the first description, which is in its record
 | **what the script imports, and all that those packages require** | chosen. For NumPy and rasterio that is 9 packages, found in 0.18 s on a busy machine, while the nodes import them |
 
 Nodes that start together on a machine share one look. A module that no installer lists has no version, so its files are hashed.
+
+The test of a cluster's `resume` then failed twice in two tries, with "model.py is gone from its machine". It had found an older race. A run that is closed, opened, closed and opened
+again within moments forgot the first closing, whose tidying waited for a node to die and then deleted the newest opening's files. Each opening now waits for all earlier closings, and the test passed six of six.

@@ -124,6 +124,22 @@ def cluster(scene, script, monkeypatch):
         yield
 
 
+def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script, cluster, monkeypatch):
+    site = Path(os.environ["PYTHONPATH"])
+    monkeypatch.setenv("BYPASS_RATE", "1000")
+    assert "--env BYPASS_RATE" in scene.command("submit", script, code=2)
+    submit = ["submit", "--env", "BYPASS_RATE", "--nodes", 2, "--save-every", 0.05, "--wait", script]
+    interrupt(scene, submit, ["ps", "1"])
+    scene.command("cancel", 1)
+    (scene.folder / "brake").rmdir()
+    monkeypatch.setenv("BYPASS_RATE", "2")
+    install(site, 2, None)
+    assert "the run began with friction" in scene.command("resume", 1, "--wait", code=1)
+    install(site, 1, None)
+    scene.command("resume", 1, "--out", "out")
+    assert ll.load("out")["y"].tolist() == [2_000_000] * 2
+
+
 def test_machines_with_different_packages_do_not_share_a_run(scene, script, cluster):
     install(scene.folder / "newer", 2, "2.0")
     python = scene.folder / "python"

@@ -132,7 +132,8 @@ impl Runs {
             }
         });
         let prepare = self.prepare(run, spec.clone(), repairs, sources);
-        let prepare = join_all(state.stopping.remove(&run)).then(|_| prepare).boxed().shared();
+        // It stays listed: if the run is closed before that tidying is over, the next opening must wait for it too.
+        let prepare = join_all(state.stopping.get(&run).cloned()).then(|_| prepare).boxed().shared();
         let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.options.config(&spec.settings).replay_budget);
