@@ -16,7 +16,7 @@ const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }
                      [[culvert]]\nline = [[1300, 3000], [9000, 2500]]\nwidth_m = 30\nheight_m = 3\n\
                      [[weir]]\nline = [[1500, 0], [1400, 6000]]\ncrest_m = 134\n\
                      breach = { time_s = 1200, duration_s = 600, x = 1450, y = 3000, width_m = 150 }\n";
-const FILES: [&str; 12] = [
+const FILES: [&str; 13] = [
     "depth.tif",
     "depth_001000s.tif",
     "max_depth.tif",
@@ -28,6 +28,7 @@ const FILES: [&str; 12] = [
     "gauges.csv",
     "levels.csv",
     "sections.csv",
+    "culverts.csv",
     "volume.json",
 ];
 

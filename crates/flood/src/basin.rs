@@ -10,10 +10,10 @@ use ledgerline::{Flow, Group, Result, Tile};
 use ledgerline_flood_io::{Field, Initial, Window};
 
 use crate::clock::Batch;
-use crate::culverts::{self, Culverts, Transit};
+use crate::culverts::Culverts;
 use crate::dealer::Dealer;
 use crate::ground::{self, Ground};
-use crate::kernel::culverts::Ends;
+use crate::kernel::culverts::{Part, PartTiles};
 use crate::kernel::{self, Tiles, records, sections};
 use crate::survey::{self, Pending, Survey, Tree};
 use crate::tally::Tally;
@@ -51,7 +51,7 @@ pub struct Basin {
     companions: Vec<Option<Companions>>,
     /// The tallies of the blocks that are awake, in the order in which they woke.
     tallies: Vec<(Tile<Tally>, Group)>,
-    culverts: Option<Culverts>,
+    culverts: Culverts,
     dealer: Dealer,
     tree: Tree,
     spell: Option<usize>,
@@ -72,7 +72,7 @@ impl Basin {
                 .reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
-            culverts: None,
+            culverts: Culverts::new(model),
             dealer: Dealer::new(model),
             tree: Tree::new("survey"),
             spell: None,
@@ -87,10 +87,14 @@ impl Basin {
         } else if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
             basin.dealer.observe(&probe(flow, model)?);
         }
-        let sources = model.edges.source_cells().chain(culverts::cells(scenario)).map(|cell| Window::around([cell]));
+        let sources = model.edges.source_cells().chain(model.chains.mouths()).map(|cell| Window::around([cell]));
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
-        for index in first.chain(sources.flat_map(|cells| survey::blocks_near(model, cells))).chain(gauged) {
+        for index in first
+            .chain(sources.flat_map(|cells| survey::blocks_near(model, cells)))
+            .chain(gauged)
+            .chain(model.chains.held.keys().copied())
+        {
             basin.dealer.expect(index, f64::from(model.settings.rains));
         }
         basin.wake_blocks(flow);
@@ -100,11 +104,6 @@ impl Basin {
                 stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
             });
         });
-        let cells = |block: &Block| {
-            let awake = basin.water(block).zip(basin.companions[block.index]);
-            awake.map(|((water, _), tiles)| [water, tiles.ground]).expect("a culvert's block is awake")
-        };
-        basin.culverts = Culverts::new(flow, model, cells);
         Ok(basin)
     }
 
@@ -123,18 +122,18 @@ impl Basin {
                 let tiles = self.companions[block.index].expect("a block in the grid is awake");
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
-                let (all, own) = self.culverts.as_ref().map_or((None, None), |culverts| culverts.accesses(block));
-                ((inputs, all), tiles.records.update(), (readings, own), tiles.tally.update())
+                let (near, own) = self.culverts.accesses(block);
+                ((inputs, near), tiles.records.update(), (readings, own), tiles.tally.update())
             };
             self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let (((ground, rain), all), records, ((readings, discharges), own), tally) = others;
-                let ends = Ends { all: all.unwrap_or_default(), own: own.unwrap_or_default() };
+                let (((ground, rain), near), records, ((readings, discharges), own), tally) = others;
+                let culverts = PartTiles { near, own: own.unwrap_or_default() };
                 let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                let tiles = Tiles { ground, rain, water, records, readings, discharges, ends, tally };
+                let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, tally };
                 kernel::advance(&model, block, tiles, batch, steps)
             });
+            self.culverts.swept();
         }
-        self.culverts.iter().for_each(|culverts| culverts.follow(flow, batch));
         self.time_s = batch.end_s;
     }
 
@@ -156,7 +155,7 @@ impl Basin {
                 copy(from, to);
             });
         }
-        self.culverts.iter().for_each(|culverts| culverts.keep(flow));
+        self.culverts.keep(flow);
         self.kept_s = self.time_s;
     }
 
@@ -181,7 +180,7 @@ impl Basin {
             records::clear(block, records);
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
-        self.culverts.iter().for_each(|culverts| culverts.restore(flow));
+        self.culverts.restore(flow);
         (self.time_s, self.spell) = (self.kept_s, None);
     }
 
@@ -202,9 +201,9 @@ impl Basin {
         Tree::new("last survey").gather(flow, &self.model, &tallies, self.time_s)
     }
 
-    /// Waits for the water that is in the culverts.
-    pub fn transit(&self, flow: &mut Flow) -> Result<Vec<Transit>> {
-        self.culverts.as_ref().map_or(Ok(Vec::new()), |culverts| culverts.transit(flow))
+    /// Waits for the parts of the culverts. No two calls have the same `name`.
+    pub fn culverts(&self, flow: &mut Flow, name: &str) -> Result<Vec<Part>> {
+        self.culverts.parts(flow, name)
     }
 
     /// The blocks that are awake, with their tallies.
@@ -233,12 +232,12 @@ impl Basin {
         all.into_values().collect()
     }
 
-    /// For each section, the tiles that hold its parts, with its place in each. A block that never woke has none.
+    /// For each section and then each culvert, the tiles that hold its parts, with its place in each. A block that never woke has none.
     pub fn sections(&self) -> Vec<Vec<(Tile<i64>, usize)>> {
-        let mut all = vec![Vec::new(); self.model.scenario.sections.len()];
+        let mut all = vec![Vec::new(); self.model.scenario.sections.len() + self.model.scenario.culverts.len()];
         for block in self.model.settings.layout.blocks() {
             let Some(tile) = self.companions[block.index].and_then(|tiles| tiles.discharges) else { continue };
-            let crossing = sections::crossing(&self.model.scenario, &block);
+            let crossing = sections::meters(&self.model, &block);
             crossing.enumerate().for_each(|(place, section)| all[section].push((tile, place)));
         }
         all
@@ -258,7 +257,7 @@ impl Basin {
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
-        let discharges = sections::crossing(scenario, &block).count() * self.model.gauge_times_s.len();
+        let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();
         let tiles = Companions {
             ground: flow.tile_with(&name("ground"), Ground::tile_len(scenario, &block), group, read_ground),
             records: flow.tile_with(&name("records"), records::tile_len(&block), group, move |tile: &mut [f32]| {
@@ -271,6 +270,7 @@ impl Basin {
             kept: None,
         };
         self.companions[index] = Some(tiles);
+        self.culverts.wake(flow, &block, group);
         self.tallies.push((tiles.tally, group));
     }
 

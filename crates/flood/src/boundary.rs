@@ -9,13 +9,12 @@ use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Cell;
 
+use crate::Model;
 use crate::edges::faces::{Face, Judge, Law, Opening};
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
-use crate::kernel::culverts::Mouth;
-use crate::kernel::{FILM_M, sections, weirs};
+use crate::kernel::{FILM_M, culverts, sections, weirs};
 use crate::tally::Tally;
-use crate::{Model, culverts};
 
 /// Things of one kind, by row.
 pub struct ByRow<T> {
@@ -86,7 +85,7 @@ pub struct Closed {
 pub struct Boundary {
     pub inflows: ByRow<Fed>,
     pub levels: ByRow<Held>,
-    pub mouths: ByRow<Mouth>,
+    pub culverts: culverts::Sites,
     /// The columns of the cells that have any of those, and whether it is a level.
     pub fed: ByRow<(usize, bool)>,
     pub gauges: ByRow<Gauged>,
@@ -120,22 +119,17 @@ impl Boundary {
             .enumerate()
             .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
         let (inflows, levels): (ByRow<Fed>, ByRow<Held>) = (inflows.collect(), levels.collect());
-        let mut places = 0..;
-        let mouths = culverts::cells(&model.scenario).enumerate().filter_map(|(end, cell)| {
-            let place = ground::own_window(block).index_of(cell).and_then(|_| places.next());
-            in_tile(cell).map(|(row, col)| (row, Mouth { col, end, place }))
-        });
-        let mouths: ByRow<Mouth> = mouths.collect();
+        let culverts = culverts::Sites::of(model, block);
         let fed = inflows
             .all()
             .map(|(row, fed)| (row, (fed.col, false)))
-            .chain(mouths.all().map(|(row, mouth)| (row, (mouth.col, false))))
+            .chain(culverts.mouths().map(|(row, col)| (row, (col, false))))
             .chain(levels.all().map(|(row, held)| (row, (held.col, true))));
         let mut boundary = Self {
             fed: fed.collect(),
             inflows,
             levels,
-            mouths,
+            culverts,
             gauges: gauges.collect(),
             sections: sections::faces(&model.scenario, block),
             weirs: weirs::faces(model, block, ground),

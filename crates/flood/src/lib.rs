@@ -32,6 +32,7 @@ pub use ledgerline_flood_io as io;
 use ledgerline_flood_io::{Field, Scenario};
 
 use boundary::Boundary;
+use culverts::chains::Chains;
 use edges::Edges;
 pub use effort::Effort;
 use ground::Ground;
@@ -108,6 +109,8 @@ pub struct Model {
     past: state::past::Past,
     /// Empty until the solve has found them.
     edges: Edges,
+    /// Likewise.
+    chains: Chains,
     /// Each block's, once this process has needed it.
     boundaries: Vec<OnceLock<Box<Boundary>>>,
     verdicts: edges::nodata::Verdicts,
@@ -148,6 +151,7 @@ impl Model {
             past: Default::default(),
             gauge_times_s: scenario.gauge_times_s(),
             edges: Edges::default(),
+            chains: Chains::default(),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
             verdicts: Default::default(),
             level: Level::new(),

@@ -1,7 +1,7 @@
-//! The tables of readings: depths and levels at the gauges, and discharges through the sections.
+//! The tables of readings: depths and levels at the gauges, and discharges through the sections and the culverts.
 
 use ledgerline::{Flow, Result, Tile};
-use ledgerline_flood_io::Readings;
+use ledgerline_flood_io::{Cell, Raster, Readings};
 
 use crate::Model;
 use crate::basin::Basin;
@@ -14,13 +14,21 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(Stri
     let table = |names: Vec<String>, values| Readings { names, times_s: times_s.clone(), values };
     let gauges = || scenario.gauges.iter().map(|gauge| gauge.name.clone()).collect();
     let (depths, mut levels) = (depths(flow, times_s.len(), &basin.gauges())?, Vec::new());
-    for (bed_m, depths) in beds(flow, model)?.into_iter().zip(depths.chunks(times_s.len())) {
+    let cells = Vec::from_iter(scenario.gauges.iter().map(|gauge| gauge.cell));
+    let beds = cells_of(flow, "gauge beds", &scenario.terrain, &cells)?;
+    for (bed_m, depths) in beds.into_iter().zip(depths.chunks(times_s.len())) {
         levels.extend(depths.iter().map(|depth_m| bed_m + depth_m));
     }
     let mut tables = vec![("gauges.csv", table(gauges(), depths)), ("levels.csv", table(gauges(), levels))];
-    if !scenario.sections.is_empty() {
+    let mut sections = discharges(flow, times_s.len(), &basin.sections())?;
+    let culverts = sections.split_off(scenario.sections.len() * times_s.len());
+    if !sections.is_empty() {
         let names = scenario.sections.iter().map(|section| section.name.clone()).collect();
-        tables.push(("sections.csv", table(names, discharges(flow, times_s.len(), &basin.sections())?)));
+        tables.push(("sections.csv", table(names, sections)));
+    }
+    if !culverts.is_empty() {
+        let names = scenario.culverts.iter().map(|culvert| culvert.name.clone()).collect();
+        tables.push(("culverts.csv", table(names, culverts)));
     }
     if let Some(resumed) = &model.resumed {
         tables.iter_mut().for_each(|(file, table)| resumed.prepend(file, table));
@@ -45,20 +53,23 @@ fn depths(flow: &mut Flow, times: usize, gauges: &[(Tile<f32>, usize)]) -> Resul
     Ok(depths)
 }
 
-/// The ground at each gauge, which one node reads for all.
-fn beds(flow: &mut Flow, model: &Model) -> Result<Vec<f32>> {
-    let mut beds = Vec::new();
-    for (index, gauges) in model.scenario.gauges.chunks(MOST_READINGS).enumerate() {
-        let (terrain, gauges) = (model.scenario.terrain.clone(), gauges.to_vec());
-        let tile = flow.tile_with(&format!("gauge beds {index}"), gauges.len(), 0, move |beds: &mut [f32]| {
-            beds.iter_mut().zip(&gauges).try_for_each(|(bed, gauge)| terrain.at(gauge.cell).map(|m| *bed = m as f32))
+/// Some cells of a raster, which one node reads for all.
+pub fn cells_of(flow: &mut Flow, name: &str, raster: &Raster, cells: &[Cell]) -> Result<Vec<f32>> {
+    let mut values = Vec::new();
+    for (index, cells) in cells.chunks(MOST_READINGS).enumerate() {
+        let (raster, cells) = (raster.clone(), cells.to_vec());
+        let tile = flow.tile_with(&format!("{name} {index}"), cells.len(), 0, move |values: &mut [f32]| {
+            values
+                .iter_mut()
+                .zip(&cells)
+                .try_for_each(|(value, &cell)| raster.at(cell).map(|read| *value = read as f32))
         });
-        beds.extend(flow.read(tile)?);
+        values.extend(flow.read(tile)?);
     }
-    Ok(beds)
+    Ok(values)
 }
 
-/// Sums each section's parts.
+/// Sums the parts of each section or culvert.
 fn discharges(flow: &mut Flow, times: usize, sections: &[Vec<(Tile<i64>, usize)>]) -> Result<Vec<f32>> {
     let mut discharges = Vec::new();
     for (index, sections) in sections.chunks(MOST_READINGS / times).enumerate() {

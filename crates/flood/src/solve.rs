@@ -7,6 +7,7 @@ use ledgerline::{Flow, Result};
 
 use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
+use crate::culverts::chains::Chains;
 use crate::edges::{self, Edges};
 use crate::recorder::Recorder;
 use crate::state::{Keeper, past};
@@ -55,9 +56,10 @@ pub struct Solve {
 impl Solve {
     /// Puts the first water in.
     pub fn start(flow: &mut Flow, model: Model) -> Result<Self> {
-        let model = Arc::new(past::settle(flow, model, |flow, model| {
+        let model = past::settle(flow, model, |flow, model| {
             Ok(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model })
-        })?);
+        })?;
+        let model = Arc::new(Model { chains: Chains::lay(flow, &model)?, ..model });
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
         recorder.record(flow, &basin, model.start_s())?;
         let first = basin.survey(flow).read(flow)?;
@@ -100,7 +102,9 @@ impl Solve {
     pub fn finish(self, flow: &mut Flow) -> Result<Figures> {
         let Self { model, basin, clock, recorder, keeper, .. } = self;
         let mut tally = basin.measure(flow).read(flow)?.tally;
-        tally.stored_m3 += basin.transit(flow)?.iter().map(|(_, m3)| m3).sum::<f64>();
+        let parts = basin.culverts(flow, "last culverts")?;
+        tally.initial_m3 += model.chains.initial_m3;
+        tally.stored_m3 += model.chains.all.iter().map(|chain| chain.m3(&parts)).sum::<f64>();
         let tables = readings::gather(flow, &model, &basin)?;
         recorder.finish(flow, &basin, &tally, &tables)?;
         keeper.finish(flow, &basin, &clock, tables)?;

@@ -1,19 +1,24 @@
 //! Culverts: pipes and boxes that join two cells.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use serde::Deserialize;
 use toml::Spanned;
 
 use super::document::{Document, Line};
-use super::edges::{outside, points};
+use super::edges::points;
 use super::lines::{direction, distance};
 use super::{Requirement, Scenario};
 use crate::table::LEVEL;
-use crate::{Cell, Result};
+use crate::{Cell, Error, Result};
 
-/// The solver reads the state of all culverts at once.
-const CULVERTS_MAX: usize = 10_000;
+/// How many cells wide all culverts may be.
+const ACROSS_MAX: f64 = 10_000.0;
+/// How many cells they may run under. Every node has a list of those.
+const CELLS_MAX: f64 = 1_000_000.0;
+/// How far an invert may be below the ground of its cell, which is as far as a survey and a terrain model differ.
+const SUNK_MAX_M: f64 = 0.1;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,20 +34,22 @@ pub(super) struct CulvertKeys {
     entry_loss: Option<f64>,
 }
 
-/// A culvert, or a strip of one that is wider than a cell.
+/// A pipe or a box.
 #[derive(Debug, Clone)]
 pub struct Culvert {
-    /// The cells that it joins.
+    /// Its column's heading, which is unique.
+    pub name: String,
+    /// The two cells that it joins.
     pub ends: [Cell; 2],
-    /// The heights of its floor there, unless the ground is higher.
-    pub invert_m: [f64; 2],
+    /// The heights of its floor there, or `None` for the ground's.
+    pub invert_m: Option<[f64; 2]>,
     /// Its length.
     pub length_m: f64,
     /// The width of a box, or `None` for a pipe.
     pub width_m: Option<f64>,
     /// The height of a box, or a pipe's diameter.
     pub height_m: f64,
-    /// How many barrels it has. A strip has its share of them.
+    /// How many barrels it has.
     pub barrels: f64,
     /// Manning's n.
     pub manning: f64,
@@ -50,9 +57,18 @@ pub struct Culvert {
     pub entry_loss: f64,
 }
 
+impl Culvert {
+    /// The width of all its barrels, in cells.
+    pub fn cells_across(&self, cell_m: f64) -> f64 {
+        // Rounding must not add a cell.
+        self.barrels * self.width_m.unwrap_or(self.height_m) / cell_m * (1.0 - 1e-9)
+    }
+}
+
 impl Scenario {
     pub(super) fn read_culverts(&mut self, document: &Document, tables: &[Spanned<CulvertKeys>]) -> Result<()> {
-        let grid = *self.terrain.grid();
+        let (grid, mut across, mut cells) = (*self.terrain.grid(), 0.0, 0.0);
+        let mut headings = HashSet::from(["time_s".to_owned()]);
         for (number, table) in (1..).zip(tables) {
             let keys = table.get_ref();
             let what = keys.name.as_ref().map_or(format!("culvert {number}"), |name| format!("culvert {name:?}"));
@@ -66,46 +82,75 @@ impl Scenario {
             let [from, to] = points(document, &grid, &what, &keys.line)?[..] else {
                 return Err(refuse("needs a `line` of two points, one for each end"));
             };
-            if grid.cell_at(from[0], from[1]) == grid.cell_at(to[0], to[1]) {
+            let cell = |[x, y]: [f64; 2]| {
+                self.cell_for([x, y]).map_err(|fault| refuse(&format!("has an end at x = {x}, y = {y}, which {fault}")))
+            };
+            let ends = [cell(from)?, cell(to)?];
+            if ends[0] == ends[1] {
                 return Err(refuse("has both ends in one cell. Put one on each side of the embankment"));
             }
-            let invert_m = keys.invert_m.unwrap_or([LEVEL.range[0]; 2]);
-            for invert_m in invert_m {
+            let (invert_m, length_m) = (keys.invert_m, distance(from, to) * grid.unit_m);
+            for invert_m in invert_m.into_iter().flatten() {
                 document.within(table, "invert_m", invert_m, LEVEL.range[0]..=LEVEL.range[1])?;
             }
             let barrels = document.within(table, "barrels", keys.barrels.unwrap_or(1).into(), 1.0..=100.0)?;
             let manning = document.within(table, "manning", keys.manning.unwrap_or(0.013), 0.001..=1.0)?;
             let entry_loss = document.within(table, "entry_loss", keys.entry_loss.unwrap_or(0.5), 0.0..=10.0)?;
 
-            // One cell can't feed more than its own width.
-            let strips = (barrels * width_m.unwrap_or(height_m) / grid.cell_m() - 1e-9).ceil();
-            if self.culverts.len() as f64 + strips > CULVERTS_MAX as f64 {
-                return Err(refuse(&format!("is too many: all of them may be up to {CULVERTS_MAX} cells wide")));
+            let mut name =
+                keys.name.clone().filter(|name| !name.trim().is_empty()).unwrap_or(format!("culvert {number}"));
+            while !headings.insert(name.clone()) {
+                name = format!("{name} ({number})");
             }
-            let ([dx, dy], length_m, barrels) =
-                (direction(from, to), distance(from, to) * grid.unit_m, barrels / strips);
-            for strip in 0..strips as usize {
-                let aside = (strip as f64 - 0.5 * (strips - 1.0)) * grid.cell_width;
-                let cell = |[x, y]: [f64; 2]| {
-                    let (x, y) = (x + aside * dy, y - aside * dx);
-                    grid.cell_at(x, y).ok_or_else(|| document.error(table, outside(&grid, &what, x, y)))
-                };
-                let (ends, terrain) = ([cell(from)?, cell(to)?], self.terrain.clone());
-                let is_met = Arc::new(move || Ok(!(terrain.at(ends[0])? + terrain.at(ends[1])?).is_nan()));
-                let error = refuse("has an end on a nodata cell of the terrain. Move it onto one with a height");
-                self.requirements.push(Requirement { is_met, error });
-                self.culverts.push(Culvert {
-                    ends,
-                    invert_m,
-                    length_m,
-                    width_m,
-                    height_m,
-                    barrels,
-                    manning,
-                    entry_loss,
-                });
+            let culvert = Culvert { name, ends, invert_m, length_m, width_m, height_m, barrels, manning, entry_loss };
+            let strips = culvert.cells_across(grid.cell_m()).ceil();
+            across += strips;
+            cells += strips * (ends[0].row.abs_diff(ends[1].row) + ends[0].col.abs_diff(ends[1].col)) as f64;
+            if across > ACROSS_MAX || cells > CELLS_MAX {
+                let most = format!("up to {ACROSS_MAX} cells wide, and run under up to {CELLS_MAX} cells");
+                return Err(refuse(&format!("is too many: all of them may be {most}")));
             }
+            self.require_open_ends(&culvert, [from, to], refuse);
+            self.culverts.push(culvert);
         }
         Ok(())
+    }
+
+    /// Has [`Scenario::check`] refuse a culvert whose ends the ground would shut.
+    fn require_open_ends(&mut self, culvert: &Culvert, line: [[f64; 2]; 2], refuse: impl Fn(&str) -> Error) {
+        let (grid, &Culvert { ends, invert_m, height_m, .. }) = (*self.terrain.grid(), culvert);
+        for (end, [x, y]) in line.into_iter().enumerate() {
+            let ([dx, dy], (east, north)) = (direction(line[1 - end], line[end]), grid.centre(ends[end]));
+            let beyond = grid.cell_at(east + dx * grid.cell_width, north + dy * grid.cell_height);
+            // The test gets the ground at this end, at the other, and in the next cell away from the culvert.
+            let mut require = |is_shut: Box<dyn Fn([f64; 3]) -> bool + Send + Sync>, fault: String| {
+                let terrain = self.terrain.clone();
+                let is_met = move || {
+                    let beyond_m = beyond.map_or(Ok(f64::NAN), |cell| terrain.at(cell))?;
+                    Ok(!is_shut([terrain.at(ends[end])?, terrain.at(ends[1 - end])?, beyond_m]))
+                };
+                self.requirements.push(Requirement { is_met: Arc::new(is_met), error: refuse(&fault) });
+            };
+            let fault = "has an end on a nodata cell of the terrain. Move it onto one with a height";
+            require(Box::new(|[bed_m, ..]| bed_m.is_nan()), fault.to_owned());
+            let fix = "Move that end off the embankment, into the bed";
+            match invert_m.map(|invert_m| invert_m[end]) {
+                Some(invert_m) => require(
+                    Box::new(move |[bed_m, ..]| bed_m > invert_m + SUNK_MAX_M),
+                    format!(
+                        "is buried at x = {x}, y = {y}: the ground of that cell is more than {SUNK_MAX_M} m above its \
+                         invert of {invert_m} m. {fix}, or raise `invert_m`, or leave it out to use the ground's height"
+                    ),
+                ),
+                // The higher end is the sill, which all its water has to top.
+                None => require(
+                    Box::new(move |[bed_m, other_m, beyond_m]| bed_m >= other_m && bed_m > beyond_m + 0.5 * height_m),
+                    format!(
+                        "ends on a bank at x = {x}, y = {y}: that cell is more than half the culvert's height above the \
+                         next one. {fix}, or give `invert_m` if its floor is that high"
+                    ),
+                ),
+            }
+        }
     }
 }

@@ -175,20 +175,35 @@ fn a_continued_run_takes_its_state_along_and_needs_series_only_from_then_on() {
 }
 
 #[test]
-fn a_culvert_is_cut_into_strips_a_cell_wide_or_refused_by_name() {
+fn a_culvert_is_read_or_refused_by_name() {
     let read = |keys: &str| Folder::new().scenario(&format!("[[culvert]]\nname = 'road'\n{keys}"));
     for (keys, words) in [
         ("line = [[105, 215], [125, 215]]\nwidth_m = 2", "needs either `diameter_m`"),
         ("line = [[105, 215]]\ndiameter_m = 1", "needs a `line` of two points"),
         ("line = [[105, 215], [106, 215]]\ndiameter_m = 1", "has both ends in one cell"),
         ("line = [[105, 215], [115, 205]]\ndiameter_m = 1", "has an end on a nodata cell"),
+        ("line = [[105, 215], [125, 215]]\ndiameter_m = 1\ninvert_m = [1, 2.8]", "is buried at x = 125, y = 215"),
+        ("line = [[115, 215], [105, 205]]\ndiameter_m = 1\ninvert_m = [1, 4]", "is buried at x = 115, y = 215"),
     ] {
         assert_refused(read(keys), &format!(r#"culvert "road" {words}"#));
     }
-    let strips = read("line = [[105, 210], [125, 210]]\ndiameter_m = 4\nbarrels = 3").unwrap().culverts;
-    let strips =
-        Vec::from_iter(strips.iter().map(|it| (it.ends.map(|end| (end.row, end.col)), it.barrels, it.length_m)));
-    assert_eq!(strips, [([(0, 0), (0, 2)], 1.5, 20.0), ([(1, 0), (1, 2)], 1.5, 20.0)]);
+    let keys = "line = [[105, 215], [125, 215]]\ndiameter_m = 4\nbarrels = 3\ninvert_m = [0.95, 3.5]";
+    let culverts = read(&format!("{keys}\n[[culvert]]\nname = 'road'\n{keys}\n[[culvert]]\n{keys}")).unwrap().culverts;
+    assert_eq!(Vec::from_iter(culverts.iter().map(|it| it.name.as_str())), ["road", "road (2)", "culvert 3"]);
+    assert_eq!((culverts[0].barrels, culverts[0].length_m, culverts[0].invert_m), (3.0, 20.0, Some([0.95, 3.5])));
+}
+
+#[test]
+fn a_culverts_ends_are_on_their_own_sides_of_a_levee_and_off_the_bank() {
+    let head = "ncols 7\nnrows 2\nxllcorner 0\nyllcorner 0\ncellsize 10\n";
+    let folder = Folder::new().with("t.asc", format!("{head}{}", "0 0 0 3 3 0 0\n".repeat(2)));
+    let read = |keys: &str| folder.scenario(&format!("[[culvert]]\ndiameter_m = 1\n{keys}"));
+    assert_refused(read("line = [[25, 5], [49, 5]]"), "culvert 1 ends on a bank at x = 49, y = 5");
+    assert!(read("line = [[25, 5], [49, 5]]\ninvert_m = [0, 3]").is_ok());
+    let levee = "[[weir]]\nline = [[14, 0], [14, 20]]\ncrest_m = 5";
+    let ends = read(&format!("line = [[11, 5], [19, 5]]\n{levee}")).unwrap().culverts[0].ends;
+    assert_eq!(ends.map(|end| end.col), [0, 1]);
+    assert_refused(read(&format!("line = [[14, 5], [25, 5]]\n{levee}")), "which is on the line of weir 1");
 }
 
 #[test]

@@ -1,104 +1,298 @@
-//! What a culvert takes from a cell and gives to it in one step. `docs/flood.md` has the law.
+//! Stepping the [chains](crate::culverts::chains) under a block's tile, in the same order as the cells above them.
 //!
-//! An end knows its own level at every step, and the other's as of the batch's start. What it takes comes out of the
-//! other end during the next batch, so no water is promised before it is there.
+//! Nodes hold water, and links have momentum and an equal share of the culvert's losses. Those depend on the levels at
+//! both mouths, which are handed along the chain. So a steady flow is exactly that of the [`law`], whatever Δt is.
 
 use bytemuck::{Pod, Zeroable};
-use ledgerline_flood_io::Culvert;
+use ledgerline::grid::Block;
+use serde::{Deserialize, Serialize};
 
-use super::FILM_M;
 use super::vector::Line;
 use super::wavefront::Work;
-use crate::clock::Batch;
-use crate::{GRAVITY, Model};
+use super::{DEPTH, FILM_M, Tiles, sections};
+use crate::boundary::ByRow;
+use crate::culverts::chains::Chain;
+use crate::culverts::{self, law};
+use crate::{GRAVITY, Model, ground};
 
-/// The discharge coefficient of a submerged entrance.
-const ORIFICE: f64 = 0.6;
-/// The most of a cell's water that a step takes. The cell's faces take up to 60%.
-const MOST_TAKEN: f64 = 0.35;
+/// The most of a cell's water that a step may take, since its faces take up to 60%. Critical flow takes under 39%, so
+/// this counts only in a step that is longer than the one before it.
+const MOST_TAKEN: f64 = 0.4;
+/// A link is stable if, from rest, a step moves no more than this share of the difference in a node's level.
+const MOST_STIRRED: f64 = 0.7;
+/// The same for all links of a mouth's cell, which its own faces stir too.
+const MOST_STIRRED_CELL: f64 = 0.3;
+/// A link that is filling a node may turn at the next step, and has this claim on its water beside one that draws.
+const TURNING: f64 = 0.05;
+/// Losses are linear in the speed below this Froude number, so that a surge dies away. It adds at most a millimetre of
+/// head for each metre of depth to a usual culvert's loss.
+const LINEAR_FROUDE: f64 = 0.05;
+/// A difference of level below this share of the depths is rounding, and would stir a lake.
+const ROUNDING: f64 = super::momentum::ROUNDING as f64;
 
-/// One end of a culvert. Those of all culverts are numbered two by two.
+/// The state of a node or a link.
 #[repr(C)]
-#[derive(Clone, Copy, Pod, Zeroable)]
-pub struct End {
-    /// The ground.
-    pub bed_m: f64,
-    /// The water on it.
-    pub depth_m: f64,
-    /// The water that has entered by it.
+#[derive(Clone, Copy, Pod, Zeroable, Serialize, Deserialize)]
+pub struct Part {
+    /// The water in a node. A mouth has only what it has yet to give to its cell. For a link, the most that the next
+    /// step may move.
     pub m3: f64,
+    /// A link's discharge, positive away from the first mouth, or the rate at which a mouth gives its water.
+    pub m3_s: f64,
+    /// The levels at the two mouths, as a link has last heard them.
+    pub ends_m: [f64; 2],
 }
 
-/// A cell of a block's tile that has an end.
-pub struct Mouth {
-    /// Its column.
-    pub col: usize,
-    /// The end's number.
-    pub end: usize,
-    /// Its place among the block's own ends, unless it is in the halo.
-    pub place: Option<usize>,
-}
-
-/// What a block near a culvert needs for a batch.
-pub struct Ends<'a> {
-    /// All ends at its start, with the water that is on its way from each.
-    pub all: &'a [End],
-    /// The block's own, which count the water that enters during the batch.
-    pub own: &'a mut [End],
-}
-
-/// The share of the water in a culvert that comes out during a batch. A short batch doesn't get it all at once.
-pub fn released(model: &Model, batch: Batch) -> f64 {
-    batch.steps as f64 / model.settings.steps_per_batch as f64
-}
-
-/// Adds what a row's culverts give and take in one step to the depths that it gains.
-pub fn pass(model: &Model, work: &Work<'_>, row: usize, depths: &[f32], added: &mut Line, ends: &mut Ends<'_>) {
-    for &Mouth { col, end, place } in work.boundary.mouths.row(row) {
-        let (culvert, here, there) = (&model.scenario.culverts[end / 2], ends.all[end], ends.all[end ^ 1]);
-        // Another culvert may have had its share of the cell.
-        let depth_m = f64::from(depths[col]);
-        let spare_m = MOST_TAKEN * depth_m + f64::from(added[col].min(0.0));
-        let level_m = [here.bed_m + depth_m, there.bed_m + there.depth_m];
-        let invert_m = [here.bed_m.max(culvert.invert_m[end % 2]), there.bed_m.max(culvert.invert_m[1 - end % 2])];
-        let wanted_m = discharge_m3_s(culvert, level_m, invert_m) * work.batch.dt_s() / model.cell_m2();
-        let taken_m = wanted_m.min(spare_m).min(0.5 * (level_m[0] - level_m[1])).max(0.0);
-        let given_m3 = there.m3 * released(model, work.batch) / work.batch.steps as f64;
-        added[col] += (given_m3 / model.cell_m2() - taken_m) as f32;
-        if let Some(place) = place {
-            ends.own[place].m3 += taken_m * model.cell_m2();
-        }
+impl Part {
+    /// What a link moves in a step.
+    fn moved_m3(&self, dt_s: f64) -> f64 {
+        (self.m3_s.abs() * dt_s).min(self.m3).copysign(self.m3_s)
     }
 }
 
-/// The discharge from the first end to the second: the lesser of what the entrance and the barrel can pass.
-fn discharge_m3_s(culvert: &Culvert, [level_m, tail_m]: [f64; 2], [entry_m, exit_m]: [f64; 2]) -> f64 {
-    let (head_m, height_m) = (level_m - entry_m.max(exit_m), culvert.height_m);
-    if head_m <= f64::from(FILM_M) || level_m <= tail_m {
-        return 0.0;
-    }
-    let speed = |fall_m: f64| (2.0 * GRAVITY * fall_m).sqrt();
-    let critical_m = height_m.min(2.0 / 3.0 * head_m);
-    let as_weir = section(culvert, critical_m).0 * speed(head_m - critical_m);
-    let as_orifice = ORIFICE * section(culvert, height_m).0 * speed(head_m.max(height_m) - 0.5 * height_m);
-
-    let (area_m2, radius_m) = section(culvert, (tail_m - exit_m).clamp(critical_m, height_m));
-    let friction =
-        2.0 * GRAVITY * culvert.manning * culvert.manning * culvert.length_m / (radius_m * libm::cbrt(radius_m));
-    let in_barrel =
-        area_m2 * speed((level_m - tail_m.max(exit_m + critical_m)) / (culvert.entry_loss + friction + 1.0));
-    culvert.barrels * as_weir.min(as_orifice).min(in_barrel)
+/// Where a part is. Its neighbours along the chain have the slots on each side of its own.
+#[derive(Clone, Copy)]
+struct Site {
+    col: usize,
+    slot: usize,
+    chain: usize,
+    /// Its place in the chain.
+    part: usize,
 }
 
-/// The area and the hydraulic radius of water of some depth in one barrel.
-fn section(culvert: &Culvert, depth_m: f64) -> (f64, f64) {
-    let height_m = culvert.height_m;
-    let (area_m2, perimeter_m) = match culvert.width_m {
-        Some(width_m) => (width_m * depth_m, width_m + 2.0 * depth_m + if depth_m < height_m { 0.0 } else { width_m }),
-        None => {
-            let angle = 2.0 * libm::acos(1.0 - 2.0 * depth_m / height_m);
-            (height_m * height_m / 8.0 * (angle - libm::sin(angle)), 0.5 * height_m * angle)
+impl Site {
+    /// The slot of a mouth's link, and the sign of a flow into the chain.
+    fn inward(&self) -> (usize, f64) {
+        if self.part == 0 { (self.slot + 1, 1.0) } else { (self.slot - 1, -1.0) }
+    }
+}
+
+/// The parts under a block's tile. The first and last slots are spare.
+pub struct Sites {
+    /// By column within a row.
+    mouths: ByRow<Site>,
+    nodes: ByRow<Site>,
+    /// Each with the readings that it counts in. See [`sections::of_links`].
+    links: ByRow<(Site, Vec<(usize, f64)>)>,
+    /// For each slot that isn't spare, its holder's place among those [near](culverts::near), and its place there.
+    sources: Vec<(usize, usize)>,
+    /// The slots of the block's own parts.
+    own: Vec<usize>,
+}
+
+impl Sites {
+    /// Finds a block's.
+    pub fn of(model: &Model, block: &Block) -> Self {
+        let (chains, window) = (&model.chains, ground::own_window(block).grown(block.halo));
+        let mut found = Vec::new();
+        for (holder, index) in culverts::near(model, block).enumerate() {
+            for (place, &(chain, part)) in chains.held[&index].parts.iter().enumerate() {
+                let at = window.index_of(chains.all[chain].cell(part));
+                found.extend(at.map(|at| ((chain, part), (at / window.cols, at % window.cols), (holder, place))));
+            }
         }
-    };
-    (area_m2, area_m2 / perimeter_m)
+        found.sort_unstable();
+        let (mut mouths, mut nodes, mut links, mut own) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let readings = sections::of_links(model, block);
+        for (slot, &((chain, part), (row, col), _)) in (1..).zip(&found) {
+            let (site, chain) = (Site { col, slot, chain, part }, &chains.all[chain]);
+            let is_own = ground::owns(block, row, col);
+            own.extend(is_own.then_some(slot));
+            if part % 2 == 1 {
+                links.push((row, (site, if is_own { readings(chain, part) } else { Vec::new() })));
+            } else if part == 0 || part + 1 == chain.parts() {
+                mouths.push((row, site));
+            } else {
+                nodes.push((row, site));
+            }
+        }
+        mouths.sort_by_key(|(_, site)| site.col);
+        Self {
+            mouths: mouths.into_iter().collect(),
+            nodes: nodes.into_iter().collect(),
+            links: links.into_iter().collect(),
+            sources: found.into_iter().map(|(_, _, source)| source).collect(),
+            own,
+        }
+    }
+
+    /// The row and column of each mouth.
+    pub fn mouths(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.mouths.all().map(|(row, site)| (row, site.col))
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.sources.is_empty()
+    }
+}
+
+/// The tiles of parts that a task has.
+pub struct PartTiles<'a> {
+    /// Those of the holders [near](culverts::near) it, before its steps.
+    pub near: Vec<&'a [Part]>,
+    /// Receives the block's own, after them.
+    pub own: &'a mut [Part],
+}
+
+/// What the links of a node need to know of it.
+#[derive(Clone, Copy, Default)]
+struct Head {
+    level_m: f64,
+    depth_m: f64,
+    floor_m: f64,
+    /// The levels at the mouths, as the node has last heard them.
+    ends_m: [f64; 2],
+    /// The greatest discharge that a link may draw from it.
+    most_m3_s: f64,
+    /// The most that the link before it may draw in one step, and the one after it.
+    most_m3: [f64; 2],
+    /// The most that a step may move from rest, for each metre of head.
+    stable_m2: f64,
+}
+
+/// One task's parts.
+pub struct Barrels<'a> {
+    model: &'a Model,
+    work: &'a Work<'a>,
+    dt_s: f64,
+    parts: Vec<Part>,
+    heads: Vec<Head>,
+}
+
+impl<'a> Barrels<'a> {
+    /// Those under a block's tile, if there are any.
+    pub fn new(model: &'a Model, work: &'a Work<'a>, tiles: &PartTiles<'_>) -> Option<Self> {
+        let sites = Some(&work.boundary.culverts).filter(|sites| !sites.is_empty())?;
+        let (spare, parts) = ([Part::zeroed()], sites.sources.iter().map(|&(holder, place)| tiles.near[holder][place]));
+        let parts = Vec::from_iter(spare.into_iter().chain(parts).chain(spare));
+        Some(Self { model, work, dt_s: work.batch.dt_s(), heads: vec![Head::default(); parts.len()], parts })
+    }
+
+    /// Adds what a row's mouths give and take in a step to the depths that it gains.
+    #[inline(never)]
+    pub fn pour(&mut self, row: usize, added: &mut Line) {
+        for site in self.work.boundary.culverts.mouths.row(row) {
+            let ((link, inward), mouth) = (site.inward(), &mut self.parts[site.slot]);
+            let given_m3 = mouth.moved_m3(self.dt_s);
+            mouth.m3 -= given_m3;
+            let m3 = given_m3 - inward * self.parts[link].moved_m3(self.dt_s);
+            added[site.col] += (m3 / self.model.cell_m2()) as f32;
+        }
+    }
+
+    /// Takes the nodes of the row below through a step, once the depths there have been, and then the row's links,
+    /// unless it is the row before the step's first.
+    #[inline(never)]
+    pub fn step(&mut self, step: usize, row: usize, has_links: bool, tiles: &mut Tiles<'_>) {
+        let (bed, water, readings) =
+            (tiles.ground.bed, &*tiles.water, tiles.discharges.as_deref_mut().unwrap_or_default());
+        let (block, sites) = (&self.work.block, &self.work.boundary.culverts);
+        for mouths in sites.mouths.row(row + 1).chunk_by(|one, next| one.col == next.col) {
+            let depth_m = water[(row + 1) * block.pitch() + DEPTH * block.stride + mouths[0].col];
+            self.share(mouths, bed[(row + 1) * block.stride + mouths[0].col].into(), depth_m.into());
+        }
+        sites.nodes.row(row + 1).iter().for_each(|site| self.fill(site));
+        for (site, counted) in sites.links.row(row).iter().filter(|_| has_links) {
+            for &(place, sign) in counted {
+                let m3_s = sign * self.parts[site.slot].moved_m3(self.dt_s) / self.dt_s;
+                sections::add_one(self.model, self.work, step, place, m3_s, readings);
+            }
+            self.drive(site);
+        }
+    }
+
+    /// Writes the block's own parts.
+    pub fn finish(&self, tiles: &mut PartTiles<'_>) {
+        tiles.own.iter_mut().zip(&self.work.boundary.culverts.own).for_each(|(part, &slot)| *part = self.parts[slot]);
+    }
+
+    fn chain(&self, site: &Site) -> &'a Chain {
+        &self.model.chains.all[site.chain]
+    }
+
+    /// Shares out one cell among its mouths. It feeds no more than critical flow over its own width.
+    fn share(&mut self, mouths: &[Site], bed_m: f64, depth_m: f64) {
+        let (level_m, cell_m2) = (bed_m + depth_m, self.model.cell_m2());
+        for site in mouths {
+            let chain = self.chain(site);
+            let (culvert, head_m) = (&self.model.scenario.culverts[chain.culvert], level_m - chain.sill_m());
+            let is_wet = head_m.min(depth_m) > f64::from(FILM_M);
+            let most_m3_s = if is_wet { chain.barrels * law::entrance_m3_s(culvert, head_m) } else { 0.0 };
+            let (floor_m, ends_m) = (chain.floor_m(site.part / 2), [level_m; 2]);
+            let stable_m2 = MOST_STIRRED_CELL * cell_m2 / mouths.len() as f64;
+            self.heads[site.slot] = Head { level_m, depth_m, floor_m, ends_m, most_m3_s, most_m3: [0.0; 2], stable_m2 };
+        }
+        let wanted = |site: &Site, head: &Head| {
+            let (link, inward) = site.inward();
+            head.most_m3_s * claim(inward * self.parts[link].m3_s)
+        };
+        let all: f64 = mouths.iter().map(|site| wanted(site, &self.heads[site.slot])).sum();
+        let fed_m3_s = self.model.cell_m() * depth_m * (8.0 / 27.0 * GRAVITY * depth_m).sqrt();
+        for site in mouths.iter().filter(|_| all > 0.0) {
+            let head = &mut self.heads[site.slot];
+            let share = wanted(site, head) / all;
+            head.most_m3_s = head.most_m3_s.min(share * fed_m3_s);
+            head.most_m3 = [share * MOST_TAKEN * depth_m * cell_m2; 2];
+        }
+    }
+
+    /// Takes a node between two links through a step.
+    fn fill(&mut self, site: &Site) {
+        let (chain, before, after) = (self.chain(site), self.parts[site.slot - 1], self.parts[site.slot + 1]);
+        let m3 = (self.parts[site.slot].m3 + before.moved_m3(self.dt_s) - after.moved_m3(self.dt_s)).max(0.0);
+        self.parts[site.slot].m3 = m3;
+        let ((depth_m, area_m2), floor_m) = (chain.head_and_area(m3), chain.floor_m(site.part / 2));
+        let claims = [claim(-before.m3_s), claim(after.m3_s)];
+        self.heads[site.slot] = Head {
+            level_m: floor_m + depth_m,
+            depth_m,
+            floor_m,
+            ends_m: [before.ends_m[0], after.ends_m[1]],
+            most_m3_s: f64::INFINITY,
+            most_m3: claims.map(|claim| m3 * claim / (claims[0] + claims[1])),
+            stable_m2: MOST_STIRRED * area_m2,
+        };
+    }
+
+    /// Finds a link's discharge for the next step.
+    fn drive(&mut self, site: &Site) {
+        let (chain, dt_s, old_m3_s) = (self.chain(site), self.dt_s, self.parts[site.slot].m3_s);
+        let (culvert, links) = (&self.model.scenario.culverts[chain.culvert], chain.links() as f64);
+        let heads = [&self.heads[site.slot - 1], &self.heads[site.slot + 1]];
+        let ends_m = [heads[0].ends_m[0], heads[1].ends_m[1]];
+        // The link's state if water is driven from one of its nodes to the other.
+        let flowing_from = |from: usize| {
+            let (up, down, exit_m, sign) = (heads[from], heads[1 - from], chain.invert_m[1 - from], [1.0, -1.0][from]);
+            // The second head counts only for water that a falling inlet has left behind.
+            let head_m = (ends_m[from] - chain.sill_m()).max(up.level_m - up.floor_m.max(exit_m));
+            let most_m3 = Some(up.most_m3[1 - from]).filter(|&m3| m3 > 0.0 && head_m > f64::from(FILM_M))?;
+            let (critical_m, is_last) = (law::critical_m(culvert, head_m), site.part == [chain.parts() - 2, 1][from]);
+            let fall_m = up.level_m - if is_last { down.level_m.max(exit_m + critical_m) } else { down.level_m };
+            let fall_m = if fall_m.abs() > ROUNDING * (up.depth_m + down.depth_m) { fall_m } else { 0.0 };
+            if fall_m <= 0.0 && sign * old_m3_s <= 0.0 {
+                return None;
+            }
+            let depth_m = (ends_m[1 - from] - exit_m).max(critical_m).min(culvert.height_m);
+            let (area_m2, losses) = law::barrel(culvert, depth_m);
+            let area_m2 = chain.barrels * area_m2;
+            // Inertia has no part in a steady flow, so a link takes as much more as it needs to be stable.
+            let gain_m2_s =
+                (GRAVITY * area_m2 * dt_s * links / culvert.length_m).min(up.stable_m2.min(down.stable_m2) / dt_s);
+            let driven_m3_s = Some(sign * old_m3_s + gain_m2_s * fall_m).filter(|&m3_s| m3_s > 0.0)?;
+            // Friction is implicit: Q·(1 + drag·max(Q, linear)) = driven.
+            let drag = gain_m2_s * losses / (links * 2.0 * GRAVITY * area_m2 * area_m2);
+            let linear_m3_s = LINEAR_FROUDE * area_m2 * (GRAVITY * depth_m).sqrt();
+            let m3_s = driven_m3_s / (0.5 + (0.25 + drag * driven_m3_s).sqrt()).max(1.0 + drag * linear_m3_s);
+            Some(Part { m3: most_m3, m3_s: sign * m3_s.min(up.most_m3_s).min(most_m3 / dt_s), ends_m })
+        };
+        let from = usize::from(old_m3_s < 0.0);
+        let still = Part { m3: 0.0, m3_s: 0.0, ends_m };
+        self.parts[site.slot] = flowing_from(from).or_else(|| flowing_from(1 - from)).unwrap_or(still);
+    }
+}
+
+/// A link's claim on a node's water, given what it draws.
+fn claim(drawn_m3_s: f64) -> f64 {
+    if drawn_m3_s < 0.0 { TURNING } else { 1.0 }
 }

@@ -98,8 +98,8 @@ pub struct Tiles<'a> {
     pub readings: Option<&'a mut [f32]>,
     /// Its parts of the sections' readings, if any crosses it.
     pub discharges: Option<&'a mut [i64]>,
-    /// The ends of the culverts, which matter if its tile has any.
-    pub ends: culverts::Ends<'a>,
+    /// The parts of the culverts that are near it.
+    pub culverts: culverts::PartTiles<'a>,
     /// Its figures.
     pub tally: &'a mut Tally,
 }
@@ -139,7 +139,6 @@ fn advance_with<S: Simd>(
     tiles.tally.rain_m3 += rain_m3_s * (batch.time_s(steps.end) - batch.time_s(steps.start));
     if steps.start == 0 {
         tiles.tally.signal_m_s = 0.0;
-        tiles.ends.own.iter_mut().for_each(|end| end.m3 = 0.0);
     }
     count_work(block, &spans, steps.len(), tiles.tally);
     let work = Work { block: *block, boundary, spans: &spans, batch, steps, uniform_rain_m_s };
@@ -147,7 +146,7 @@ fn advance_with<S: Simd>(
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, &work, discharges);
     }
-    if spans.iter().any(|span| !span.is_empty()) {
+    if spans.iter().any(|span| !span.is_empty()) || !boundary.culverts.is_empty() {
         Wavefront::new(simd, model, &work, &mut tiles).run(|step, row, depths| traces.note(step, row, depths));
     }
     if let Some(readings) = &mut tiles.readings {

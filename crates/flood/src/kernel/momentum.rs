@@ -15,7 +15,7 @@ use crate::GRAVITY;
 /// How many stages [`step`] has.
 const STAGES: usize = 5;
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
-const ROUNDING: f32 = 2.4e-7;
+pub const ROUNDING: f32 = 2.4e-7;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.

@@ -1,8 +1,9 @@
-//! Measuring the discharge through a block's parts of the sections.
+//! Measuring the discharge through a block's parts of the sections and the culverts.
 //!
 //! A reading is the discharge of the step that holds its time. Faces are summed as integers, so the sum has the same
 //! bits however blocks cut the section.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
@@ -13,6 +14,7 @@ use super::wavefront::Work;
 use super::{U, V};
 use crate::Model;
 use crate::boundary::ByRow;
+use crate::culverts::chains::Chain;
 use crate::ground;
 
 /// A reading counts in these.
@@ -30,13 +32,40 @@ pub struct Metered {
 }
 
 /// The places in the scenario of the sections that cross a block.
-pub fn crossing<'a>(scenario: &'a Scenario, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
+fn crossing<'a>(scenario: &'a Scenario, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
     let own = ground::own_window(block);
     let is_own = move |face: &Face| own.index_of(face.cell()).is_some();
     (0..scenario.sections.len()).filter(move |&section| scenario.sections[section].faces.iter().any(is_own))
 }
 
-/// A block's faces of those sections.
+/// What a block has readings of: those sections, and then some culverts, which are numbered after all sections.
+pub fn meters<'a>(model: &'a Model, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
+    let culverts = model.chains.held.get(&block.index).into_iter().flat_map(|held| &held.metered);
+    crossing(&model.scenario, block).chain(culverts.map(|culvert| model.scenario.sections.len() + culvert))
+}
+
+/// For a link of the block's own, gives the places among its [`meters`] that it counts in, each with a sign. A section
+/// counts the links under its faces.
+pub fn of_links(model: &Model, block: &Block) -> impl Fn(&Chain, usize) -> Vec<(usize, f64)> + use<> {
+    let (mut above, mut own) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+    for (place, meter) in meters(model, block).enumerate().filter(|_| model.chains.held.contains_key(&block.index)) {
+        match model.scenario.sections.get(meter) {
+            Some(section) => section.faces.iter().for_each(|face| {
+                above.entry((face.row, face.col, face.is_south)).or_default().push((place, face.is_rightward));
+            }),
+            None => own.extend([(meter - model.scenario.sections.len(), place)]),
+        }
+    }
+    move |chain, link| {
+        let (cell, before, after) = (chain.cell(link), chain.cells[link / 2], chain.cells[link / 2 + 1]);
+        let sections =
+            above.get(&(cell.row as isize, cell.col as isize, before.col == after.col)).into_iter().flatten();
+        let signed = |&(place, is_rightward): &_| (place, if is_rightward == (cell == before) { 1.0 } else { -1.0 });
+        sections.map(signed).chain((link == chain.middle()).then(|| (own[&chain.culvert], 1.0))).collect()
+    }
+}
+
+/// A block's faces of the sections.
 pub fn faces(scenario: &Scenario, block: &Block) -> ByRow<Metered> {
     let (own, window) = (ground::own_window(block), ground::window(block));
     let of_section = |(place, section): (usize, usize)| {
@@ -58,16 +87,25 @@ pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
 
 /// Adds what a step moves through a row's faces to the readings that fall within that step.
 pub fn add(model: &Model, work: &Work<'_>, step: usize, row: usize, flows: [&Flows; 2], readings: &mut [i64]) {
-    let units_a_metre = model.cell_m2() / work.batch.dt_s() / UNIT_M3_S;
+    let m3_s_a_metre = model.cell_m2() / work.batch.dt_s();
     for time in due(model, work, step..step + 1) {
         for face in work.boundary.sections.row(row) {
             let flux = flows[usize::from(!face.is_north)].faces[face.layer].flux[face.col];
-            let units = (f64::from(if face.is_rightward { flux } else { -flux }) * units_a_metre).round() as i64;
-            // A broken batch may hold any nonsense.
-            let reading = &mut readings[face.place * model.gauge_times_s.len() + time];
-            *reading = reading.wrapping_add(units);
+            let m3_s = f64::from(if face.is_rightward { flux } else { -flux }) * m3_s_a_metre;
+            count(&mut readings[face.place * model.gauge_times_s.len() + time], m3_s);
         }
     }
+}
+
+/// Adds a discharge to one meter's readings that fall within a step.
+pub fn add_one(model: &Model, work: &Work<'_>, step: usize, place: usize, m3_s: f64, readings: &mut [i64]) {
+    let readings = &mut readings[place * model.gauge_times_s.len()..];
+    readings[due(model, work, step..step + 1)].iter_mut().for_each(|reading| count(reading, m3_s));
+}
+
+/// A broken batch may hold any nonsense, so the sum wraps.
+fn count(reading: &mut i64, m3_s: f64) {
+    *reading = reading.wrapping_add((m3_s / UNIT_M3_S).round() as i64);
 }
 
 /// The readings after the start of some steps, up to their end.

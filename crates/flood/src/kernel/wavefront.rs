@@ -9,13 +9,14 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
+use super::culverts::Barrels;
 use super::flows::Ring;
 use super::mass::{self, Recording};
 use super::momentum::{self, Around, FedFace, Special};
 use super::sources::Sources;
 use super::spans::overlap;
 use super::vector::{Line, prefetch};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, culverts, records, sections, soil, weirs};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, records, sections, soil, weirs};
 use crate::Model;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
@@ -50,6 +51,7 @@ pub struct Wavefront<'a, 't, S: Simd> {
     tiles: &'a mut Tiles<'t>,
     constants: Constants,
     sources: Sources<'a>,
+    barrels: Option<Barrels<'a>>,
     ring: Ring,
     special: Special,
     uniform_n2: Line,
@@ -79,6 +81,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             simd,
             model,
             work,
+            barrels: Barrels::new(model, work, &tiles.culverts),
             tiles,
             constants: Constants::new(model, work.batch.dt_s()),
             sources: Sources::new(model, work),
@@ -114,6 +117,9 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                             watch(stage - 1, row + 1, &self.tiles.water[line(&block, DEPTH, row + 1)..]);
                         }
                     }
+                    if let Some(barrels) = self.barrels.as_mut().filter(|_| stage > 0) {
+                        barrels.step(self.work.steps.start + stage - 1, row, row >= needed.start, self.tiles);
+                    }
                     if row >= needed.start {
                         self.update_flows(stage, row);
                         self.open(stage, row, row == needed.start);
@@ -130,6 +136,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
             }
         }
         self.ring.spare();
+        self.barrels.iter().for_each(|barrels| barrels.finish(&mut self.tiles.culverts));
         let (tally, own) = (&mut *self.tiles.tally, ground::own_cols(&block));
         tally.infiltration_m3 += self.soaked_m[own.clone()].iter().sum::<f64>() * self.model.cell_m2();
         // As bits, a NaN is above every speed.
@@ -155,7 +162,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
     #[inline(always)]
     fn update_depths(&mut self, stage: usize, row: usize) {
         let (block, span, step) = (&self.work.block, &self.work.spans[row], self.work.steps.start + stage - 1);
-        let Tiles { ground, rain, water, records, discharges, ends, tally, .. } = self.tiles;
+        let Tiles { ground, rain, water, records, discharges, tally, .. } = self.tiles;
         let flows = [self.ring.row(stage - 1, row - 1), self.ring.row(stage - 1, row)];
         let (bed, depth) = (&ground.bed[row * block.stride..], &mut water[line(block, DEPTH, row)..]);
 
@@ -171,7 +178,7 @@ impl<'a, 't, S: Simd> Wavefront<'a, 't, S> {
                 }
             }
             self.sources.pour(step, row, &mut self.added, tally);
-            culverts::pass(self.model, self.work, row, depth, &mut self.added, ends);
+            self.barrels.iter_mut().for_each(|barrels| barrels.pour(row, &mut self.added));
             self.sources.hold(step, row, (flows, bed), (depth, &mut self.added), tally);
             if let Some(soil) = soil {
                 let (depth, rest) = depth.split_at_mut(block.stride);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ledgerline::{Arg, Result};
-use ledgerline_flood_io::{Field, Scenario, Series, Weir};
+use ledgerline_flood_io::{Culvert, Field, Scenario, Series, Weir};
 
 /// A hash of a value as it is printed.
 pub fn text(value: &dyn std::fmt::Debug) -> u64 {
@@ -16,7 +16,7 @@ pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64
     let law = text(&(scenario.soil.as_ref().map(|soil| soil.law), scenario.infiltration_m_s));
     let boundaries = text(&(scenario.edges, &scenario.boundaries));
     let settings = text(&(scenario.solver.alpha, scenario.solver.max_dt_s));
-    [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), text(&scenario.culverts), boundaries, settings]
+    [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), text(&culverts(scenario)), boundaries, settings]
 }
 
 /// A hash of all that moves the water from one time up to another. Nothing outside the period counts.
@@ -28,7 +28,7 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
     let series = |series: &Series| (series.at(start), series.integral(start, end));
 
     let mut hash = (scenario.terrain.digest()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
-    hash = text(&(scenario.edges, &scenario.boundaries, &scenario.culverts)).fold(hash);
+    hash = text(&(scenario.edges, &scenario.boundaries, culverts(scenario))).fold(hash);
     if let Some(soil) = &scenario.soil {
         hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)
             .fold(hash);
@@ -45,6 +45,11 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
         hash = (text(&level.cells), series(&level.level_m)).fold(hash);
     }
     Ok(weirs(scenario, end, hash))
+}
+
+/// Their names move no water.
+fn culverts(scenario: &Scenario) -> Vec<Culvert> {
+    scenario.culverts.iter().map(|culvert| Culvert { name: String::new(), ..culvert.clone() }).collect()
 }
 
 fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {

@@ -6,10 +6,10 @@ use ledgerline::grid::Block;
 use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
 
+use super::culverts::{self, Transit};
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::basin::Basin;
 use crate::clock::{Clock, Memory};
-use crate::culverts::Transit;
 use crate::{Model, SCHEME, recorder};
 
 const ACCOUNTS_A_TASK: usize = 1024;
@@ -72,7 +72,11 @@ impl Keeper {
     fn keep(&mut self, flow: &mut Flow, basin: &Basin, clock: &Clock) -> Result<()> {
         let (model, moment, time_s) = (Arc::clone(&self.model), MOMENTS[self.clocks.len()], clock.memory().now_s);
         self.clocks.push(clock.memory().clone());
-        self.transit.push(basin.transit(flow)?);
+        let (transit, bytes) = culverts::keep(&model.chains, &basin.culverts(flow, &format!("{moment} culverts"))?)?;
+        if !transit.is_empty() {
+            flow.write_file(&model.own(&self.name(format!("{moment}/{}", culverts::FILE))), bytes);
+        }
+        self.transit.push(transit);
         let mut maps = Vec::new();
         for (file, unit, layer) in WATER {
             maps.push(Map {

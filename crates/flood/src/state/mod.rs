@@ -6,6 +6,7 @@
 //!
 //! Cells are kept as maps, so the two runs need not have the same blocks.
 
+mod culverts;
 mod digests;
 mod forcing;
 mod history;
@@ -19,8 +20,8 @@ use ledgerline_flood_io::{Readings, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Memory;
-use crate::culverts::Transit;
 use crate::kernel::{DEPTH, U, V, records, soil};
+use culverts::Transit;
 pub use keeper::Keeper;
 pub use resumed::Resumed;
 

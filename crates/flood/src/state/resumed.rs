@@ -6,12 +6,13 @@ use ledgerline::grid::{Block, Layout};
 use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 
+use super::culverts::{self, KeptCulverts};
 use super::regraded::Regraded;
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::clock::Memory;
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
-use crate::{SCHEME, culverts, ground, survey};
+use crate::{SCHEME, ground, survey};
 
 /// The moment that a run continues from.
 pub struct Resumed {
@@ -21,8 +22,8 @@ pub struct Resumed {
     pub clock: Memory,
     /// The blocks that have to be awake, with their loads.
     pub awake: BTreeMap<usize, f64>,
-    /// The water that is on its way from each end of a culvert.
-    pub in_culverts_m3: Vec<f64>,
+    /// The water in the culverts.
+    pub culverts: KeptCulverts,
     /// What it takes to go on, if the terrain may have changed.
     pub regraded: Option<Regraded>,
     /// Some blocks' shares of the volume ledger.
@@ -69,15 +70,7 @@ impl Resumed {
             water.push((state.map(&named(&file), &scenario.terrain)?, layer));
         }
 
-        let mut left = transit[moment].clone();
-        let claim = |way| left.iter().position(|(kept, _)| *kept == way).map_or(0.0, |at| left.remove(at).1);
-        let in_culverts_m3 = culverts::ways(scenario).map(claim).collect();
-        if let Some(&([(row, col), _], _)) = left.iter().find(|(_, m3)| *m3 > 0.0) {
-            let (x, y) = scenario.terrain.grid().centre(Cell { row, col });
-            return Err(state
-                .error(format_args!("it has water in a culvert from x = {x}, y = {y}. Keep that culvert"))
-                .into());
-        }
+        let culverts = KeptCulverts::open(state, &named(culverts::FILE), &transit[moment], scenario)?;
 
         let (mut awake, mut ledgers) = (BTreeMap::new(), BTreeMap::<usize, [f64; 8]>::new());
         let accounts = state.bytes(&named(ACCOUNTS))?;
@@ -91,7 +84,7 @@ impl Resumed {
             ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
             awake.extend(blocks.map(|block| (block, load)));
         }
-        Ok(Self { fingerprint, clock, awake, in_culverts_m3, regraded: None, ledgers, water, records, tables })
+        Ok(Self { fingerprint, clock, awake, culverts, regraded: None, ledgers, water, records, tables })
     }
 
     /// Fills a water tile of zeros, halo included.

@@ -1,0 +1,54 @@
+//! What one barrel of a culvert passes in steady flow. `docs/flood.md` has the law.
+
+use std::f64::consts::PI;
+
+use ledgerline_flood_io::Culvert;
+
+use crate::GRAVITY;
+
+/// The discharge coefficient of a submerged entrance.
+const ORIFICE: f64 = 0.6;
+/// A box's roof is wetted over this share of its height, so that its friction has no jump to chatter about.
+const ROOF: f64 = 0.05;
+
+/// The depth at which water with some head over the sill falls freely.
+pub fn critical_m(culvert: &Culvert, head_m: f64) -> f64 {
+    culvert.height_m.min(2.0 / 3.0 * head_m)
+}
+
+/// The most that the entrance passes, as a weir or as an orifice.
+pub fn entrance_m3_s(culvert: &Culvert, head_m: f64) -> f64 {
+    let (critical_m, height_m) = (critical_m(culvert, head_m), culvert.height_m);
+    let speed = |fall_m: f64| (2.0 * GRAVITY * fall_m).sqrt();
+    let as_weir = section(culvert, critical_m).0 * speed(head_m - critical_m);
+    as_weir.min(ORIFICE * full_m2(culvert) * speed(head_m.max(height_m) - 0.5 * height_m))
+}
+
+/// The area of water of some depth, and how many velocity heads it loses from one end to the other.
+pub fn barrel(culvert: &Culvert, depth_m: f64) -> (f64, f64) {
+    let (area_m2, perimeter_m) = section(culvert, depth_m);
+    let (radius_m, n2) = (area_m2 / perimeter_m, culvert.manning * culvert.manning);
+    let friction = 2.0 * GRAVITY * n2 * culvert.length_m / (radius_m * libm::cbrt(radius_m));
+    (area_m2, culvert.entry_loss + friction + 1.0)
+}
+
+/// The area of a full barrel.
+pub fn full_m2(culvert: &Culvert) -> f64 {
+    culvert.height_m * culvert.width_m.unwrap_or(PI / 4.0 * culvert.height_m)
+}
+
+/// The area and the wetted perimeter of water of some depth.
+fn section(culvert: &Culvert, depth_m: f64) -> (f64, f64) {
+    let height_m = culvert.height_m;
+    match culvert.width_m {
+        Some(width_m) => {
+            let roof = (1.0 - (1.0 - depth_m / height_m) / ROOF).max(0.0);
+            (width_m * depth_m, width_m * (1.0 + roof) + 2.0 * depth_m)
+        }
+        None if depth_m >= height_m => (full_m2(culvert), PI * height_m),
+        None => {
+            let angle = 2.0 * libm::acos(1.0 - 2.0 * depth_m / height_m);
+            (height_m * height_m / 8.0 * (angle - libm::sin(angle)), 0.5 * height_m * angle)
+        }
+    }
+}
