@@ -42,6 +42,8 @@ all four are within 1%.
 
 ## Culverts
 
+This was the first design. [Chains](culverts.md) have replaced it.
+
 The ends may be on any two nodes, and a message at every step would undo the point of taking seven steps in a task. So
 the ends hear of each other once a batch, which is also the same for every block size.
 
