@@ -62,34 +62,6 @@ pub(super) fn points(document: &Document, grid: &Grid, what: &str, line: &Line) 
     points.collect()
 }
 
-/// The cells that a line crosses, in its order, each with the metres of the line that lie in it.
-pub(super) fn crossed(document: &Document, grid: &Grid, what: &str, line: &Line) -> Result<Vec<(Cell, f64)>> {
-    let mut cells = Vec::new();
-    for &[[x0, y0], [x1, y1]] in points(document, grid, what, line)?.array_windows() {
-        let across = cuts((x0 - grid.west) / grid.cell_width, (x1 - grid.west) / grid.cell_width);
-        let down = cuts((grid.north - y0) / grid.cell_height, (grid.north - y1) / grid.cell_height);
-        let mut shares: Vec<f64> = across.chain(down).chain([0.0, 1.0]).collect();
-        shares.sort_by(f64::total_cmp);
-        let length_m = ((x1 - x0) * (x1 - x0) + (y1 - y0) * (y1 - y0)).sqrt() * grid.unit_m;
-        for [from, to] in shares.array_windows() {
-            let (middle, part_m) = (0.5 * (from + to), (to - from) * length_m);
-            // A line through a corner leaves slivers of rounding in the cells beside it.
-            if part_m > 1e-6 * grid.cell_m() {
-                cells.extend(grid.cell_at(x0 + middle * (x1 - x0), y0 + middle * (y1 - y0)).map(|cell| (cell, part_m)));
-            }
-        }
-    }
-    if cells.is_empty() {
-        return Err(document.error(line, format_args!("{what} has a `line` of no length. Give two points or more")));
-    }
-    Ok(cells)
-}
-
-/// How far along the way from one number to another each whole number between them is.
-fn cuts(from: f64, to: f64) -> impl Iterator<Item = f64> {
-    (from.min(to).floor() as i64 + 1..from.max(to).ceil() as i64).map(move |cut| (cut as f64 - from) / (to - from))
-}
-
 /// The message for a point that is off the grid.
 pub(super) fn outside(grid: &Grid, what: &str, x: f64, y: f64) -> String {
     let fix = if grid.cell_at(y, x).is_some() { "Swap x and y" } else { "Use its coordinate system" };

@@ -44,11 +44,11 @@ impl Scenario {
         scenario.keep_state = keys.keep_state;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
         scenario.read_ground(document, &keys, &mut inputs)?;
-        scenario.read_points(document, &keys, &mut inputs)?;
         scenario.read_levels(document, &keys.level, &mut inputs)?;
         scenario.read_boundaries(document, &keys.boundary)?;
         scenario.requirements = std::mem::take(&mut inputs.requirements);
         scenario.read_lines(document, &keys)?;
+        scenario.read_points(document, &keys, &mut inputs)?;
         scenario.read_culverts(document, &keys.culvert)?;
         scenario.read_outputs(document, &keys)?;
         if let Some(solver) = &keys.solver {
@@ -123,10 +123,12 @@ impl Scenario {
     fn read_points(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs) -> Result<()> {
         let grid = *self.terrain.grid();
         let mut if_on_nodata: Vec<(Cell, Error)> = Vec::new();
-        let mut locate = |what: String, x: &Number, y: f64| {
+        let mut locate = |scenario: &Scenario, what: String, x: &Number, y: f64| {
             let outside = || document.error(x, edges::outside(&grid, &what, *x.get_ref(), y));
-            let cell = grid.cell_at(*x.get_ref(), y).ok_or_else(outside)?;
+            grid.cell_at(*x.get_ref(), y).ok_or_else(outside)?;
             let place = format!("{what}, at x = {}, y = {y},", x.get_ref());
+            let refuse = |fault| document.error(x, format_args!("{place} {fault}"));
+            let cell = scenario.cell_for([*x.get_ref(), y]).map_err(refuse)?;
             let on_nodata = format!("{place} is on a nodata cell of the terrain. Move it onto one with a height");
             if_on_nodata.push((cell, document.error(x, on_nodata)));
             Ok(cell)
@@ -135,8 +137,10 @@ impl Scenario {
             let inflow = table.get_ref();
             let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
             let cells = match (&inflow.x, inflow.y, &inflow.line) {
-                (Some(x), Some(y), None) => vec![(locate(what, x, y)?, grid.cell_m())],
-                (None, None, Some(line)) => edges::crossed(document, &grid, &what, line)?,
+                (Some(x), Some(y), None) => vec![(locate(self, what, x, y)?, grid.cell_m())],
+                (None, None, Some(line)) => self
+                    .cells_for(&edges::points(document, &grid, &what, line)?)
+                    .map_err(|fault| document.error(line, format_args!("{what} {fault}")))?,
                 _ => return Err(document.error(table, format_args!("{what} needs either `x` and `y`, or a `line`"))),
             };
             self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
@@ -144,7 +148,7 @@ impl Scenario {
         let mut headings = Headings::default();
         for gauge in &keys.gauge {
             let name = headings.take(document, "gauge", &gauge.name)?;
-            self.gauges.push(Gauge { cell: locate(format!("gauge {name:?}"), &gauge.x, gauge.y)?, name });
+            self.gauges.push(Gauge { cell: locate(self, format!("gauge {name:?}"), &gauge.x, gauge.y)?, name });
         }
         self.terrain = self.terrain.clone().then(move |window, heights| {
             let on_nodata = |cell: Cell| window.index_of(cell).is_some_and(|at| heights[at].is_nan());

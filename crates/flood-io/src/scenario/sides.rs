@@ -2,61 +2,44 @@
 //!
 //! A cell is wholly on the side of its centre, so the cell that holds a point near a weir may be on the other side.
 
-use std::collections::{BTreeSet, HashMap};
-
 use super::Scenario;
-use super::lines::{distance, nearest};
+use super::lines::plane::{Point, Segments, between, crossing, distance, foot, nearest};
 use crate::{Cell, Grid};
 
 /// How many cells from its own a point may be moved.
 const REACH: usize = 2;
-/// The side, in cells, of the squares by which segments are found. It exceeds the reach by more than a cell.
-const SQUARE: f64 = 4.0;
 /// A point within this share of a cell of a line is on it.
 const ON_LINE: f64 = 1e-4;
 
-/// The weirs' lines, as [`Grid::laid`] gives them.
+/// The weirs' lines, in cells.
 #[derive(Clone, Default)]
 pub(super) struct Sides {
     /// Each weir, as messages name it.
     names: Vec<String>,
-    /// Each with its weir's place among those.
-    segments: Vec<([[f64; 2]; 2], usize)>,
-    by_square: HashMap<[i64; 2], Vec<usize>>,
+    pub segments: Segments,
 }
 
 impl Sides {
-    pub fn add(&mut self, grid: &Grid, what: &str, line: &[[f64; 2]]) {
-        let line = grid.laid(line);
-        let mut segments: Vec<_> = line.array_windows().copied().collect();
+    pub fn add(&mut self, grid: &Grid, what: &str, line: &[Point]) {
+        self.segments.add(self.names.len(), line);
         // An end that is past the outermost centres leaves no face open, so there is no way round it.
         for end in [line[0], line[line.len() - 1]].into_iter().filter(|_| line[0] != line[line.len() - 1]) {
             for (axis, cells) in [grid.cols as f64, grid.rows as f64].into_iter().enumerate() {
                 if !(0.5..cells - 0.5).contains(&end[axis]) {
                     let mut beyond = end;
                     beyond[axis] = if end[axis] < 0.5 { -1.0 } else { cells + 1.0 };
-                    segments.push([end, beyond]);
+                    self.segments.add(self.names.len(), &[end, beyond]);
                 }
             }
         }
-        for [from, to] in segments {
-            let steps = distance(from, to).ceil();
-            let squares = (0..=steps as usize).map(|step| square(between(from, to, step as f64 / steps)));
-            for square in BTreeSet::from_iter(squares) {
-                self.by_square.entry(square).or_default().push(self.segments.len());
-            }
-            self.segments.push(([from, to], self.names.len()));
-        }
         self.names.push(what.to_owned());
     }
+}
 
-    /// At least those segments that come within the reach of a point, in their order, each with its weir's name.
-    fn near(&self, point: [f64; 2]) -> Vec<([[f64; 2]; 2], &str)> {
-        let [col, row] = square(point);
-        let squares = (col - 1..=col + 1).flat_map(|col| (row - 1..=row + 1).map(move |row| [col, row]));
-        let places = BTreeSet::from_iter(squares.filter_map(|square| self.by_square.get(&square)).flatten());
-        places.into_iter().map(|&place| (self.segments[place].0, self.names[self.segments[place].1].as_str())).collect()
-    }
+/// A part of a line that is in one cell, and that no weir crosses.
+struct Part {
+    middle: [f64; 2],
+    length_m: f64,
 }
 
 impl Scenario {
@@ -65,38 +48,68 @@ impl Scenario {
     ///
     /// The error is the rest of a sentence that starts by naming the point, such as "is outside the terrain".
     pub fn cell_for(&self, [x, y]: [f64; 2]) -> Result<Cell, String> {
-        let grid = self.terrain.grid();
+        let (grid, Sides { names, segments }) = (self.terrain.grid(), &self.sides);
         let own = grid.cell_at(x, y).ok_or("is outside the terrain")?;
         let point = grid.in_cells([x, y]);
-        let near = self.sides.near(point);
-        if let Some((_, weir)) = near.iter().find(|(segment, _)| nearest(segment, point).1 < ON_LINE) {
-            return Err(format!("is on the line of {weir}. Move it to the side that you mean"));
+        let near = segments.near(point);
+        if let Some(under) = near.iter().find(|segment| distance(foot(segment.ends, point), point) < ON_LINE) {
+            return Err(format!("is on the line of {}. Move it to the side that you mean", names[under.line]));
         }
-        let centre = |cell: &Cell| [cell.col as f64 + 0.5, cell.row as f64 + 0.5];
-        let hider = |cell: &Cell| near.iter().find(|(segment, _)| crossing([point, centre(cell)], *segment).is_some());
-        let Some((_, weir)) = hider(&own) else { return Ok(own) };
+        let centre = |cell: Cell| [cell.col as f64 + 0.5, cell.row as f64 + 0.5];
+        let hider = |cell| near.iter().find(|segment| crossing([point, centre(cell)], segment.ends).is_some());
+        let Some(weir) = hider(own).map(|segment| &names[segment.line]) else { return Ok(own) };
         let around = |at: usize, count: usize| at.saturating_sub(REACH)..count.min(at + REACH + 1);
-        around(own.row, grid.rows)
-            .flat_map(|row| around(own.col, grid.cols).map(move |col| Cell { row, col }))
-            .filter(|cell| hider(cell).is_none())
-            .min_by(|a, b| distance(point, centre(a)).total_cmp(&distance(point, centre(b))))
-            .ok_or_else(|| format!("has no cell near it on its own side of {weir}. Move it, or use smaller cells"))
+        let cells =
+            around(own.row, grid.rows).flat_map(|row| around(own.col, grid.cols).map(move |col| Cell { row, col }));
+        let seen = cells.filter(|&cell| hider(cell).is_none()).map(|cell| (centre(cell), cell));
+        let cell = nearest(seen, point).map(|(_, cell)| cell);
+        cell.ok_or_else(|| format!("has no cell near it on its own side of {weir}. Move it, or use smaller cells"))
+    }
+
+    /// The cells for a line of the map, in its order, each with the metres of the line that it stands for. An end that
+    /// is less than a cell beyond a weir is left off. The error is as for [`Scenario::cell_for`].
+    pub(super) fn cells_for(&self, line: &[[f64; 2]]) -> Result<Vec<(Cell, f64)>, String> {
+        let grid = self.terrain.grid();
+        // The stretches between weirs, each with the weir that it starts at and where.
+        let mut stretches = vec![(Vec::new(), None)];
+        for &[from, to] in line.array_windows() {
+            let path = [from, to].map(|end| grid.in_cells(end));
+            let cuts = (0..2).flat_map(|axis| cuts(path[0][axis], path[1][axis]));
+            let mut marks: Vec<(f64, Option<usize>)> = cuts.chain([0.0, 1.0]).map(|share| (share, None)).collect();
+            for mark in 0..marks.len() {
+                let near = self.sides.segments.near(between(path[0], path[1], marks[mark].0));
+                marks.extend(near.iter().filter_map(|weir| Some((crossing(path, weir.ends)?, Some(weir.line)))));
+            }
+            marks.sort_by(|a, b| a.0.total_cmp(&b.0));
+            for &[(start, weir), (end, _)] in marks.array_windows() {
+                stretches.extend(weir.map(|weir| (Vec::new(), Some((weir, between(path[0], path[1], start))))));
+                let length_m = (end - start) * (distance(from, to) * grid.unit_m);
+                // A line through a corner, or up to a weir, leaves slivers.
+                if length_m > 10.0 * ON_LINE * grid.cell_m() {
+                    let last = stretches.len() - 1;
+                    stretches[last].0.push(Part { middle: between(from, to, 0.5 * (start + end)), length_m });
+                }
+            }
+        }
+        stretches.retain(|(parts, _)| !parts.is_empty());
+        let length_m = |(parts, _): &(Vec<Part>, _)| parts.iter().map(|part| part.length_m).sum::<f64>();
+        let stub_m = stretches.iter().map(length_m).fold(0.0, f64::max).min(grid.cell_m());
+        for _ in 0..2 {
+            stretches.pop_if(|stretch| length_m(stretch) < stub_m);
+            stretches.reverse();
+        }
+        if let Some(&(_, Some((weir, at)))) = stretches.get(1) {
+            let fix = "End it there. For water on both sides, give each side an inflow of its own";
+            return Err(format!("crosses {} at {}. {fix}", self.sides.names[weir], grid.place(at)));
+        }
+        let (parts, _) = stretches.first().ok_or("has a `line` of no length. Give two points or more")?;
+        parts.iter().map(|part| Ok((self.cell_for(part.middle)?, part.length_m))).collect()
     }
 }
 
-fn square(point: [f64; 2]) -> [i64; 2] {
-    point.map(|at| (at / SQUARE).floor() as i64)
-}
-
-fn between(from: [f64; 2], to: [f64; 2], share: f64) -> [f64; 2] {
-    [0, 1].map(|axis| from[axis] + share * (to[axis] - from[axis]))
-}
-
-/// The share of the way along a path at which a segment crosses or touches it.
-fn crossing(path: [[f64; 2]; 2], segment: [[f64; 2]; 2]) -> Option<f64> {
-    let aside = |[[x0, y0], [x1, y1]]: [[f64; 2]; 2], [x, y]: [f64; 2]| (x1 - x0) * (y - y0) - (y1 - y0) * (x - x0);
-    let ([from, to], [first, last]) = (path.map(|end| aside(segment, end)), segment.map(|end| aside(path, end)));
-    (from != to && from * to <= 0.0 && first * last <= 0.0).then(|| from / (from - to))
+/// How far along the way from one number to another each whole number between them is.
+fn cuts(from: f64, to: f64) -> impl Iterator<Item = f64> {
+    (from.min(to).floor() as i64 + 1..from.max(to).ceil() as i64).map(move |cut| (cut as f64 - from) / (to - from))
 }
 
 #[cfg(test)]
@@ -121,7 +134,7 @@ mod tests {
             for _ in 0..2 {
                 ring.reverse();
                 let mut scenario = Scenario::new(Raster::from_fn(grid, |_| 0.0), 1.0);
-                scenario.sides.add(&grid, "the ring", &ring);
+                scenario.sides.add(&grid, "the ring", &grid.laid(&ring));
                 let steps = || (-37..=37).map(|step| f64::from(step) * 0.0301);
                 for (u, v) in steps().flat_map(|u| steps().map(move |v| (u, v))) {
                     let cell = scenario.cell_for(place(u, v)).unwrap();

@@ -151,7 +151,7 @@ fn bad_sections_and_weirs_are_refused_by_name() {
     }
     let read = folder.scenario(&breach("duration_s = 30, x = 110, y = 212, width_m = 4")).unwrap();
     let breach = read.weirs[0].breach.clone().unwrap();
-    assert_eq!((breach.along_m, breach.during_s, breach.crest_m), (10.0..14.0, 60.0..90.0, None));
+    assert_eq!((breach.stretches, breach.during_s, breach.crest_m), (vec![(0, 10.0..14.0)], 60.0..90.0, None));
 }
 
 #[test]

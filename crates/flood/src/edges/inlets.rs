@@ -45,7 +45,7 @@ pub fn most(scenario: &Scenario, inflow: &Inflow) -> usize {
 /// How many rings of cells around a point share its inflow. In one cell, a large river would pile up higher than the
 /// cell is wide, which is no shallow water, and that cell alone would set the time step.
 fn rings(scenario: &Scenario, inflow: &Inflow) -> usize {
-    let (&[(point, _)], cell_m) = (&inflow.cells[..], scenario.terrain.grid().cell_m()) else { return 0 };
+    let ([_], cell_m) = (&inflow.cells[..], scenario.terrain.grid().cell_m()) else { return 0 };
     let peak_m3_s = inflow.m3_s.points().iter().map(|point| point.1).fold(0.0, f64::max);
     let critical_head_m = |rings: usize| {
         let m2_s = peak_m3_s / (4.0 * (2 * rings + 1) as f64 * cell_m);
@@ -55,24 +55,24 @@ fn rings(scenario: &Scenario, inflow: &Inflow) -> usize {
     if critical_head_m(MOST_RINGS) > MOST_DEPTH_M {
         return 0;
     }
-    let rings = (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS);
-    // The rings stop short of a weir, so that no water is poured in behind it.
-    let faces = scenario.weirs.iter().flat_map(|weir| &weir.faces);
-    let apart = |face: &Face| face.row.abs_diff(point.row as isize).max(face.col.abs_diff(point.col as isize));
-    faces.map(|face| apart(face).saturating_sub(1)).fold(rings, usize::min)
+    (0..MOST_RINGS).find(|&rings| critical_head_m(rings) <= cell_m).unwrap_or(MOST_RINGS)
 }
 
-/// The cells within some rings of a point that water reaches from it without climbing a bank.
+/// The cells within some rings of a point that water reaches from it without climbing a bank or a weir.
 fn around(scenario: &Scenario, point: Cell, rings: usize) -> Result<Vec<Inlet>> {
     let (window, width_m) = (Window::around([point]).grown(rings), scenario.terrain.grid().cell_m());
     let mut beds = scenario.terrain.read(window)?;
     let bank_m = beds[beds.len() / 2] + BANK * width_m;
+    let is_near = |face: &&Face| window.index_of(face.cell()).is_some();
+    let weirs = Vec::from_iter(scenario.weirs.iter().flat_map(|weir| &weir.faces).filter(is_near).map(Face::between));
     let (mut inlets, mut reached) = (Vec::new(), vec![point]);
     while let Some(cell @ Cell { row, col }) = reached.pop() {
         let Some(at) = window.index_of(cell).filter(|&at| beds[at] <= bank_m) else { continue };
         inlets.push(Inlet { row, col, width_m, bed_m: std::mem::replace(&mut beds[at], f64::NAN) });
         reached.extend(super::ALL.into_iter().map(super::outward).filter_map(|(down, right)| {
-            Some(Cell { row: row.checked_add_signed(down)?, col: col.checked_add_signed(right)? })
+            let (here, there) = ([col as isize, row as isize], [col as isize + right, row as isize + down]);
+            let next = Cell { row: row.checked_add_signed(down)?, col: col.checked_add_signed(right)? };
+            (!weirs.contains(&[here.min(there), here.max(there)])).then_some(next)
         }));
     }
     Ok(inlets)

@@ -1,10 +1,13 @@
 //! Weirs that are thinner than a cell. Each limits the flux through its faces to that of a broad-crested weir.
 //!
-//! The momentum equation still moves the water, so levels that are nearly equal don't make the flow chatter, as the
-//! weir's law alone would.
+//! The momentum equation still moves the water, and a drowned crest's limit has the same inertia. So levels that are nearly
+//! equal don't make the flow chatter, as the weir's law alone would.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ledgerline::grid::Block;
-use ledgerline_flood_io::Breach;
+use ledgerline_flood_io::{Breach, Face};
 
 use super::flows::Flows;
 use super::{DEPTH, FILM_M, U, V};
@@ -12,48 +15,82 @@ use crate::boundary::ByRow;
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::{GRAVITY, Model};
 
-/// A face of a block's tile that is part of a weir.
+/// A face of a block's tile that is part of a weir, or of a bank that a breach cuts.
 pub struct Crest {
     col: usize,
     layer: usize,
     /// The beds before and after it.
     bed_m: [f64; 2],
     crest_m: f64,
-    /// The length of weir that it stands for, over the side of a cell.
-    share: f64,
-    /// The breach that it is in, and the part of its length that is.
-    breach: Option<(Breach, f64)>,
+    /// Lengths of weir that it stands for, over the side of a cell, each with the breaches that it is in.
+    parts: Vec<(f64, Vec<Fall>)>,
 }
 
-/// The faces of a block's tile at which a weir stands above the terrain on both sides.
+/// What a breach does to a crest.
+struct Fall {
+    during_s: Range<f64>,
+    to_m: f64,
+    /// Whether it leaves nothing of the weir, and so no gap that has a width.
+    clears: bool,
+}
+
+impl Crest {
+    /// `None` unless the face is in the tile, and the crest is above the terrain on both sides.
+    fn at(block: &Block, ground: Ground<'_>, face: &Face, crest_m: f64) -> Option<(usize, Crest)> {
+        let window = ground::window(block);
+        let bed_m = face.between().map(|[col, row]| {
+            let is_in_tile = window.row_range().contains(&row) && window.col_range().contains(&col);
+            let at = (row - window.row) * block.stride as isize + col - window.col;
+            f64::from(if is_in_tile { ground.bed[at as usize] } else { OUTSIDE })
+        });
+        let (col, layer) = ((face.col - window.col) as usize, if face.is_south { V } else { U });
+        let crest = Crest { col, layer, bed_m, crest_m, parts: Vec::new() };
+        (crest_m > crest.ground_m()).then_some(((face.row - window.row) as usize, crest))
+    }
+
+    fn ground_m(&self) -> f64 {
+        self.bed_m[0].max(self.bed_m[1])
+    }
+
+    fn fall(&self, breach: &Breach, is_whole: bool) -> Fall {
+        let above_m = breach.crest_m.filter(|&crest_m| f64::from(crest_m as f32) > self.ground_m());
+        let to_m = above_m.unwrap_or(self.ground_m()).min(self.crest_m);
+        Fall { during_s: breach.during_s.clone(), to_m, clears: is_whole && above_m.is_none() }
+    }
+}
+
+/// The faces of a block's tile at which a crest stands above the terrain on both sides.
 pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
-    let (window, mut crests) = (ground::window(block), Vec::new());
-    for weir in &model.scenario.weirs {
-        let mut end_m = 0.0;
+    let (weirs, mut crests) = (&model.scenario.weirs, Vec::new());
+    let (mut gaps, mut banks) = (vec![Vec::new(); weirs.len()], BTreeMap::new());
+    for breach in weirs.iter().flat_map(|weir| &weir.breach) {
+        breach.stretches.iter().for_each(|(weir, along_m)| gaps[*weir].push((along_m, breach)));
+        for (face, bank_m) in &breach.bank {
+            let Some((row, crest)) = Crest::at(block, ground, face, f64::from(*bank_m as f32)) else { continue };
+            let crest = Crest { parts: vec![(1.0, Vec::new())], ..crest };
+            let fall = crest.fall(breach, true);
+            banks.entry(face.between()).or_insert((row, crest)).1.parts[0].1.push(fall);
+        }
+    }
+    for (weir, gaps) in weirs.iter().zip(gaps) {
+        let (whole_m, mut end_m) = (weir.faces.iter().map(|face| face.length_m).sum::<f64>(), 0.0);
         for face in &weir.faces {
             let start_m = end_m;
             end_m += face.length_m;
-            let (down, right) = (isize::from(face.is_south), isize::from(!face.is_south));
-            let bed = |row: isize, col: isize| {
-                let is_in_tile = window.row_range().contains(&row) && window.col_range().contains(&col);
-                let at = (row - window.row) * block.stride as isize + col - window.col;
-                f64::from(if is_in_tile { ground.bed[at as usize] } else { OUTSIDE })
-            };
-            let bed_m = [bed(face.row, face.col), bed(face.row + down, face.col + right)];
-            if weir.crest_m <= bed_m[0].max(bed_m[1]) {
-                continue;
+            let Some((row, mut crest)) = Crest::at(block, ground, face, weir.crest_m) else { continue };
+            let gap_ends_m = gaps.iter().flat_map(|(along_m, _)| [along_m.start, along_m.end]);
+            let mut marks_m = Vec::from_iter(gap_ends_m.filter(|&at_m| start_m < at_m && at_m < end_m));
+            marks_m.extend([start_m, end_m]);
+            marks_m.sort_by(f64::total_cmp);
+            for &[from_m, to_m] in marks_m.array_windows() {
+                let falls = (gaps.iter().filter(|(along_m, _)| along_m.start <= from_m && to_m <= along_m.end))
+                    .map(|(along_m, breach)| crest.fall(breach, along_m.start <= 0.0 && along_m.end >= whole_m));
+                crest.parts.push(((to_m - from_m) / model.cell_m(), falls.collect()));
             }
-            let breach = weir.breach.as_ref().and_then(|breach| {
-                let within_m = end_m.min(breach.along_m.end) - start_m.max(breach.along_m.start);
-                (within_m > 0.0).then(|| (breach.clone(), within_m / (end_m - start_m)))
-            });
-            let (col, layer) = ((face.col - window.col) as usize, if face.is_south { V } else { U });
-            let crest =
-                Crest { col, layer, bed_m, crest_m: weir.crest_m, share: face.length_m / model.cell_m(), breach };
-            crests.push(((face.row - window.row) as usize, crest));
+            crests.push((row, crest));
         }
     }
-    crests.into_iter().collect()
+    crests.into_iter().chain(banks.into_values()).collect()
 }
 
 /// What a row's crests need to know of a step.
@@ -89,6 +126,10 @@ impl Crest {
         row: usize,
         Step { block, water, flows: [above, here, below], time_s, spread }: Step<'_>,
     ) -> [f32; 2] {
+        let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
+        if self.parts.iter().all(|(_, falls)| is_cleared(falls)) {
+            return [f32::INFINITY; 2];
+        }
         let at = row * block.pitch() + DEPTH * block.stride + self.col;
         let depth_m = [water[at], water[at + if self.layer == U { 1 } else { block.pitch() }]];
         let level_m = [0, 1].map(|side| self.bed_m[side] + f64::from(depth_m[side]));
@@ -97,35 +138,70 @@ impl Crest {
             U => [here.faces[U].velocity.shifted(&cols, -1)[0], -here.faces[U].velocity.shifted(&cols, 1)[0]],
             _ => [above.faces[V].velocity[self.col], -below.faces[V].velocity[self.col]],
         };
-        let ground_m = self.bed_m[0].max(self.bed_m[1]);
-        let (breached, fallen_m) = match &self.breach {
-            Some((Breach { during_s, crest_m, .. }, part)) if time_s >= during_s.start => {
-                let lowest_m = crest_m.unwrap_or(ground_m).max(ground_m);
-                let left =
-                    if time_s < during_s.end { (during_s.end - time_s) / (during_s.end - during_s.start) } else { 0.0 };
-                (*part, lowest_m + left * (self.crest_m - lowest_m))
-            }
-            _ => (0.0, self.crest_m),
-        };
-        if breached == 1.0 && fallen_m == ground_m {
-            return [f32::INFINITY; 2];
-        }
+        let forward_m2_s = f64::from(here.faces[self.layer].flux[self.col] / spread);
+        let parts = self.parts.iter().map(|(share, falls)| {
+            (*share, falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s)).fold(self.crest_m, f64::min))
+        });
         [1, 0].map(|from| {
             let speed_m_s = f64::from(towards_m_s[from].max(0.0));
-            let over = |crest_m: f64| discharge_m2_s(level_m[from] - crest_m, speed_m_s, level_m[1 - from] - crest_m);
-            let m2_s = self.share * ((1.0 - breached) * over(self.crest_m) + breached * over(fallen_m));
-            (m2_s as f32 * spread) * (m2_s as f32 * spread)
+            let approach = Approach {
+                level_m: level_m[from],
+                energy_m: level_m[from] + speed_m_s * speed_m_s / (2.0 * GRAVITY),
+                tail_m: level_m[1 - from],
+                last_m2_s: [forward_m2_s, -forward_m2_s][from],
+                yield_m_s: GRAVITY * (level_m[from] - self.ground_m()) * f64::from(spread),
+            };
+            let flux = approach.discharge_m2_s(parts.clone()) as f32 * spread;
+            flux * flux
         })
     }
 }
 
-/// The discharge over a metre of crest, from the levels above it on both sides and the speed of approach. The depth
-/// on the crest is critical, or that of the tailwater if this drowns it.
-fn discharge_m2_s(head_m: f64, speed_m_s: f64, tail_m: f64) -> f64 {
-    if head_m <= f64::from(FILM_M) {
-        return 0.0;
+impl Fall {
+    fn crest_m(&self, from_m: f64, time_s: f64) -> f64 {
+        match self.during_s {
+            Range { end, .. } if time_s >= end => self.to_m,
+            Range { start, .. } if time_s <= start => from_m,
+            Range { start, end } => self.to_m + (end - time_s) / (end - start) * (from_m - self.to_m),
+        }
     }
-    let energy_m = head_m + speed_m_s * speed_m_s / (2.0 * GRAVITY);
-    let depth_m = tail_m.clamp(2.0 / 3.0 * energy_m, energy_m);
-    depth_m * (2.0 * GRAVITY * (energy_m - depth_m)).sqrt()
+}
+
+/// The water that comes to a face from one side.
+struct Approach {
+    level_m: f64,
+    /// That and the head of its speed.
+    energy_m: f64,
+    /// The level on the other side.
+    tail_m: f64,
+    /// The discharge before the step.
+    last_m2_s: f64,
+    /// The discharge that a metre of head adds in one step.
+    yield_m_s: f64,
+}
+
+impl Approach {
+    /// The discharge over some lengths of crest, each with its height. The depth on a crest is critical, or that of the
+    /// tailwater if this drowns it. The head over a drowned crest pays for its velocity and for the change of discharge.
+    fn discharge_m2_s(&self, parts: impl Iterator<Item = (f64, f64)>) -> f64 {
+        let (mut free_m2_s, mut drowned_m, mut critical_m2_s) = (0.0, 0.0, 0.0);
+        for (share, crest_m) in parts.filter(|(_, crest_m)| self.level_m - crest_m > f64::from(FILM_M)) {
+            let (depth_m, tail_m) = (2.0 / 3.0 * (self.energy_m - crest_m), self.tail_m - crest_m);
+            let m2_s = share * depth_m * (GRAVITY * depth_m).sqrt();
+            critical_m2_s += m2_s;
+            if tail_m > depth_m {
+                drowned_m += share * tail_m.min(self.energy_m - crest_m);
+            } else {
+                free_m2_s += m2_s;
+            }
+        }
+        if drowned_m == 0.0 {
+            return free_m2_s;
+        }
+        // The speed v on the drowned parts solves v²/2g + (free + drowned·v − last) / yield = energy − tail.
+        let head_m = (self.energy_m - self.tail_m + (self.last_m2_s - free_m2_s) / self.yield_m_s).max(0.0);
+        let half_s = 0.5 * drowned_m / self.yield_m_s;
+        let speed_m_s = head_m / (half_s + (half_s * half_s + head_m / (2.0 * GRAVITY)).sqrt());
+        (free_m2_s + drowned_m * speed_m_s).min(critical_m2_s)
+    }
 }

@@ -7,6 +7,7 @@ mod edges;
 mod ensembles;
 mod known_answers;
 mod ledger;
+mod levees;
 mod releases;
 mod same_bits;
 mod shipped_faults;

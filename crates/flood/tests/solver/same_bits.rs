@@ -1,7 +1,7 @@
 //! Results don't depend on the CPU, the block size, the steps in a task, or which dry cells are skipped.
 
 use ledgerline_flood::Level;
-use ledgerline_flood::io::{Breach, Edge, Initial, LevelBoundary, Soil, SoilLaw, Weir, Window};
+use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Soil, SoilLaw, Weir, Window};
 
 use crate::*;
 
@@ -19,7 +19,7 @@ pub fn storm() -> Scenario {
     (scenario.edges, scenario.infiltration_m_s, scenario.output_every_s) = (Edges::Free, 1e-5, 70.0);
     scenario.gauges = vec![gauge(Cell { row: 32, col: 48 + 16 })];
     let faces = grid.faces_along(&[[150.0, 100.0], [320.0, 380.0], [320.0, 700.0]]);
-    let breach = Breach { along_m: 300.0..345.0, during_s: 150.0..250.0, crest_m: None };
+    let breach = weirs::breach(0, 300.0..345.0, 150.0..250.0);
     scenario.weirs = vec![Weir { faces, crest_m: 1999.5, breach: Some(breach) }];
     scenario.culverts = vec![culverts::culvert([Cell { row: 31, col: 30 }, Cell { row: 48, col: 65 }], None)];
     scenario

@@ -1,5 +1,7 @@
 //! Weirs thinner than a cell, against the law of the broad-crested weir: Q = 1.705·L·H^1.5.
 
+use std::ops::Range;
+
 use ledgerline_flood::io::{Breach, Initial, Weir};
 
 use crate::turned::Turned;
@@ -16,6 +18,11 @@ fn pool(turned: Turned, line: [[f64; 2]; 2], m3_s: f64, tail_m: f64) -> Scenario
     scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (600.0, m3_s)])];
     scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 10.0, breach: None }];
     scenario
+}
+
+/// A breach of one weir, down to the ground.
+pub fn breach(weir: usize, along_m: Range<f64>, during_s: Range<f64>) -> Breach {
+    Breach { stretches: vec![(weir, along_m)], during_s, crest_m: None, bank: Vec::new() }
 }
 
 fn level_m(turned: Turned, scenario: &Scenario) -> f64 {
@@ -59,7 +66,7 @@ fn a_ring_levee_lets_no_drop_in_until_it_is_breached() {
     );
     let mut scenario = scenario(grid, 1500.0, noise);
     (scenario.inflows, scenario.output_every_s) = (vec![inflow(3, 3, &[(0.0, 300.0)])], 100.0);
-    let breach = Breach { along_m: 100.0..130.0, during_s: 1010.0..1010.0, crest_m: None };
+    let breach = breach(0, 100.0..130.0, 1010.0..1010.0);
     scenario.weirs = vec![Weir { faces: grid.faces_along(&ring), crest_m: 5.0, breach: Some(breach) }];
     (scenario.sections, scenario.gauges) = (vec![section(&grid, &ring)], vec![gauge(Cell { row: 25, col: 25 })]);
     let run = Run::of(&scenario);
@@ -75,7 +82,7 @@ fn a_breach_passes_the_flow_of_its_own_width_even_within_a_cell() {
     for turned in Turned::each(64, 10, 10.0) {
         for width_m in [4.0, 25.0] {
             let mut scenario = pool(turned, ACROSS, 2.0 * width_m, 6.0);
-            let breach = Breach { along_m: 43.0..43.0 + width_m, during_s: 300.0..900.0, crest_m: Some(8.5) };
+            let breach = Breach { crest_m: Some(8.5), ..breach(0, 43.0..43.0 + width_m, 300.0..900.0) };
             (scenario.weirs[0].breach, scenario.duration_s) = (Some(breach), 100_000.0 / width_m + 2000.0);
             assert_within(level_m(turned, &scenario) - 8.5, head_m(2.0, 1.0), 0.01);
         }
@@ -87,7 +94,7 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     let mut scenario = same_bits::metered(same_bits::storm());
     let weir = scenario.weirs.pop().unwrap();
     let without = Run::of(&scenario);
-    let gone = Breach { along_m: 0.0..1e4, during_s: 0.0..0.0, crest_m: None };
+    let gone = breach(1, 0.0..1e4, 0.0..0.0);
     scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
     same_bits::assert_same(&without, &Run::of(&scenario), &[], "weirs that stop nothing");
 }
