@@ -35,6 +35,8 @@ channel without limit.
 
 ## Where a river enters
 
+[A rule has replaced this guess](flood-mouths.md).
+
 Closing the whole edge would dam a river that turns back to it, and streams under rain. Closing whatever edge is near an inflow
 would let a tributary dam the outlet. The local slope can't tell the two apart, since Missoula's floodplain is flat to within
 its noise. So one task looks at the whole outline, and closes an inflow's valley only if the terrain has another way out that

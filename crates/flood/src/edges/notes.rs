@@ -61,10 +61,10 @@ pub fn of(model: &Model, tally: &Tally) -> Vec<String> {
         let (walled, parts) = (walled(side), &tally.left[side as usize]);
         let is_marked = |part: usize| parts[part / 64] >> (part % 64) & 1 == 1;
         let places = (0..extents(grid, side).0).filter(|at| is_marked(part(grid, side, *at)) && !walled.contains(at));
-        notes.push(format!("{m3:.0} m³ left by the {} edge{}", name(side), stretches(grid, side, places)));
+        notes.push(format!("{m3:.0} m³ left by the {} edge{}", name(side), stretches(grid, side, places, &walled)));
     }
     for side in sides(Reason::River) {
-        let there = stretches(grid, side, walled(side).into_iter());
+        let there = stretches(grid, side, walled(side).into_iter(), &BTreeSet::new());
         notes.push(format!("an inflow enters by a wall on the {} edge{there}", name(side)));
     }
     for (reason, there) in [
@@ -85,20 +85,20 @@ pub fn of(model: &Model, tally: &Tally) -> Vec<String> {
     notes
 }
 
-/// Some increasing places along a side, as the end of a sentence.
-fn stretches(grid: &Grid, side: Edge, places: impl Iterator<Item = usize>) -> String {
+/// Some increasing places along a side, as the end of a sentence. Many are summed up, but never across a wall.
+fn stretches(grid: &Grid, side: Edge, places: impl Iterator<Item = usize>, walled: &BTreeSet<usize>) -> String {
     let places: Vec<usize> = places.collect();
-    let runs: Vec<_> = places.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1).collect();
-    let text = |run: &Range<usize>| {
-        let (axis, [from, to]) = coordinates(grid, side, run);
+    let count = places.chunk_by(|a, b| a + 1 == *b).count();
+    let is_joined = |&a: &usize, &b: &usize| a + 1 == b || count > LISTED && walled.range(a..b).next().is_none();
+    let text = |run: &[usize]| {
+        let (axis, [from, to]) = coordinates(grid, side, &(run[0]..run[run.len() - 1] + 1));
         format!("from {axis} = {from:.0} to {to:.0}")
     };
-    match &runs[..] {
-        [] => String::new(),
-        [first, .., last] if runs.len() > LISTED => {
-            format!(", in {} stretches {}", runs.len(), text(&(first.start..last.end)))
-        }
-        runs => format!(", {}", runs.iter().map(text).collect::<Vec<_>>().join(" and ")),
+    let runs = places.chunk_by(is_joined).map(text).collect::<Vec<_>>().join(" and ");
+    match count {
+        0 => String::new(),
+        1..=LISTED => format!(", {runs}"),
+        _ => format!(", in {count} stretches {runs}"),
     }
 }
 

@@ -228,6 +228,21 @@ fn free_edges_that_are_stated_are_free_and_the_notes_say_where_water_left() {
 }
 
 #[test]
+fn no_stretch_that_water_left_by_spans_a_wall() {
+    // Gullies on a plateau drain west, on both sides of the river.
+    let turned = Turned::each(40, 60, 10.0)[0];
+    let bed = |x: f64, y: f64| match y {
+        250.0..350.0 => -0.01 * x,
+        _ => 40.0 + x * if y % 40.0 < 20.0 { 0.01 } else { -0.01 },
+    };
+    let mut scenario = turned.scenario(600.0, 0.035, bed);
+    (scenario.inflows, scenario.rain) = (vec![turned.point(0.0, 300.0, 50.0)], vec![rain(0.0, 300.0)]);
+    let notes = Run::of(&scenario).notes();
+    assert!(notes.contains("stretches from y = 350 to 600 and from y = 20 to 240"), "{notes}");
+    assert!(notes.contains("a wall on the west edge, from y = 250 to 350"), "{notes}");
+}
+
+#[test]
 fn a_level_or_a_lake_that_may_cover_an_outlet_is_refused() {
     let level = "[[level]]\nedge = 'west'\nlevel_m = 0.9\n";
     let run = mended(level, 40.0, "[[level]] number 1 stands above other parts of the edge");
