@@ -57,7 +57,7 @@ the walls. Volumes for each stretch would need a sum in the kernel and a new for
 
 ## Checks
 
-66 scenarios were run beside the guess: Missoula's two rivers moved along and across their edges, planes with and without
+59 scenarios were run beside the guess: Missoula's two rivers moved along and across their edges, planes with and without
 noise, and discs and strips of terrain in nodata at six angles. None loses water by its mouth's side. Twelve hours of the
 Clark Fork on six nodes, with one of three stand-in machines killed and its disks deleted at 47%, gave the same bytes in every map and table
 as a sequential run.

@@ -47,7 +47,7 @@ impl Download {
         &mut self,
         client: &mut Client,
         id: RunId,
-        report: &Report,
+        report: &mut Report,
         patience: Duration,
     ) -> Result<Option<RunView>> {
         self.last_arrival = Instant::now();
@@ -68,7 +68,8 @@ impl Download {
             tokio::time::sleep(RETRY).await;
         }
         let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
-        tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?;
+        // The program's own fields, such as its notes, come with the parts.
+        report.extra = tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?.extra;
         Ok(None)
     }
 

@@ -57,10 +57,10 @@ pub(super) async fn conclude(
     patience: Duration,
     json: bool,
 ) -> Result<()> {
-    let (outcome, report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
+    let (outcome, mut report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
-            if let Some(lost) = download.finish(client, run.id, &report, patience).await? {
+            if let Some(lost) = download.finish(client, run.id, &mut report, patience).await? {
                 return Box::pin(conclude(client, &lost, Some(download), patience, json)).await;
             }
         }

@@ -317,3 +317,12 @@ fn killed_submissions_do_not_pile_up_in_the_temporary_space() {
     let left: Vec<_> = fs::read_dir(scene.path("tmp")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert_eq!(left, ["ledgerline-notes"]);
 }
+
+#[test]
+fn submit_prints_where_a_floods_water_left() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let storm = "terrain = { seed = 1, rows = 60, cols = 60, cell_m = 20 }\nduration_s = 900\nrain_mm_h = 100\n";
+    fs::write(scene.path("storm.toml"), storm).unwrap();
+    cluster.ask("ana", "submit --nodes 2 --out out flood storm.toml").says(0, &["\nnote: ", "left by the east edge"]);
+}
