@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """flood_validation.py LEDGERLINE DATA PICTURE: three published floods, solved with the defaults, printed and drawn.
 
-Needs numpy, rasterio and matplotlib. docs/flood.md says what the folder DATA holds, and where it comes from.
+Needs numpy, rasterio and matplotlib. bench/README.md says what the folder DATA holds, and where it comes from.
 """
 
 import subprocess

@@ -1,4 +1,4 @@
-"""Task lists, and their right answers by the rules of docs/task-lists.md and docs/results.md."""
+"""Task lists, and their right answers by the rules in the READMEs of crates/tasks and crates/results."""
 
 import json
 import random

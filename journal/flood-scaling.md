@@ -11,7 +11,7 @@
 | *storm* | | 24.8, with 64% of the workers busy | 30.2 |
 
 Those runs had the simpler equations, other hosts, and scenarios that I rebuilt from a description as [floods.py](../bench/floods.py).
-My river is heavier: 0.1.0 sends 79 GB for it on 12 nodes. So they don't compare directly with [today's](../docs/performance-cluster.md#floods-on-twelve-machines),
+My river is heavier: 0.1.0 sends 79 GB for it on 12 nodes. So they don't compare directly with [those of 0.2.0](release-figures.md#floods-on-twelve-machines),
 and I did not run 0.1.0 on separate machines. But every time for one machine is well over twice theirs, and so is the storm's.
 
 The aims were 9 times one machine for *county*, 3 times for *river*, 90% busy for *storm*, and 1.25 and 2.5 times an MPI

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulator covers the protocol, but not Raft, agents, sockets, threads or the client. This check was written without
-having written any of the product, and drives only the command. [docs/promises.md](../docs/promises.md) has the list.
+having written any of the product, and drives only the command. [checker/README.md](../checker/README.md) has the list.
 
 ## Choices
 
@@ -151,7 +151,7 @@ machines, `--power` and `--faketime`. No record broke a promise.
 The 44 fault tests passed on both. A minute of each fuzz target on `250b4bd` found nothing: 9.7 million frames, 1.7 million
 manifests, 143,000 lists, 170,000 compiled lists and 56,000 parts.
 
-The first two checks had no separate machines: five requests for them were refused. [The docs](../docs/promises.md#on-separate-machines)
+The first two checks had no separate machines: five requests for them were refused. [The figures of 0.2.0](release-figures.md#fault-tests-on-separate-machines)
 have what the third saw there. The rings there are those of `250b4bd`.
 
 ## A check of the defaults

@@ -1,6 +1,6 @@
 # What saves and replay cost, and the defaults that follow
 
-The tables are in `docs/performance-safety.md`. This is how they led to the defaults.
+The tables are in [the figures of the releases](release-figures.md#what-safety-costs). This is how they led to the defaults.
 
 ## Replay or roll-back
 

@@ -1,7 +1,7 @@
 # A late loss by default: the interval, replay memory and faster saves
 
 [The earlier page](replay-cost.md) chose an interval of 20 times a save's duration. The current figures are in
-`docs/performance-safety.md`.
+[the figures of the releases](release-figures.md#what-safety-costs).
 
 ## The problem
 

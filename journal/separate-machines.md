@@ -1,7 +1,7 @@
 # The full size, on separate machines
 
 Until these runs, every machine had been a network namespace. The figures that stand are in
-[the docs](../docs/performance-cluster.md). This page has the way there.
+[the figures of the releases](release-figures.md#performance-on-separate-machines). This page has the way there.
 
 | runs | build |
 | --- | --- |

@@ -130,7 +130,7 @@ def test_the_judge_passes_an_honest_record_and_catches_each_doctoring(cluster: S
 
 
 def test_the_table_of_promises_names_real_tests_and_every_rule() -> None:
-    rows = [row for row in (ROOT / "docs/promises.md").read_text().splitlines() if row.startswith("|")]
+    rows = [row for row in (ROOT / "checker/README.md").read_text().splitlines() if row.startswith("|")]
     cited = {name for row in rows for name in re.findall(r"`(\w+)`", row.split("|")[2])}
     sources = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("checker/**/*.py"), *ROOT.glob("python/tests/*.py")]
     defined = {name for path in sources for name in re.findall(r"(?:fn|def) (\w+)", path.read_text())}

@@ -1,4 +1,4 @@
-//! How many nodes and workers a run gets when its user names no node count. `docs/sizing.md` has the reasons.
+//! How many nodes and workers a run gets when its user names no node count. The crate's README has the reasons.
 
 use ledgerline_core::names::MAX_NODES;
 use serde::{Deserialize, Serialize};

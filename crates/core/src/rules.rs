@@ -1,6 +1,6 @@
 //! Switches for the protocol's safety rules, so that the simulator can show that each one is needed.
 //!
-//! Real nodes always run with [`Rules::ALL`]. The rules are numbered as in `docs/protocol.md`.
+//! Real nodes always run with [`Rules::ALL`]. The rules are numbered as in the crate's README.
 
 /// One rule of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

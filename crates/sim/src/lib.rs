@@ -1,7 +1,7 @@
 //! A deterministic simulator around the real node and coordinator.
 //!
 //! A seed gives a program, a cluster, a schedule and a list of faults. Every fault ends by itself, and the run must
-//! then complete. `docs/simulator.md` lists the faults and the checks.
+//! then complete. The crate's README lists the faults and the checks.
 //!
 //! ```
 //! use ledgerline_sim::{Setup, simulate};

@@ -8,7 +8,7 @@
 //! - [`Copying`], [`Restoring`] and [`Borrowing`] are the conversations that a node has with other disks;
 //! - [`Spill`] holds versions that don't fit in memory.
 //!
-//! `ledgerline-node` decides when each of those runs. `docs/storage.md` describes the files.
+//! `ledgerline-node` decides when each of those runs. The crate's README describes the files.
 
 mod borrowing;
 mod copying;

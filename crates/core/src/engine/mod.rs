@@ -3,7 +3,7 @@
 //! The engine is a state machine. Its driver feeds it the walk's [`Batch`](crate::walk::Batch)es, peers'
 //! [`Message`]s and finished work, and after each event takes out what is due: [`Engine::next_work`],
 //! [`Engine::poll_messages`] and [`Engine::poll_action`]. `K` is a kernel and `S` a place in the spill file; the
-//! engine only stores them and hands them back. `docs/protocol.md` has the rules, and why nothing deadlocks.
+//! engine only stores them and hands them back. The crate's README has the rules, and why nothing deadlocks.
 //!
 //! Work in [the program's lane](crate::walk::Lane::Program) comes only from [`Engine::next_call_work`]. The program's
 //! thread takes it whenever it waits, and returns from a call only once [`Engine::call_is_done`].
