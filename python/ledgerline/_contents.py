@@ -80,6 +80,12 @@ def parts(value: Any, local: bool) -> object:
         return (data.tolist() if data.dtype.hasobject or data.dtype.kind == "T" else _values.checksum(data)), mask
     if isinstance(value, (*_SCALARS, range)):
         return hex(value) if isinstance(value, int) else ascii(value)
+    if isinstance(value, types.FunctionType):
+        constants = [it for it in value.__code__.co_consts if isinstance(it, int | float)]
+        return value.__qualname__, value.__code__.co_names, constants
+    if callable(value) and isinstance(wrapped := getattr(value, "__dict__", {}).get("__wrapped__"), types.FunctionType):
+        # A wrapper such as Numba's keeps what it has compiled.
+        return wrapped.__qualname__
     if isinstance(value, _CODE):
         return getattr(value, "__qualname__", value.__name__)
     if isinstance(value, os.PathLike):
@@ -151,7 +157,9 @@ class Snapshot:
                 seen.add(id(item))
                 self._copy(item)
                 is_scripts &= isinstance(item, (*CONTAINERS, tuple)) or is_record(item)
-                found += [((*path, key), part, is_scripts) for key, part in items_of(item)]
+                # A list of floats is a work array like any other.
+                if not (isinstance(item, list) and all(isinstance(part, float) for part in item)):
+                    found += [((*path, key), part, is_scripts) for key, part in items_of(item)]
 
     def _copy(self, item: Any) -> None:
         if isinstance(item, np.ndarray):

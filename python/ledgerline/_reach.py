@@ -4,7 +4,9 @@ import ast
 import contextlib
 import dis
 import functools
+import importlib
 import inspect
+import os
 import re
 import types
 from collections.abc import Container, Iterable
@@ -19,6 +21,8 @@ from ._source import first_line, names_in, nested, nodes_around
 # Code with these reaches attributes, or globals, without naming them as such.
 _ALL_ATTRIBUTES = frozenset({"vars", "asdict", "astuple", "__dict__", "getattr"})
 _GLOBALS_IN_TEXT = frozenset({"eval", "exec", "evaluate", "globals"})
+# What an object's own methods for these name is no use of it by a kernel.
+_HOUSEKEEPING = re.compile(r"__(init|post_init|new|repr|eq|hash|[gs]etstate|setattr|delattr|replace)__")
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
 
 
@@ -48,14 +52,16 @@ class Names(NamedTuple):
     globals: frozenset[str]
     assigned_globals: frozenset[str]
     locals: frozenset[str]
-    # With text that may stand for one, and the operators `@` and `**`.
+    # With the words in its text if it may look those up, and the operators `@` and `**`.
     attributes: frozenset[str]
     assigned_attributes: frozenset[str]
+    imports: frozenset[str]
+    environment: frozenset[str]
 
 
 def names_of(steps: Iterable[dis.Instruction]) -> Names:
     """Sorts the names in some instructions."""
-    loaded, assigned, own, attributes, stored, texts = (set[str]() for _ in range(6))
+    loaded, assigned, own, attributes, stored, imports, texts = (set[str]() for _ in range(7))
     last = None
     for step in steps:
         if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
@@ -64,6 +70,8 @@ def names_of(steps: Iterable[dis.Instruction]) -> Names:
             assigned.add(step.argval)
         elif step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "IMPORT_FROM"):
             attributes.add(step.argval)
+        elif step.opname == "IMPORT_NAME":
+            imports.add(step.argval)
         elif step.opname == "STORE_ATTR":
             stored.add(step.argval)
         elif "LOAD_FAST" in step.opname or step.opname == "LOAD_DEREF":
@@ -77,7 +85,10 @@ def names_of(steps: Iterable[dis.Instruction]) -> Names:
         words = {word for text in texts for word in re.findall(r"[^\W\d]\w*", text)}
         loaded, attributes = loaded | words, attributes | words
     attributes |= loaded & _ALL_ATTRIBUTES
-    return Names(*map(frozenset, (loaded, assigned, own, attributes, stored)))
+    words = set(filter(str.isidentifier, texts))
+    stored |= words if "setattr" in loaded else set()
+    environment = words if (loaded | attributes) & {"environ", "getenv"} else set()
+    return Names(*map(frozenset, (loaded, assigned, own, attributes, stored, imports, environment)))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -120,7 +131,8 @@ class Reach:
     """
 
     def __init__(self, inside: dict[str, list[object]], skipped: Container[types.CodeType] = ()) -> None:
-        self.places: dict[str, Place] = {}
+        # By what to call them, and where they start. Two closures or objects may have variables of one name.
+        self.places: dict[tuple[str, int], Place] = {}
         self.codes: set[types.CodeType] = set()
         self.attributes: set[str] = set()
         # The libraries that it uses, and the names of their functions that it holds in variables.
@@ -164,7 +176,7 @@ class Reach:
         elif isinstance(value, types.ModuleType | type):
             self._follow(label, value)
             return
-        self.places[label] = place
+        self.places[label, id(place.root)] = place
         if not isinstance(value, types.FunctionType):
             if label not in self._inside:
                 self._inside[label] = _search(value)
@@ -172,7 +184,8 @@ class Reach:
                 self._inside[label] += arrays[:32] if type(value) is dict else []
             for item in self._inside[label]:
                 if isinstance(item, str) and isinstance(value, dict):
-                    self.places[f"{label}[{item!r}]"] = _below(place, item, value.get(item))._replace(name=place.name)
+                    array = _below(place, item, value.get(item))._replace(name=place.name)
+                    self.places[f"{label}[{item!r}]", id(place.root)] = array
                 else:
                     self._follow(label, item)
         self._follow(label, type(value) if is_record(value) else value)
@@ -185,7 +198,7 @@ class Reach:
         if not is_function:
             if not self._is_new(value):
                 return
-            self._follow(kind.__name__, kind)
+            self._class(kind, is_named=False)
         own = fields(value)
         names = own.keys() if self.attributes & _ALL_ATTRIBUTES else own.keys() & self.attributes
         for name in sorted(names | (own.keys() & self._assigned if is_function else self._assigned)):
@@ -215,11 +228,11 @@ class Reach:
         elif isinstance(value, types.ModuleType):
             self._module(value)
         elif isinstance(value, type):
-            self._class(value)
+            self._class(value, is_named=True)
         elif isinstance(value, types.FunctionType) and is_own(value.__globals__.get("__name__")):
             self._function(value)
         else:
-            self._class(type(value))
+            self._class(type(value), is_named=False)
             self._library_object(label, value)
 
     def _library_object(self, label: str, value: Any) -> None:
@@ -246,6 +259,11 @@ class Reach:
         self._assigned |= names.assigned_attributes
         for name in sorted(names.globals & scope.keys() | names.assigned_globals):
             self._variable(*global_place(scope, name))
+        for name in sorted(names.imports) if not self._skipped else ():
+            self._follow(name, _imported(name))
+        for name in sorted(names.environment):
+            label = f"os.environ[{name!r}]"
+            self.places[label, 0] = Place(_ENVIRONMENT, (name,), _ENVIRONMENT, os.environ.get(name), label)
         outer = function.__qualname__.rpartition(".<locals>.")[0]
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             value = None
@@ -257,17 +275,17 @@ class Reach:
         for name, value in (defaults | (function.__kwdefaults__ or {})).items():
             self._held(f"{name} (a default of {function.__qualname__})", value)
 
-    def _class(self, kind: type) -> None:
+    def _class(self, kind: type, is_named: bool) -> None:
         for base in kind.__mro__:
             if not is_own(base.__module__):
                 self.libraries.add(base.__module__)
                 continue
             for name, value in list(vars(base).items()):
-                is_special, is_named = name.startswith("__"), name in self.attributes | self._assigned
+                is_special, is_used = name.startswith("__"), name in self.attributes or name in self._assigned
                 if hasattr(type(value), "__get__"):
-                    if (is_special or is_named) and not isinstance(value, types.GetSetDescriptorType):
+                    if is_used or (is_special and (is_named or not _HOUSEKEEPING.fullmatch(name))):
                         self._follow(name, value)
-                elif is_named and not is_special:
+                elif is_used and not is_special:
                     self._variable(f"{base.__name__}.{name}", Place(base, (name,), base, value, name))
 
     def _module(self, module: types.ModuleType) -> None:
@@ -288,7 +306,25 @@ class Reach:
                     self._held(module.__name__, owner)
             elif isinstance(value, int | float | np.ndarray) and module.__name__ not in ("numpy", "math"):
                 label, place = global_place(scope, name)
-                self.places[label] = place
+                self.places[label, id(scope)] = place
+
+
+class _Environment:
+    """The environment's variables, as attributes."""
+
+    def __getattr__(self, name: str) -> str | None:
+        return os.environ.get(name)
+
+
+_ENVIRONMENT = _Environment()
+
+
+def _imported(name: str) -> types.ModuleType | None:
+    """A module that a function imports. Every node loads it, whether or not it runs the function."""
+    # The function may never get to the import, or may catch its failure.
+    with contextlib.suppress(Exception):
+        return importlib.import_module(name)
+    return None
 
 
 def global_place(scope: dict[str, Any], name: str) -> tuple[str, Place]:

@@ -8,8 +8,8 @@ Every check is made at a count of calls or of runs, and none by the clock.
 """
 
 import contextlib
-import copy
 import dis
+import itertools
 import types
 import weakref
 from collections.abc import Callable, Iterator
@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _process, _processor, _script
+from . import _process, _processor, _script, _tasks
 from ._contents import CONTAINERS, OWN_PACKAGES, Snapshot, is_own
 from ._native import Error, Session, Slot, Trail, Watch
 from ._reach import Place, Reach, global_place, names_of
@@ -40,6 +40,8 @@ class _Variable:
         # The names of the first function that changed it, and of the first that broke rule 2 if any task reads it.
         self.changer: str | None = None
         self.overwriter: str | None = None
+        self.changes = 0
+        self.is_read_by_script: bool | None = None
         self.readers: list[_Function] = []
         # Other names for the same container.
         self.twins: list[_Variable] = []
@@ -56,7 +58,6 @@ class _Outer:
         self.scripts: Snapshot | None = None
         self.last: Snapshot | None = None
         self.changes = 0
-        self.is_read_by_script: bool | None = None
 
     def owner(self) -> Any:
         keys = list(self.place.keys[:-1])
@@ -143,6 +144,8 @@ class State:
         for part in (step.argval for step in list(steps) if isinstance(step.argval, types.CodeType)):
             if part.co_name.startswith("<") and part not in self.task_code:
                 steps += [step for inside in nested(part) for step in dis.get_instructions(inside)]
+        # Tasks can't change an array's shape, so the script may look at that.
+        steps = [step for step, then in itertools.pairwise([*steps, *steps[-1:]]) if not _is_layout(then)]
         names, own = names_of(steps), dict(frame.f_locals)
         places = dict(global_place(frame.f_globals, name) for name in names.globals & frame.f_globals.keys())
         places |= {f"{name} (local)": Place(own, (name,), own, own[name], name) for name in names.locals & own.keys()}
@@ -154,7 +157,14 @@ class State:
         read |= {id(place.value) for place in found if isinstance(place.value, CONTAINERS)}
         read |= {(place.name, id(place.value)) for place in found if place.owner is own and place.name in cells}
 
+        arrays = [place.value for place in found if isinstance(place.value, np.ndarray)]
+
         def is_read(outer: _Outer) -> bool:
+            # An array under another name is the same variable, unless the script has only handed it to a function.
+            if isinstance(array := outer.slot.value(), np.ndarray):
+                is_given = outer.place.is_cell() or outer.place.root is not frame.f_globals
+                if any(np.may_share_memory(array, other) and not (is_given and other is array) for other in arrays):
+                    return True
             value = id(outer.slot.value())
             cell = (outer.place.name, value) if outer.place.is_cell() else None
             return not read.isdisjoint([(id(outer.owner()), outer.place.key()), value, cell])
@@ -163,9 +173,11 @@ class State:
 
     def is_read_by_script(self, outer: _Outer) -> bool:
         """As far as can be told yet. A function that names an array may still turn out to be a task's."""
-        if outer.is_read_by_script is None:
-            outer.is_read_by_script = bool(self.script_reads([outer], not isinstance(outer.slot.value(), np.ndarray)))
-        return outer.is_read_by_script
+        if outer.variable.is_read_by_script is None:
+            outer.variable.is_read_by_script = bool(
+                self.script_reads([outer], not isinstance(outer.slot.value(), np.ndarray))
+            )
+        return outer.variable.is_read_by_script
 
     def finish(self) -> None:
         """Makes the last checks, and has the nodes compare the rest."""
@@ -205,6 +217,7 @@ class Watcher:
         # The places whose values it may use, and its functions that remember their results.
         self._read: list[_Outer] = []
         self._caches: list[Any] = []
+        self._identities: list[tuple[types.ModuleType, str]] = []
 
     def _at_call(self, calls: int) -> int:
         if not calls:
@@ -235,7 +248,7 @@ class Watcher:
         reach = Reach(state.inside).explore({}, [(function.name, self._source)])
         state.task_code |= reach.codes
         outers, self._read = [], []
-        for label, place in reach.places.items():
+        for (label, _), place in reach.places.items():
             reads = reach.reads(place.name)
             is_library = type(place.root) is dict and not _is_own_scope(place.root)
             outers.append(outer := state.outer(label, place, compare and reads and not is_library))
@@ -247,25 +260,26 @@ class Watcher:
                     function.doubtful_runs = 1 if outer.variable.changer else function.doubtful_runs
                 _refuse_overwritten(outer.variable)
         self._outers, self._caches = {outer.slot: outer for outer in outers}, list(reach.caches.values())
+        self._identities = _tasks.identities_named(reach.attributes)
         self.native.set_slots(list(self._outers))
         for name in _processor.functions_used(reach.attributes, reach.libraries) if compare else ():
             if name not in state.samples:
                 state.samples.add(name)
-                what = f"what `{name}` computes, which depends on the machine's processor and packages,"
+                what = f"what `{name}` computes (by the machine's processor and packages)"
                 state.session.compare_value(what, _processor.sample(name))
 
     def run(self, *args: Any) -> Any:
         """Runs one of this node's tasks."""
         function = self._function
         run, function.runs = function.runs, function.runs + 1
-        if not self._outers and not self._caches:
+        if not (self._outers or self._caches or self._identities):
             return self._body(*args)
         due, changed = self.native.before(run)
         for slot in changed:
             self._changed_meanwhile(self._outers[slot])
         if not self._pure:
-            if not run and self._may_need_a_witness() and _size(args) <= _LARGEST_WITNESS:
-                function.witness = self, copy.deepcopy(args)
+            if not run and self._may_need_a_witness() and _tasks.size(args) <= _LARGEST_WITNESS:
+                function.witness = self, _tasks.copied(args)
             if function.doubtful_runs:
                 if _is_power(function.doubtful_runs):
                     self._probe(args)
@@ -278,7 +292,9 @@ class Watcher:
 
     def _may_need_a_witness(self) -> bool:
         constant = int | float | str | types.FunctionType
-        return bool(self._caches) or any(not isinstance(outer.slot.value(), constant) for outer in self._read)
+        return bool(self._caches or self._identities) or any(
+            not isinstance(outer.slot.value(), constant) for outer in self._read
+        )
 
     def _changed_meanwhile(self, outer: _Outer) -> None:
         """It has changed since the last look, or this is the first."""
@@ -296,9 +312,9 @@ class Watcher:
     def _changed_by_a_task(self, outer: _Outer) -> None:
         variable, function = outer.variable, self._function
         outer.changes += 1
-        if outer.changes > 8 and not _is_power(outer.changes):
+        if outer.changes > 8 and outer.changes.bit_count() > 1:
             return
-        is_first = not variable.changer
+        is_first, variable.changes = not variable.changer, variable.changes + 1
         for named in [variable, *variable.twins]:
             named.changer = named.changer or function.name
             function.cleared.add(named)
@@ -317,7 +333,7 @@ class Watcher:
                 outer.slot.settle(True)
         for reader in {reader: None for named in [variable, *variable.twins] for reader in named.readers}:
             reader.doubtful_runs = 1 if is_first else reader.doubtful_runs
-            if reader.witness and _is_power(outer.changes):
+            if reader.witness and _is_power(variable.changes) and (reader is not function or function.runs > 1):
                 reader.witness[0]._probe(reader.witness[1])
 
     def _probe(self, args: tuple[Any, ...]) -> None:
@@ -327,6 +343,13 @@ class Watcher:
             return
         with self._undone():
             with_changes = self._outcome(args)
+            once = [(outer, outer.slot.value(), outer.slot.digest(True)) for outer in changed]
+            self._outcome(args)
+            for outer, value, digest in once:
+                # Work space and a cache are as they were after a task is repeated. A count is not.
+                if outer.slot.value() is value and outer.slot.digest(True) != digest:
+                    outer.variable.overwriter = self._function.name
+                    _refuse_overwritten(outer.variable)
         with self._undone():
             for outer in changed:
                 _put_back(outer, outer.scripts)
@@ -346,13 +369,7 @@ class Watcher:
                 _put_back(outer, snapshot)
 
     def _outcome(self, args: tuple[Any, ...]) -> object:
-        args = copy.deepcopy(args)
-        try:
-            self._body(*args)
-        except Exception as error:
-            # The script may have moved on since the task.
-            return type(error)
-        return [array.tobytes() for array in _arrays(args)]
+        return _tasks.outcome(self._body, args)
 
     def finish(self) -> None:
         """Looks for what has changed, or come into reach, since the last look."""
@@ -365,6 +382,14 @@ class Watcher:
     def last_probe(self, args: tuple[Any, ...]) -> None:
         """Runs a task again with the variables as the list leaves them."""
         self._probe(args)
+        for module, name in self._identities:
+            with self._undone():
+                here = self._outcome(args)
+            with self._undone(), _tasks.as_if_elsewhere(module, name):
+                if self._outcome(args) != here:
+                    raise Error(
+                        f"{self._function.name} depends on `{module.__name__}.{name}`, which differs between nodes"
+                    )
         for cache in (cache for cache in self._caches if cache.cache_info().currsize):
             with self._undone():
                 remembered = self._outcome(args)
@@ -403,18 +428,13 @@ def _is_own_scope(scope: dict[str, Any]) -> bool:
     return is_own(scope.get("__name__"))
 
 
+def _is_layout(step: dis.Instruction) -> bool:
+    return step.opname == "LOAD_ATTR" and step.argval in ("shape", "ndim", "dtype")
+
+
 def _is_power(count: int) -> bool:
-    """Whether it is 1, 4, 16 and so on."""
-    return count.bit_count() == 1 and count.bit_length() % 2 == 1
-
-
-def _arrays(args: tuple[Any, ...]) -> list[np.ndarray[Any, Any]]:
-    items = [item for arg in args for item in (arg if isinstance(arg, list) else [arg])]
-    return [item for item in items if isinstance(item, np.ndarray) and not item.dtype.hasobject]
-
-
-def _size(args: tuple[Any, ...]) -> int:
-    return sum(array.nbytes for array in _arrays(args))
+    """Whether it is 1, 16, 256 and so on."""
+    return count.bit_count() == 1 and count.bit_length() % 4 == 1
 
 
 def _may_be_address(value: object) -> bool:

@@ -38,6 +38,13 @@ DIFFERENT = {
     "its function": ("from settings import get", "", "get()", "settings.pid"),
     "a library's object": ("import datetime\nnow = datetime.datetime.now()", "", "now.microsecond", "now"),
     "a name in text": ("pid = os.getpid()", "", "eval('pid + 1')", "pid"),
+    "the first of two closures": (
+        "def make(at): return lambda: at\nfirst, second = make(time.time()), make(0)",
+        "",
+        "first() + second()",
+        "at",
+    ),
+    "the environment": ("os.environ['RATE'] = str(os.getpid())", "", "int(os.environ['RATE'])", "os.environ['RATE']"),
     "a shuffle": ("order = list(range(99))\nrandom.shuffle(order)", "", "order[0]", "order"),
     "the order of a set": (
         "class Site:\n    def __init__(self, n): self.n = n\n"
@@ -77,6 +84,12 @@ def test_so_is_one_of_another_kind_of_task_or_result(scene, before, block, name)
     assert f"`{name}`" in error and "differs between nodes" in error
 
 
+def test_so_is_one_in_a_module_that_the_kernel_imports(scene):
+    Path("settings.py").write_text("import os\npid = os.getpid()")
+    script = program(scene, kernel("from settings import pid\nh += pid"), "step.map(y)")
+    assert "`settings.pid` differs between nodes" in scene.fail(*NODES, script)
+
+
 LATE = "h += 1\nif h[0] > 20:\n    "
 FLAG = "if h[0] > 99:\n    {set}\nh += 2 if {get} else 1"
 ONE_TRIPS = f"add(y[0], 80)\n{STEPS}"
@@ -104,6 +117,9 @@ LEFT = {
         "c.done",
     ),
     "a count that no node gets far with": ("n = 0", "global n\nn += 1\nh += n == 150", STEPS, "n"),
+    "a count in an array": ("n = np.zeros(1)", "n[0] += 1\nh += n[0] == 999", STEPS, "n"),
+    "the process": ("", "h += os.getpid()", STEPS, "os.getpid"),
+    "a view": ("sums = np.zeros(2)\nn = sums[:1]", LATE + "n[0] += 1", STEPS + "\nflow.report('n', sums[0])", "n"),
     "a flag": ("wet = {'now': False}", FLAG.format(set="wet['now'] = True", get="wet['now']"), ONE_TRIPS, "wet"),
     "a flag in an array": ("wet = np.zeros(1)", FLAG.format(set="wet[0] = 1", get="wet[0]"), ONE_TRIPS, "wet"),
     "a flag in a set": ("wet = set()", FLAG.format(set="wet.add(1)", get="wet"), ONE_TRIPS, "wet"),
@@ -175,6 +191,13 @@ LEGAL = {
         "        self.tmp = h + 1\n        h[:] = self.tmp\nsolver = Solver()",
         "solver.solve(h)",
     ),
+    "a list of floats": ("work = [0.0]", "work[0] = h[0] + 1\nh[0] = work[0]"),
+    "an unused field": (
+        "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Setup:\n"
+        "    rate: float\n    began: float\nsetup = Setup(1, time.time())",
+        "h += setup.rate",
+    ),
+    "a function of Numba's": ("import numba\n@numba.njit\ndef bump(h): h += 1", "bump(h)"),
     "a cache": ("known = {}", "h[:] = known.setdefault(h[0], h[0] + 1)"),
     "a remembering function": ("@functools.cache\ndef after(n): return n + 1", "h[:] = after(h[0])"),
     "counts and logs that nothing reads": (
@@ -209,6 +232,12 @@ def test_kernels_may_share_a_cache_that_a_helper_assigns(scene):
     before = "known = None\ndef rate():\n    global known\n    known = known or 2\n    return known"
     script = program(scene, before + kernel("h += rate()", "a") + kernel("h *= rate()", "b"), "a.map(y)\nb.map(y)")
     assert scene.run(*NODES, script)["y"].tolist() == [4] * 6
+
+
+def test_a_task_that_is_run_again_gets_its_block_with_the_same_strides(scene):
+    body = "work[:] = h.strides[0] // 8\nassert work[0] == grid.strides[0] or os._exit(1)\nh += 1"
+    block = "y = grid = flow.grid('z', (3, 3))\nfor _ in range(3):\n    grid.sweep(step)"
+    assert (scene.run("--sequential", program(scene, "work = np.zeros(1)" + kernel(body), block))["y"] == 3).all()
 
 
 def test_a_work_array_survives_a_lost_node(scene):

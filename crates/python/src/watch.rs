@@ -136,6 +136,17 @@ impl Digester {
     }
 }
 
+fn is_function(value: &Bound<PyAny>) -> PyResult<bool> {
+    static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    Ok(value.get_type().is(FUNCTION.import(value.py(), "types", "FunctionType")?))
+}
+
+/// Whether it is of the common kinds that can't change.
+fn is_constant(value: &Bound<PyAny>) -> PyResult<bool> {
+    let is_number = value.is_exact_instance_of::<PyFloat>() || value.is_exact_instance_of::<PyInt>();
+    Ok(is_number || value.is_exact_instance_of::<PyString>() || is_function(value)?)
+}
+
 /// An array's memory, if it is one run of numbers without padding, and no large part of a mapped file.
 fn plain_bytes<'a>(array: &'a Bound<PyUntypedArray>, size: usize) -> Option<&'a [u8]> {
     let dtype = array.dtype();
@@ -186,13 +197,24 @@ pub struct Slot {
     is_settled: AtomicBool,
     /// Its value at the last call.
     at_call: Mutex<Option<Py<PyAny>>>,
+    /// That value's digest if it can't change, or else 0.
+    constant: AtomicU64,
 }
 
 #[pymethods]
 impl Slot {
     #[new]
     fn new(root: Py<PyAny>, keys: Vec<Py<PyString>>, trail: Py<Trail>) -> Self {
-        Self { root, keys, trail, last: 0.into(), cost: 0.into(), is_settled: false.into(), at_call: Mutex::default() }
+        Self {
+            root,
+            keys,
+            trail,
+            last: 0.into(),
+            cost: 0.into(),
+            is_settled: false.into(),
+            at_call: Mutex::default(),
+            constant: 0.into(),
+        }
     }
 
     /// The present value, or `None` if there is none.
@@ -218,10 +240,7 @@ impl Slot {
     /// Whether the value has changed since the last look.
     fn look(&self, py: Python) -> PyResult<bool> {
         let (value, mut digester) = (self.value(py), Digester::new(Purpose::Local));
-        // Functions are the commonest values that only Python can take apart.
-        static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let is_function = value.get_type().is(FUNCTION.import(py, "types", "FunctionType")?);
-        let digest = if is_function { value.as_ptr().addr() as u64 } else { digester.digest(&value)? };
+        let digest = if is_function(&value)? { value.as_ptr().addr() as u64 } else { digester.digest(&value)? };
         self.cost.store(digester.cost, Relaxed);
         Ok(self.last.swap(digest, Relaxed) != digest)
     }
@@ -242,10 +261,17 @@ impl Slot {
     #[inline]
     fn glance(&self, py: Python) -> PyResult<()> {
         let value = self.value(py);
-        let last = self.at_call.lock().replace(value.clone().unbind());
-        let is_new = !last.is_some_and(|last| last.is(&value)) && !self.is_settled.load(Relaxed);
-        let purpose = Purpose::Glance(if is_new { AT_A_NEW_VALUE } else { AT_A_CALL });
-        self.trail.get().add(Digester::new(purpose).digest(&value)?);
+        let is_new = !self.at_call.lock().as_ref().is_some_and(|last| last.is(&value));
+        if is_new {
+            let _last = self.at_call.lock().replace(value.clone().unbind());
+        }
+        let mut digest = self.constant.load(Relaxed);
+        if is_new || digest == 0 {
+            let most = if is_new && !self.is_settled.load(Relaxed) { AT_A_NEW_VALUE } else { AT_A_CALL };
+            digest = Digester::new(Purpose::Glance(most)).digest(&value)?;
+            self.constant.store(if is_constant(&value)? { digest } else { 0 }, Relaxed);
+        }
+        self.trail.get().add(digest);
         Ok(())
     }
 }
