@@ -42,6 +42,11 @@ pub struct Machine {
     pub orders_held_until: Micros,
     pub reports_held_until: Micros,
     pub full_until: Micros,
+    /// Until when its kernels take `slowness` times as long.
+    pub slow_until: Micros,
+    pub slowness: f64,
+    /// Until when its link loses packets.
+    pub lossy_until: Micros,
     pub draining: bool,
     pub last_up: Micros,
     pub last_down: Micros,
@@ -69,6 +74,15 @@ impl World {
             folders: machine.folders.keys().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }
+    }
+
+    /// How many times as long as usual a kernel takes on a machine now. Nodes beyond its room share cores.
+    pub fn slowness(&self, index: usize) -> f64 {
+        let machine = &self.machines[index];
+        let computing =
+            machine.children.values().filter(|child| child.process.instance.node < self.conditions.coordinator.nodes);
+        let crowding = (computing.count() as f64 / f64::from(self.conditions.room)).max(1.0);
+        if machine.slow_until > self.clock.now { crowding * machine.slowness } else { crowding }
     }
 
     pub fn obey(&mut self, index: usize, session: u64, action: Action) {

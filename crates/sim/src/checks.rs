@@ -17,6 +17,14 @@ use crate::faults::Moment;
 use crate::program::{Program, Step};
 use crate::world::{Pid, World};
 
+/// The words with which the coordinator logs each way of shifting work, and the name under which that is counted.
+const SHIFTS: [(&str, &str); 4] = [
+    ("by the machines' speeds", "shares changed for a slow machine"),
+    ("equally fast again", "shares made equal again"),
+    ("is spread over all machines", "lost machines' work spread"),
+    ("whose link loses packets", "machines emptied for a lossy link"),
+];
+
 /// What the checks remember.
 #[derive(Default)]
 pub struct History {
@@ -347,6 +355,9 @@ impl World {
     /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
     /// And its last search for a missing save must find whatever the disks hold by then.
     pub fn check_log(&mut self, line: &str) {
+        if let Some((_, shift)) = SHIFTS.iter().find(|(words, _)| line.contains(words)) {
+            self.tally.note(shift);
+        }
         if line.starts_with("all nodes are idle") {
             self.violation(format!("deadlock: {line}"));
         } else if line.starts_with("searching all folders once more") {

@@ -20,6 +20,8 @@ pub struct Conditions {
     /// How many machines the nodes start on, and how many spares there are.
     pub machines: usize,
     pub spares: usize,
+    /// How many nodes a machine can run at full speed.
+    pub room: u32,
     pub workers: u32,
     pub write_step_bytes: u64,
     /// Whether the program's thread keeps changing the size of its window.
@@ -30,6 +32,8 @@ pub struct Conditions {
     pub disk: Micros,
     pub kernel: Micros,
     pub walk: Micros,
+    /// A run that takes longer is taken to hang.
+    pub time_limit: Micros,
     pub engine: engine::Config,
     pub coordinator: Config,
 }
@@ -39,13 +43,13 @@ pub fn node_count(dice: &mut Dice) -> NodeId {
 }
 
 impl Conditions {
-    pub fn new(dice: &mut Dice, program: &Program, rules: Rules) -> Self {
+    pub fn new(dice: &mut Dice, program: &Program, rules: Rules, is_long: bool) -> Self {
         let nodes = program.nodes;
         let least = program.least_memory();
         let engine = engine::Config {
             me: 0,
             nodes,
-            window: dice.pick(&WINDOWS),
+            window: dice.pick(if is_long { &WINDOWS[3..] } else { &WINDOWS }),
             receive_buffer: dice.pick(&[1, 8, 24, 100, AMPLE]),
             memory: dice.pick(&[least, least + 8, 2 * least, 4 * least, AMPLE, AMPLE, AMPLE]),
             copy_budget: dice.pick(&[0, 16, AMPLE]),
@@ -57,8 +61,12 @@ impl Conditions {
             read_log_memory: [0, 800, AMPLE as usize][program.tiles.len() % 3],
             rules,
         };
-        let interval = Duration::from_millis(dice.pick(&[0, 20, 60, 60, 200, 200]));
+        // A long run has slower kernels too, and saves to match.
+        let stretch = if is_long { 4 } else { 1 };
+        let interval = Duration::from_millis(stretch * dice.pick(&[0, 20, 60, 60, 200, 200]));
+        let workers = if is_long { dice.pick(&[1, 1, 1, 2]) } else { dice.pick(&[1, 1, 2, 3]) };
         let coordinator = Config {
+            workers,
             copies: dice.pick(&[2, 2, 2, 3]),
             save_every: match dice.between(0, 15) {
                 0 => SaveEvery::Never,
@@ -73,17 +81,20 @@ impl Conditions {
             rules,
             ..Config::new(nodes, engine.replay_budget, 0)
         };
+        let machines = dice.pick(&[1, 2, 3, 4, nodes, nodes]).max(if is_long { 3 } else { 1 }).min(nodes);
         Self {
-            machines: dice.pick(&[1, 2, 3, 4, nodes, nodes]).min(nodes).into(),
+            machines: machines.into(),
             spares: dice.pick(&[0, 0, 1, 2]),
-            workers: dice.pick(&[1, 1, 2, 3]),
+            room: u32::from(nodes.div_ceil(machines)) + dice.pick(&[0, 0, 1]),
+            workers,
             write_step_bytes: dice.pick(&[0, 40, 200, AMPLE]),
             window_varies: dice.one_in(4),
             network: dice.pick(&[MS / 4, 2 * MS, 8 * MS]),
             control: dice.pick(&[MS / 4, MS, 5 * MS]),
             disk: dice.pick(&[MS / 4, MS, 4 * MS]),
-            kernel: dice.pick(&[4 * MS, 15 * MS, 40 * MS]),
+            kernel: stretch * dice.pick(&[4 * MS, 15 * MS, 40 * MS]),
             walk: dice.pick(&[MS / 4, 2 * MS, 12 * MS]),
+            time_limit: if is_long { 18_000 * SECOND } else { 1800 * SECOND },
             engine,
             coordinator,
         }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use conduct::Conduct;
 use ledgerline_coordinator::Instance;
@@ -20,7 +21,7 @@ use ledgerline_core::control::{Order, Report, Role, Start};
 use ledgerline_core::engine::{self, Pin};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{Buffer, Incarnation, Name, NodeId};
-use ledgerline_node::{self as node, Action, ChannelId, Config, Disk, DiskDone, DiskJob, Node, Timer};
+use ledgerline_node::{self as node, Action, ChannelId, Config, Disk, DiskDone, DiskJob, Gauges, Node, Timer};
 use ledgerline_store::{Caller, MemFs, Spill, Store};
 use links::Links;
 pub use program::Script;
@@ -77,6 +78,7 @@ pub struct Driver {
     /// The program in the layout that the node was started in.
     program: Rc<Program>,
     node: Node<Kernel>,
+    gauges: Arc<Gauges>,
     disk: Disk,
     spill_fs: MemFs,
     links: Links,
@@ -84,7 +86,7 @@ pub struct Driver {
     thread: Thread,
     busy_workers: u32,
     pump_due: bool,
-    /// How many times slower than usual it is.
+    /// How many times as much work as usual its calls and kernels are. Its pace does not show that.
     slowdown: u64,
     seen: Seen,
     conduct: Conduct,
@@ -131,6 +133,7 @@ impl Driver {
             borrowed_workers,
             write_step_bytes: conditions.write_step_bytes,
         };
+        let gauges = Arc::<Gauges>::default();
         let mut driver = Self {
             pid,
             machine,
@@ -138,7 +141,8 @@ impl Driver {
             paused_until: 0,
             exited: false,
             program: world.program.clone(),
-            node: Node::new(config, store.clone(), Arc::default()),
+            node: Node::new(config, store.clone(), gauges.clone()),
+            gauges,
             disk: Disk { store, spill: Spill::create(Arc::new(spill_fs.clone())) },
             spill_fs,
             links: Links::default(),
@@ -178,7 +182,12 @@ impl Driver {
     fn take(&mut self, world: &mut World, input: Input) {
         match input {
             Input::Order(order) => self.obey(world, order),
-            Input::Timer(timer) => self.node.handle(node::Input::Timer(timer)),
+            Input::Timer(timer) => {
+                if matches!(timer, Timer::Status) {
+                    self.look_at_loss(world);
+                }
+                self.node.handle(node::Input::Timer(timer));
+            }
             // The handshake refuses these.
             Input::Packet(conn, Packet::Hello(caller, _)) if caller.epoch != self.me.epoch => {
                 world.tally.note("zombies refused");
@@ -224,6 +233,7 @@ impl Driver {
             _ => {}
         }
         let (commits, kept) = (matches!(order, Order::Committed(_)), self.node.engine().replay_bytes());
+        self.node.time_order(&order, Duration::from_micros(world.clock.now));
         self.node.handle(node::Input::Order(order));
         if commits && self.node.engine().replay_bytes() < kept {
             world.tally.note("commits that freed what was kept for replay");

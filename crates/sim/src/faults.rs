@@ -55,7 +55,7 @@ struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 28] = [
+const FAULTS: [Fault; 30] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -76,6 +76,8 @@ const FAULTS: [Fault; 28] = [
     ("fault: slow orders or reports", World::lag),
     ("fault: partition", |world, target| world.partition(target, true)),
     ("fault: one-way partition", |world, target| world.partition(target, false)),
+    ("fault: slow machine", World::slow_down),
+    ("fault: lossy link", World::lose_packets),
     ("fault: reset", World::reset_links),
     ("fault: leader change", |world, target| world.depose(target.until - world.clock.now)),
     ("fault: registry lost", World::lose_registry),
@@ -95,6 +97,8 @@ pub enum Focus {
     Registry,
     /// Other node counts and shares, with faults in the middle of each change.
     Layouts,
+    /// Long runs whose machines slow down, lose packets or go, so that the coordinator itself shifts their work.
+    Speeds,
 }
 
 impl Focus {
@@ -104,6 +108,7 @@ impl Focus {
             Focus::Disks => vec![("fault: rot in every copy", World::rot_all_copies), named("moved"), named("moved")],
             Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
             Focus::Layouts => ["node count", "shares", "shares"].map(named).into(),
+            Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
         }
     }
 }
@@ -116,7 +121,8 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
     if let Some(focus) = focus {
         kinds.truncate(2);
         kinds.extend(focus.faults());
-        count = 4 + 2 * count;
+        // The coordinator needs a quiet stretch to measure in.
+        count = if focus == Focus::Speeds { 2 + count } else { 4 + 2 * count };
     }
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
@@ -318,6 +324,21 @@ impl World {
         let machine = &mut self.machines[target.machine];
         let held = if self.dice.one_in(2) { &mut machine.orders_held_until } else { &mut machine.reports_held_until };
         *held = target.until.max(*held);
+    }
+
+    /// When a trouble ends that the coordinator acts on only after it has watched for a while.
+    fn much_later(&mut self) -> Micros {
+        self.clock.now + self.dice.pick(&[2, 8, 30, 120]) * SECOND
+    }
+
+    fn slow_down(&mut self, target: Target) {
+        let (until, slowness) = (self.much_later(), self.dice.pick(&[1.5, 3.0, 8.0]));
+        let machine = &mut self.machines[target.machine];
+        (machine.slow_until, machine.slowness) = (until, slowness);
+    }
+
+    fn lose_packets(&mut self, target: Target) {
+        self.machines[target.machine].lossy_until = self.much_later();
     }
 
     fn reset_links(&mut self, target: Target) {

@@ -6,9 +6,12 @@ use ledgerline_core::engine::Message;
 use ledgerline_store::{Caller, Request, Response};
 
 use crate::conditions::SILENCE;
-use crate::dice::Micros;
+use crate::dice::{MS, Micros};
 use crate::driver::Input;
 use crate::world::{Event, Pid, World};
+
+/// How long a lost packet holds its connection up.
+const RESEND_AFTER: Micros = 200 * MS;
 
 /// A connection's number.
 pub type Conn = usize;
@@ -86,13 +89,20 @@ impl World {
     }
 
     pub fn send(&mut self, conn: Conn, from: Pid, packet: Packet) {
-        let delay = self.dice.delay(self.conditions.network);
+        let is_resent = self.is_lossy(conn) && self.dice.one_in(3);
+        let delay = self.dice.delay(self.conditions.network) + if is_resent { RESEND_AFTER } else { 0 };
         let connection = &mut self.net.connections[conn];
         let end = usize::from(connection.ends[0] == from);
         if !connection.reset {
             let event = Event::Node(connection.ends[end], Input::Packet(conn, packet));
             self.clock.in_order(&mut connection.arrival[end], delay, event);
         }
+    }
+
+    /// Whether a connection goes over a link that loses packets.
+    pub fn is_lossy(&self, conn: Conn) -> bool {
+        let [a, b] = self.net.connections[conn].ends.map(|pid| self.net.homes[pid]);
+        a != b && self.machines[a].lossy_until.max(self.machines[b].lossy_until) > self.clock.now
     }
 
     pub fn close(&mut self, conn: Conn, by: Pid) {

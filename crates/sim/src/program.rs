@@ -98,11 +98,14 @@ pub fn output_seed(mixed: u64, tile: TileId) -> u64 {
 }
 
 impl Program {
-    pub fn new(seed: u64, nodes: NodeId) -> Self {
+    /// One that `is_long` gives the coordinator time to measure the machines, and to gain by what it learns.
+    pub fn new(seed: u64, nodes: NodeId, is_long: bool) -> Self {
         let mut dice = Dice::new(seed);
         let mut program = Self { nodes, ..Self::default() };
         let shape =
             dice.pick(&[Shape::Random, Shape::Random, Shape::FanOut, Shape::Pipeline, Shape::Ensemble, Shape::Lean]);
+        // Speeds matter only to nodes that are busy.
+        let shape = if is_long && dice.one_in(2) { Shape::Ensemble } else { shape };
         let sizes: &[usize] = match shape {
             Shape::Lean => &[8, LARGE],
             _ => dice.pick(&[&[8][..], &[8, 16, 24], &[8, 8, 64, LARGE]]),
@@ -113,8 +116,8 @@ impl Program {
             &[(NEVER, NEVER); 4].into_iter().chain([(10, NEVER), (NEVER, 3), (3, 10), (20, 1)]).collect::<Vec<_>>(),
         );
         let longest = dice.pick(&[8, 40, 40, 70, 120]);
-        let mut remaining = dice.between(0, longest);
-        for _ in 0..dice.between(1, 3 * u64::from(nodes)) {
+        let mut remaining = if is_long { dice.between(150, 400) } else { dice.between(0, longest) };
+        for _ in 0..dice.between(1, 3 * u64::from(nodes)) + if is_long { 3 * u64::from(nodes) } else { 0 } {
             program.declare(&mut dice, sizes);
         }
         while remaining > 0 {

@@ -73,6 +73,7 @@ impl World {
         (machine.connected, machine.session) = (true, machine.session + 1);
         let draining = machine.draining;
         self.inform(coordinator::Event::MachineUp(self.introduce(index)));
+        self.inform(coordinator::Event::Room(index as u64, self.conditions.room));
         if draining {
             self.inform(coordinator::Event::MachineDraining(index as u64));
         }

@@ -12,16 +12,15 @@ use crate::agent::Machine;
 use crate::checks::History;
 use crate::clock::{Clock, Due};
 use crate::conditions::{self, Conditions};
-use crate::dice::{Dice, Micros, SECOND};
+use crate::dice::{Dice, Micros};
 use crate::driver::{Driver, Input, Script};
-use crate::faults::{Cure, Planned};
+use crate::faults::{Cure, Focus, Planned};
 use crate::net::Net;
 use crate::program::Program;
 use crate::registry::Registry;
 use crate::{Setup, Tally};
 
-/// A run that takes longer than either of these is taken to hang. Healthy ones need under a hundredth of each.
-const TIME_LIMIT: Micros = 1800 * SECOND;
+/// A run that takes more steps than this is taken to hang.
 const STEP_LIMIT: u64 = 1_000_000;
 
 /// A process's number. It is also its port.
@@ -81,8 +80,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, Setup { rules, focus, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
-        let program = Program::new(dice.any(), conditions::node_count(&mut dice));
-        let conditions = Conditions::new(&mut dice, &program, rules);
+        let is_long = focus == Some(Focus::Speeds) || dice.one_in(64);
+        let nodes = if is_long { dice.pick(&[3, 4, 4, 5, 6]) } else { conditions::node_count(&mut dice) };
+        let program = Program::new(dice.any(), nodes, is_long);
+        let conditions = Conditions::new(&mut dice, &program, rules, is_long);
         let faults = crate::faults::plan(&mut dice, &program, focus);
         if trace {
             println!("{conditions:?}\n{program}");
@@ -113,7 +114,8 @@ impl World {
         self.elect();
         let (mut steps, mut history) = (0, 0);
         while self.outcome.is_none() && self.failure.is_none() {
-            let Some(due) = self.clock.advance().filter(|_| self.clock.now < TIME_LIMIT && steps < STEP_LIMIT) else {
+            let due = self.clock.advance();
+            let Some(due) = due.filter(|_| self.clock.now < self.conditions.time_limit && steps < STEP_LIMIT) else {
                 return Err(format!("the run hangs, after {steps} steps: {}", self.describe_run()));
             };
             steps += 1;

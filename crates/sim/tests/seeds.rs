@@ -61,6 +61,20 @@ fn seeds_with_a_focus_pass() {
 }
 
 #[test]
+fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
+    let (tally, failures) = simulate_all(0..3000, Setup { focus: Some(Focus::Speeds), ..Setup::default() });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for path in [
+        "shares changed for a slow machine",
+        "shares made equal again",
+        "lost machines' work spread",
+        "machines emptied for a lossy link",
+    ] {
+        assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
+    }
+}
+
+#[test]
 fn each_rule_is_needed() {
     for rule in RULES {
         let focus = matches!(rule, Rule::LongestLog | Rule::SavesKeepTheirLayout).then_some(Focus::Layouts);

@@ -109,6 +109,14 @@ impl Driver {
         }
     }
 
+    /// Tells the node which connections have to resend much. A look can miss one that has had little to send.
+    pub(super) fn look_at_loss(&mut self, world: &mut World) {
+        for (&conn, &(peer, _)) in &self.links.open {
+            let is_lossy = world.is_lossy(conn) && !world.dice.one_in(16);
+            self.node.handle_link(LinkEvent::Lossy(peer, conn, is_lossy));
+        }
+    }
+
     pub(super) fn is_replaced(&self, (node, incarnation): (NodeId, Incarnation)) -> bool {
         self.seen.incarnations.get(&node).is_some_and(|&newest| newest > incarnation)
     }

@@ -158,6 +158,7 @@ impl Driver {
             }
             Call::Leave => (*lane, wait) = (Lane::Workers, walker.end_call()),
             Call::Step(index) => {
+                self.gauges.set_progress(index as f64 / program.steps.len() as f64);
                 let accesses = &program.steps[index].accesses;
                 let step = walk::Step { fingerprint: index as u64, accesses };
                 let is_task = program.steps[index].task.is_some();

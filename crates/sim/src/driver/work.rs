@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_core::Name;
+use ledgerline_core::control::Pace;
 use ledgerline_core::engine::Work;
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 use ledgerline_core::walk::Lane;
 use ledgerline_node::Named;
 
 use super::{Driver, Input};
+use crate::dice::Micros;
 use crate::program::{self, Program};
-use crate::world::World;
+use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Kernel {
@@ -28,9 +30,9 @@ impl Named for Kernel {
     }
 }
 
-/// Work that has started, with the kind of thread that does it.
+/// Work that has started, with the kind of thread that does it and the pace at which it goes.
 #[derive(Debug)]
-pub struct Running(Lane, Work<Kernel>);
+pub struct Running(Lane, Work<Kernel>, Pace);
 
 impl Driver {
     /// Gives a free worker something to do. Says whether that was worth a try.
@@ -53,10 +55,13 @@ impl Driver {
             world.violation(format!("node {} runs a task before all nodes are ready", self.me.node));
         }
         let usual = if is_task { world.conditions.kernel } else { world.conditions.disk };
-        world.later(self.pid, usual * self.slowdown, Input::Work(Running(lane, work)));
+        let needed = world.dice.delay(usual * self.slowdown);
+        let takes = (needed as f64 * world.slowness(self.machine)) as Micros;
+        let pace = Pace { nanos: takes * 1000, work: needed };
+        world.clock.after(takes, Event::Node(self.pid, Input::Work(Running(lane, work, pace))));
     }
 
-    pub(super) fn finish(&mut self, world: &mut World, Running(lane, work): Running) {
+    pub(super) fn finish(&mut self, world: &mut World, Running(lane, work, pace): Running) {
         let (ticket, outputs) = match work {
             Work::Run(ticket, kernel, job) => {
                 let (outputs, names) = compute(&world.program, kernel, job);
@@ -72,7 +77,8 @@ impl Driver {
                 (ticket, Outputs::new())
             }
         };
-        self.node.finish(ticket, outputs, Duration::ZERO);
+        self.node.note_pace(pace);
+        self.node.finish(ticket, outputs, Duration::from_nanos(pace.nanos));
         match lane {
             Lane::Workers => self.busy_workers -= 1,
             Lane::Program => self.ran_in_call(world),
