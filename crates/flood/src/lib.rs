@@ -1,6 +1,6 @@
 //! A shallow-water flood solver, written on Ledgerline's public API as one sequential list of tasks.
 //!
-//! [`solve`] is the whole program. `docs/flood.md` has the scheme, and `docs/scenario.md` the scenario format.
+//! [`solve`] is the whole program. The crate's README has the scheme, and `docs/scenario.md` the scenario format.
 
 mod basin;
 mod boundary;

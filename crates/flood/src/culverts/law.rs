@@ -1,4 +1,4 @@
-//! What one barrel of a culvert passes in steady flow. `docs/flood.md` has the law.
+//! What one barrel of a culvert passes in steady flow. The crate's README has the law.
 
 use std::f64::consts::PI;
 

@@ -1,4 +1,4 @@
-//! What happens at the terrain's outline. `docs/flood.md` has the rules.
+//! What happens at the terrain's outline. The crate's README has the rules.
 //!
 //! [`Edges`] is what has to be known of the whole outline: it is found once, by one task. Each block then judges its
 //! own faces, in [`faces`].

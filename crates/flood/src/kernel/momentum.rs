@@ -1,4 +1,4 @@
-//! The momentum equation, which is where most of the time goes. `docs/flood.md` has its terms.
+//! The momentum equation, which is where most of the time goes. The crate's README has its terms.
 //!
 //! The same code serves east faces and south faces: *before* and *after* are the cells on a face's two sides, in the
 //! direction of positive flow.
