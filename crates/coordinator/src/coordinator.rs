@@ -305,11 +305,9 @@ impl Coordinator {
                 let saved = self.run.record.saved_layout.clone();
                 self.search.change_layout(&mut self.run, saved);
             }
-            Change::RecordIsStale => {
-                self.search.record_is_stale(&mut self.run);
-                // The nodes may have walked under a layout that the record doesn't know.
-                self.walks = Walks::default();
-            }
+            Change::RecordIsStale => self.search.record_is_stale(&mut self.run),
+            // The nodes may have walked under a layout that the record doesn't know.
+            Change::RecordSetAside => self.walks = Walks::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
 
 use crate::nodes::Phase;
-use crate::run::{Destination, Run};
+use crate::run::{Change, Destination, Run};
 use crate::saves::readers_behind;
 use crate::{MachineId, Time};
 
@@ -182,6 +182,7 @@ impl DiskSearch {
         if run.config.rules.on(Rule::DisksAreTheTruth) {
             run.log("the registry's record of the run is out of date; the disks decide where it goes on".into());
             self.sure = false;
+            run.note(Change::RecordSetAside);
             self.renew_epoch(run);
         }
     }

@@ -61,6 +61,8 @@ pub(crate) enum Change {
     ReshardFailed,
     /// A node knows of something that the record doesn't.
     RecordIsStale,
+    /// The record was stale, and the disks now decide where the run goes on.
+    RecordSetAside,
 }
 
 pub(crate) struct Run {

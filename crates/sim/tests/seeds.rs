@@ -33,22 +33,8 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
     }
 }
 
-#[test]
-fn seeds_that_once_failed_pass() {
-    // Every copy of a save is damaged, and two folders of one node hold it between them.
-    simulate(70_070_943, Setup::default()).unwrap();
-    // The only copy comes back just before the stall's time-out.
-    simulate(123_876_878, Setup::default()).unwrap();
-    // A replaced node's machine returns just as a save is announced, and then the record is lost.
-    simulate(900_418_807, Setup::default()).unwrap();
-    let focused = |focus| Setup { focus: Some(focus), ..Setup::default() };
-    // A process beyond the layout restarts just as the final counters are asked for.
-    simulate(1_008_900_670, focused(Focus::Layouts)).unwrap();
-    // An old record has the epoch of the running nodes, and not their shares.
-    simulate(1_004_900_210, focused(Focus::Registry)).unwrap();
-}
-
-/// A single seed changes its meaning with the code. These meet the same troubles often, whatever the order of events.
+/// A single seed changes its meaning with the code, so a failure that one finds becomes a story in the coordinator's
+/// `races.rs`. These meet the same troubles often, whatever the order of events.
 #[test]
 fn seeds_with_a_focus_pass() {
     for focus in [Focus::Disks, Focus::Registry, Focus::Layouts] {

@@ -119,37 +119,39 @@ impl Stage {
 
     pub fn settle(&mut self) {
         while let actions @ [_, ..] = &self.run.poll(self.now)[..] {
-            for action in actions {
-                match action.clone() {
-                    Action::Persist(record) => {
-                        self.record = Some(record);
-                        self.run.handle(self.now, Event::Persisted);
-                    }
-                    Action::Spawn { machine, instance, .. } => {
-                        let process = Process {
-                            instance,
-                            address: ([127, 0, 0, 1], 1).into(),
-                            pid: 1,
-                            dir: "d".into(),
-                            software: Vec::new(),
-                        };
-                        self.run.handle(self.now, Event::Spawned(machine, process.clone()));
-                        let (latest, status) = Default::default();
-                        self.nodes.insert(instance.node, Node { machine, process, latest, status, start: None });
-                        self.note(instance.node, Report::Up(self.on_disks.clone()));
-                    }
-                    Action::Order(_, instance, order) => self.obey(instance.node, &order),
-                    Action::Broadcast(_, order) => {
-                        Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|node| self.obey(node, &order))
-                    }
-                    Action::Discard(machine, node) if self.nodes.get(&node).is_some_and(|it| it.machine == machine) => {
-                        _ = self.nodes.remove(&node)
-                    }
-                    _ => {}
-                }
-            }
-            self.actions.extend_from_slice(actions);
+            actions.iter().for_each(|action| self.perform(action));
         }
+    }
+
+    pub fn perform(&mut self, action: &Action) {
+        match action.clone() {
+            Action::Persist(record) => {
+                self.record = Some(record);
+                self.run.handle(self.now, Event::Persisted);
+            }
+            Action::Spawn { machine, instance, .. } => {
+                let process = Process {
+                    instance,
+                    address: ([127, 0, 0, 1], 1).into(),
+                    pid: 1,
+                    dir: "d".into(),
+                    software: Vec::new(),
+                };
+                self.run.handle(self.now, Event::Spawned(machine, process.clone()));
+                let (latest, status) = Default::default();
+                self.nodes.insert(instance.node, Node { machine, process, latest, status, start: None });
+                self.note(instance.node, Report::Up(self.on_disks.clone()));
+            }
+            Action::Order(_, instance, order) => self.obey(instance.node, &order),
+            Action::Broadcast(_, order) => {
+                Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|node| self.obey(node, &order))
+            }
+            Action::Discard(machine, node) if self.nodes.get(&node).is_some_and(|it| it.machine == machine) => {
+                _ = self.nodes.remove(&node)
+            }
+            _ => {}
+        }
+        self.actions.push(action.clone());
     }
 
     /// Lets time pass, waking the coordinator only when it asked to be woken.

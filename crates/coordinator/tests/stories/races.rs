@@ -1,0 +1,115 @@
+//! Rare orders of events. The simulator met each about once in a million seeds, and a seed's meaning changes with the code.
+
+use std::time::Duration;
+
+use ledgerline_coordinator::*;
+use ledgerline_core::control::{Mark, Order, Report};
+
+use crate::stage::Stage;
+
+/// The disk that stays carries what has been found so far. The store's tests show how two damaged folders add up.
+#[test]
+fn the_search_for_a_damaged_save_moves_only_one_of_its_disks_at_a_time() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    stage.happen(Event::MachineUp(Machine { id: 2, folders: vec![0, 1], ..Machine::default() }));
+    stage.actions.clear();
+    stage.doomed = vec![0];
+    stage.kill(0, None);
+
+    let (mut homes, mut tries) = ([0, 1], Vec::new());
+    for action in &stage.actions {
+        match action {
+            Action::Spawn { machine, instance, .. } => homes[usize::from(instance.node)] = *machine,
+            Action::Order(_, Instance { node: 0, .. }, Order::Start(_)) => tries.push(homes),
+            _ => {}
+        }
+    }
+    assert!((0..2).all(|disk| tries.iter().any(|homes| homes[disk] == 2)), "{tries:?}");
+    assert!(tries.windows(2).all(|pair| (0..2).any(|disk| pair[0][disk] == pair[1][disk])), "{tries:?}");
+}
+
+#[test]
+fn a_copy_that_comes_back_just_before_a_stall_times_out_is_found() {
+    let mut stage = Stage::new(4, 2, |config| config.stall_timeout = Duration::from_secs(60));
+    stage.save(5);
+    stage.doomed = vec![0];
+    stage.kill(0, None);
+    stage.wait(59);
+    assert_eq!(stage.view().state, State::Stalled);
+    stage.doomed.clear();
+    stage.wait(2);
+    assert_eq!(stage.view().state, State::Running);
+}
+
+/// It would otherwise file a part of that save, which could be restored once the record is lost.
+#[test]
+fn a_replaced_node_that_returns_as_a_save_is_announced_is_killed_before_it_hears_of_the_save() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    let replaced = (stage.nodes[&0].process.clone(), stage.nodes[&0].latest.clone());
+    stage.happen(Event::MachineLost(0));
+    stage.work(8);
+    stage.settle();
+    stage.actions.clear();
+    stage.now += Duration::from_secs(1);
+    // The record of the announcement becomes durable, and the machine connects before the next poll.
+    stage.run.poll(stage.now).iter().for_each(|action| stage.perform(action));
+    stage.happen(Event::MachineUp(Machine { id: 0, processes: vec![replaced], ..Machine::default() }));
+
+    let killed = stage.actions.iter().position(|action| matches!(action, Action::Kill(0, _)));
+    let announced = stage.actions.iter().position(|action| matches!(action, Action::Broadcast(_, Order::Save(_))));
+    assert!(killed.unwrap() < announced.unwrap(), "{:?}", stage.actions);
+}
+
+#[test]
+fn a_run_ends_although_a_process_beyond_its_layout_restarts_at_its_last_task() {
+    // A run that shrinks before its first save keeps its third process.
+    let mut stage = Stage::new(3, 3, |config| config.save_every = SaveEvery::Never);
+    stage.nodes.clear();
+    stage.run = Coordinator::new(Config { nodes: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    stage.connect(3);
+
+    let instance = stage.nodes.remove(&2).unwrap().process.instance;
+    stage.run.handle(stage.now, Event::Exited { instance, signalled: true, how: "signal 9".into(), crash: None });
+    let mut spawns = Vec::new();
+    while let actions @ [_, ..] = &stage.run.poll(stage.now)[..] {
+        for action in actions {
+            match action {
+                Action::Spawn { .. } => spawns.push(action.clone()),
+                _ => stage.perform(action),
+            }
+        }
+    }
+    for report in [Report::Computed, Report::Delivered] {
+        (0..2).for_each(|node| stage.say(node, report.clone()));
+    }
+    let [late] = &spawns[..] else { panic!("{spawns:?}") };
+    stage.perform(late);
+    stage.wait(10);
+    assert!(matches!(stage.actions.last(), Some(Action::Collect(parts)) if parts.len() == 2), "{:?}", stage.view());
+}
+
+/// A walk's hash covers the shares, and an old record can have the nodes' epoch without their shares.
+#[test]
+fn marks_from_before_a_record_is_shown_to_be_old_are_not_held_against_the_program() {
+    let by_a_probe = |stage: &mut Stage| stage.set(1, |status| status.probe += 10);
+    let by_an_incarnation = |stage: &mut Stage| {
+        let mut process = stage.nodes[&1].process.clone();
+        process.instance.incarnation += 1;
+        stage.happen(Event::Spawned(1, process));
+    };
+    for show_up in [by_a_probe, by_an_incarnation] {
+        let marks = |hash| Report::Marks(vec![Mark { position: 6, hash, what: "task 6".into() }]);
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.save(5);
+        stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        stage.connect(2);
+        stage.say(0, marks(1));
+        show_up(&mut stage);
+        stage.settle();
+        assert_eq!(stage.incarnations(), [1, 1]);
+        stage.say(0, marks(2));
+        assert_eq!((stage.view().state, stage.view().error), (State::Running, None));
+    }
+}
