@@ -45,21 +45,27 @@ fn a_copy_that_comes_back_just_before_a_stall_times_out_is_found() {
 /// It would otherwise file a part of that save, which could be restored once the record is lost.
 #[test]
 fn a_replaced_node_that_returns_as_a_save_is_announced_is_killed_before_it_hears_of_the_save() {
-    let mut stage = Stage::new(3, 3, |_| {});
-    stage.save(5);
-    let replaced = (stage.nodes[&0].process.clone(), stage.nodes[&0].latest.clone());
-    stage.happen(Event::MachineLost(0));
-    stage.work(8);
-    stage.settle();
-    stage.actions.clear();
-    stage.now += Duration::from_secs(1);
-    // The record of the announcement becomes durable, and the machine connects before the next poll.
-    stage.run.poll(stage.now).iter().for_each(|action| stage.perform(action));
-    stage.happen(Event::MachineUp(Machine { id: 0, processes: vec![replaced], ..Machine::default() }));
-
-    let killed = stage.actions.iter().position(|action| matches!(action, Action::Kill(0, _)));
-    let announced = stage.actions.iter().position(|action| matches!(action, Action::Broadcast(_, Order::Save(_))));
-    assert!(killed.unwrap() < announced.unwrap(), "{:?}", stage.actions);
+    let is_save = |action: &Action| matches!(action, Action::Broadcast(_, Order::Save(_)));
+    // The machine connects after each poll in turn, until the save has gone out before it does.
+    for polls in 0.. {
+        let mut stage = Stage::new(3, 3, |_| {});
+        stage.save(5);
+        let replaced = (stage.nodes[&0].process.clone(), stage.nodes[&0].latest.clone());
+        stage.happen(Event::MachineLost(0));
+        stage.work(8);
+        stage.settle();
+        stage.actions.clear();
+        stage.now += Duration::from_secs(1);
+        for _ in 0..polls {
+            stage.run.poll(stage.now).iter().for_each(|action| stage.perform(action));
+        }
+        if stage.actions.iter().any(is_save) {
+            return assert!(polls > 1, "the announcement never waited for its record");
+        }
+        stage.happen(Event::MachineUp(Machine { id: 0, processes: vec![replaced], ..Machine::default() }));
+        let killed = stage.actions.iter().position(|action| matches!(action, Action::Kill(0, _)));
+        assert!(killed.unwrap() < stage.actions.iter().position(is_save).unwrap(), "{:?}", stage.actions);
+    }
 }
 
 #[test]
