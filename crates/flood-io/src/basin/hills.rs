@@ -67,18 +67,28 @@ impl Hills {
         hills
     }
 
-    /// The height at a position in lattice spacings from the grid's north-west corner.
+    /// The heights at positions in lattice spacings from the grid's north-west corner.
     ///
     /// Each square is two flat triangles, folded along its lower diagonal. That is the way that a stream crosses it,
     /// so no stream meets a rise between two points.
-    pub fn height_m(&self, x: f64, y: f64) -> f64 {
-        let (col, row) = ((x + MARGIN) as u32, (y + MARGIN) as u32);
-        let (east, south) = (x + MARGIN - f64::from(col), y + MARGIN - f64::from(row));
-        let at = row as usize * self.cols + col as usize;
-        let [nw, ne, sw, se] = [0, 1, self.cols, self.cols + 1].map(|corner| self.heights_m[at + corner]);
-        let twist = nw + se - ne - sw;
-        let fold = if twist < 0.0 { east.min(south) } else { (east + south - 1.0).max(0.0) };
-        nw + (ne - nw) * east + (sw - nw) * south + twist * fold
+    pub fn heights_m(&self, places: &[[f64; 2]], heights_m: &mut [f64]) {
+        // Neighbouring cells are mostly in one square.
+        let (mut corner, mut square) = ([f64::NAN; 2], [0.0; 4]);
+        for (height_m, place) in heights_m.iter_mut().zip(places) {
+            let [x, y] = place.map(|spacings| spacings + MARGIN);
+            let (mut east, mut south) = (x - corner[0], y - corner[1]);
+            if !((0.0..1.0).contains(&east) && (0.0..1.0).contains(&south)) {
+                let (col, row) = (x as u32, y as u32);
+                let at = row as usize * self.cols + col as usize;
+                let [nw, ne, sw, se] = [0, 1, self.cols, self.cols + 1].map(|corner| self.heights_m[at + corner]);
+                (corner, square) = ([col.into(), row.into()], [nw, ne - nw, sw - nw, nw + se - ne - sw]);
+                (east, south) = (x - corner[0], y - corner[1]);
+            }
+            let ([nw, rise_east, rise_south, twist], past) = (square, east + south - 1.0);
+            // Unlike `min` and `max`, these need no test for NaN.
+            let (least, past) = (if east < south { east } else { south }, if past > 0.0 { past } else { 0.0 });
+            *height_m = nw + rise_east * east + rise_south * south + twist * if twist < 0.0 { least } else { past };
+        }
     }
 
     /// A point's neighbours, each with its distance in lattice spacings.

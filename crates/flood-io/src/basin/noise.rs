@@ -1,5 +1,7 @@
 //! Seeded noise from integer hashing and IEEE arithmetic alone, so that it has the same bits on every CPU.
 
+use std::ops::Range;
+
 /// A smooth random surface from -1 to 1, whose hills are about one unit across.
 #[derive(Clone, Copy)]
 pub(super) struct Noise(u64);
@@ -26,16 +28,56 @@ impl Noise {
 
     /// The values along one y, for a caller that goes along x in small steps: corners are hashed once each.
     pub fn along(self, y: f64) -> impl FnMut(f64) -> f64 {
-        let (row, down) = (y as u32, ease(y - f64::from(y as u32)));
-        let side = move |col: u64| blend(self.corner(col, row.into()), self.corner(col, u64::from(row) + 1), down);
+        let side = self.sides(y);
         let mut known = (u32::MAX, 0.0, 0.0);
         move |x| {
             let col = x as u32;
             if col != known.0 {
-                known = (col, side(col.into()), side(u64::from(col) + 1));
+                known = (col, side(col), side(col + 1));
             }
             blend(known.1, known.2, ease(x - f64::from(col)))
         }
+    }
+
+    /// The values along one y at whole-numbered x.
+    fn sides(self, y: f64) -> impl Fn(u32) -> f64 {
+        let (row, down) = (y as u32, ease(y - f64::from(y as u32)));
+        move |col| blend(self.corner(col.into(), row.into()), self.corner(col.into(), u64::from(row) + 1), down)
+    }
+}
+
+/// A surface's values at the same x along many y. What depends on x alone is worked out once.
+pub(super) struct Rows {
+    noise: Noise,
+    /// Each whole-numbered x, and the places from there to the next.
+    runs: Vec<(u32, Range<usize>)>,
+    shares: Vec<f64>,
+    values: Vec<f64>,
+}
+
+impl Rows {
+    pub fn new(noise: Noise, xs: impl Iterator<Item = f64>) -> Rows {
+        let (mut runs, mut shares) = (Vec::<(u32, Range<usize>)>::new(), Vec::new());
+        for (place, x) in xs.enumerate() {
+            match runs.last_mut() {
+                Some((col, places)) if *col == x as u32 => places.end += 1,
+                _ => runs.push((x as u32, place..place + 1)),
+            }
+            shares.push(ease(x - f64::from(x as u32)));
+        }
+        Rows { noise, runs, values: vec![0.0; shares.len()], shares }
+    }
+
+    /// The values along one y.
+    pub fn at(&mut self, y: f64) -> &[f64] {
+        let side = self.noise.sides(y);
+        for (col, places) in &self.runs {
+            let (west, east) = (side(*col), side(col + 1));
+            for (value, share) in self.values[places.clone()].iter_mut().zip(&self.shares[places.clone()]) {
+                *value = blend(west, east, *share);
+            }
+        }
+        &self.values
     }
 }
 

@@ -1,5 +1,7 @@
 //! The main valley of a generated basin, and the river in it. Positions are in cells from the north-west corner.
 
+use std::ops::Range;
+
 use super::noise::{Noise, ease};
 
 /// The fall of the valley floor from west to east.
@@ -62,6 +64,12 @@ impl Section {
     /// How far a row is from the middle: under 1 on the floor.
     pub fn offset(&self, y: f64) -> f64 {
         (y - self.middle).abs() / self.half_width
+    }
+
+    /// Rows that include all those within an offset, and all that the river cuts.
+    pub fn rows(&self, offset: f64) -> Range<f64> {
+        let (floor, channel) = (offset * self.half_width + 1.0, 1.2 * self.river_half_width + 1.0);
+        (self.middle - floor).min(self.river - channel)..(self.middle + floor).max(self.river + channel)
     }
 
     /// The floor's height at a row, without the river.
