@@ -28,6 +28,16 @@ impl Canvas {
         }
     }
 
+    /// Draws a row of pixels, each as a square of `zoom` by `zoom`.
+    pub fn row(&mut self, x: usize, y: usize, zoom: usize, pixels: &[[u8; 3]]) {
+        let line = y * self.width + x..y * self.width + x + zoom * pixels.len();
+        match zoom {
+            1 => self.pixels[line.clone()].copy_from_slice(pixels),
+            _ => self.pixels[line.clone()].chunks_mut(zoom).zip(pixels).for_each(|(run, pixel)| run.fill(*pixel)),
+        }
+        (1..zoom).for_each(|below| self.pixels.copy_within(line.clone(), line.start + below * self.width));
+    }
+
     /// Writes ASCII text, 20 pixels high, on a white background.
     pub fn text(&mut self, x: usize, y: usize, text: &str) {
         let glyphs = text.chars().filter_map(|letter| get_raster(letter, FontWeight::Regular, RasterHeight::Size20));

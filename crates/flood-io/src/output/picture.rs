@@ -29,19 +29,33 @@ impl Thumbnail {
     /// hide a river that is narrower than a pixel.
     pub fn shrink<'a>(self, cells: Window, heights: &[f64], depths: impl Iterator<Item = &'a [f32]>, out: &mut [f32]) {
         let pixels = self.pixels(cells);
-        let mut sums = vec![(0.0, 0u32, 0.0f32); pixels.cells()];
-        for (row, (heights, depths)) in heights.chunks(cells.cols).zip(depths).enumerate() {
-            let runs = heights.chunks(self.factor).zip(depths.chunks(self.factor));
-            for (pixel, (heights, depths)) in sums[row / self.factor * pixels.cols..].iter_mut().zip(runs) {
-                for (height, depth) in heights.iter().zip(depths).filter(|(height, _)| !height.is_nan()) {
-                    *pixel = (pixel.0 + height, pixel.1 + 1, pixel.2.max(*depth));
+        let (means, deepest) = out.split_at_mut(pixels.cells());
+        let mut rows = heights.chunks(cells.cols).zip(depths);
+        let [mut sums, mut counts] = [0; 2].map(|_| vec![0.0; cells.cols]);
+        let mut most = vec![0.0f32; cells.cols];
+        for (means, deepest) in means.chunks_mut(pixels.cols).zip(deepest.chunks_mut(pixels.cols)) {
+            // Down the columns first, which the compiler can do in vectors.
+            for (heights, depths) in rows.by_ref().take(self.factor) {
+                for ((sum, count), height) in sums.iter_mut().zip(&mut counts).zip(heights) {
+                    *sum += if height.is_nan() { 0.0 } else { *height };
+                    *count += if height.is_nan() { 0.0 } else { 1.0 };
                 }
+                most.iter_mut()
+                    .zip(depths)
+                    .for_each(|(most, &depth)| *most = if depth > *most { depth } else { *most });
             }
-        }
-        for (pixel, (sum, count, depth)) in sums.into_iter().enumerate() {
-            // The NaN of 0/0 has another sign on other CPUs, and tiles must have the same bits on all.
-            out[pixel] = if count == 0 { f32::NAN } else { (sum / f64::from(count)) as f32 };
-            out[pixels.cells() + pixel] = depth;
+            for (mean, (sums, counts)) in means.iter_mut().zip(sums.chunks(self.factor).zip(counts.chunks(self.factor)))
+            {
+                let count: f64 = counts.iter().sum();
+                // The NaN of 0/0 has another sign on other CPUs, and tiles must have the same bits on all.
+                *mean = if count == 0.0 { f32::NAN } else { (sums.iter().sum::<f64>() / count) as f32 };
+            }
+            for (deepest, depths) in deepest.iter_mut().zip(most.chunks(self.factor)) {
+                *deepest = depths.iter().fold(0.0, |most, &depth| if depth > most { depth } else { most });
+            }
+            sums.fill(0.0);
+            counts.fill(0.0);
+            most.fill(0.0);
         }
     }
 }

@@ -39,7 +39,7 @@ pub(super) struct Scene {
 
 /// How many of the classes' least depths this one reaches.
 pub(super) fn depth_class(depth_m: f32) -> u8 {
-    CLASSES.partition_point(|(least, _)| depth_m >= *least) as u8
+    CLASSES.iter().map(|(least, _)| u8::from(depth_m >= *least)).sum()
 }
 
 /// The enlargement, and the image's width and height.
@@ -58,9 +58,7 @@ pub(super) fn png(scene: &Scene) -> Result<Vec<u8>, png::EncodingError> {
     let (zoom, width, height) = frame(scene.pixels);
     let mut canvas = Canvas::new(width, height);
     let left = (width - scene.pixels.cols * zoom) / 2;
-    for (cell, colour) in scene.pixels.each_cell().zip(scene.colours()) {
-        canvas.rectangle(left + cell.col * zoom, cell.row * zoom, zoom, zoom, colour);
-    }
+    scene.paint(|row, pixels| canvas.row(left, row * zoom, zoom, pixels));
     let top = height - KEY_HEIGHT + 10;
     draw_key(&mut canvas, top, scene.factor);
     draw_scale_bar(&mut canvas, width - MARGIN, top, scene.cell_m * scene.factor as f64 / zoom as f64);
@@ -68,34 +66,68 @@ pub(super) fn png(scene: &Scene) -> Result<Vec<u8>, png::EncodingError> {
 }
 
 impl Scene {
-    fn colours(&self) -> impl Iterator<Item = Colour> {
-        let slopes: Vec<[f32; 2]> = self.pixels.each_cell().map(|cell| self.slope(cell.row, cell.col)).collect();
-        let steepness = slopes.iter().filter(|[east, _]| !east.is_nan()).map(|[east, south]| east.abs() + south.abs());
-        let (sum, count) = steepness.fold((0.0, 1e-9), |(sum, count), slope| (sum + f64::from(slope), count + 1.0));
-        let exaggeration = (SHADED_SLOPE / (sum / count + 1e-9) as f32).clamp(1.0, 100.0);
-        let low = self.heights_m.iter().copied().fold(f32::INFINITY, f32::min);
-        let relief = (self.heights_m.iter().copied().fold(low, f32::max) - low).max(1e-6);
-        slopes.into_iter().zip(&self.heights_m).zip(&self.depths_m).map(move |((slope, height), depth)| {
-            let light = light(slope.map(|slope| slope * exaggeration));
-            match CLASSES.iter().rfind(|(least, _)| depth >= least) {
-                _ if height.is_nan() => WHITE,
-                Some((_, water)) => *water,
-                None => ground((height - low) / relief).map(|channel| channel * light),
+    /// Gives each row's pixels to `put`. Each pass over a row is simple enough for the compiler to use vectors.
+    fn paint(&self, mut put: impl FnMut(usize, &[[u8; 3]])) {
+        let Window { rows, cols, .. } = self.pixels;
+        let exaggeration = self.exaggeration();
+        let (low, high) = self.extremes_m();
+        let (relief, mut pixels) = ((high - low).max(1e-6), vec![[0; 3]; cols]);
+        let mut palette = [WHITE; CLASSES.len() + 1];
+        palette[1..].copy_from_slice(&CLASSES.map(|(_, colour)| colour));
+        let palette = palette.map(|colour| colour.map(|channel| channel as u8));
+        for row in 0..rows {
+            let (heights_m, depths_m) = (self.heights_m(row), &self.depths_m[row * cols..][..cols]);
+            let lights = Vec::from_iter(self.slopes(row).map(|slope| light(slope.map(|slope| slope * exaggeration))));
+            let shares = Vec::from_iter(heights_m.iter().map(|height_m| (height_m - low) / relief));
+            let classes = Vec::from_iter(depths_m.iter().map(|depth_m| depth_class(*depth_m)));
+            for (pixel, ((share, light), class)) in pixels.iter_mut().zip(shares.into_iter().zip(lights).zip(classes)) {
+                let dry = ground(share).map(|channel| (channel * light) as u8);
+                let is_dry = class == 0 && !share.is_nan();
+                *pixel = *std::hint::select_unpredictable(is_dry, &dry, &palette[usize::from(class)]);
             }
-        })
+            put(row, &pixels);
+        }
     }
 
-    /// The rise to the east and to the south. A neighbour that is missing counts as level.
-    fn slope(&self, row: usize, col: usize) -> [f32; 2] {
-        let Window { rows, cols, .. } = self.pixels;
-        let here = self.heights_m[row * cols + col];
-        let at = |row: usize, col: usize| {
-            let height = self.heights_m[row.min(rows - 1) * cols + col.min(cols - 1)];
-            if height.is_nan() || here.is_nan() { here } else { height }
+    fn heights_m(&self, row: usize) -> &[f32] {
+        &self.heights_m[row * self.pixels.cols..][..self.pixels.cols]
+    }
+
+    /// The lowest height and the highest.
+    fn extremes_m(&self) -> (f32, f32) {
+        let (mut lows, mut highs) = (vec![f32::INFINITY; self.pixels.cols], vec![f32::NEG_INFINITY; self.pixels.cols]);
+        for row in self.heights_m.chunks(self.pixels.cols) {
+            for ((low, high), height_m) in lows.iter_mut().zip(&mut highs).zip(row) {
+                (*low, *high) = (low.min(*height_m), high.max(*height_m));
+            }
+        }
+        (lows.into_iter().fold(f32::INFINITY, f32::min), highs.into_iter().fold(f32::NEG_INFINITY, f32::max))
+    }
+
+    fn exaggeration(&self) -> f32 {
+        let (mut sums, mut counts) = (vec![0.0; self.pixels.cols], vec![0.0; self.pixels.cols]);
+        for row in 0..self.pixels.rows {
+            for ((sum, count), [east, south]) in sums.iter_mut().zip(&mut counts).zip(self.slopes(row)) {
+                *sum += if east.is_nan() { 0.0 } else { east.abs() + south.abs() };
+                *count += if east.is_nan() { 0.0 } else { 1.0 };
+            }
+        }
+        let [sum, count] = [sums, counts].map(|columns| columns.into_iter().map(f64::from).sum::<f64>());
+        (SHADED_SLOPE / (sum / (count + 1e-9) + 1e-9) as f32).clamp(1.0, 100.0)
+    }
+
+    /// A row's rises to the east and to the south. A neighbour that is missing counts as level.
+    fn slopes(&self, row: usize) -> impl Iterator<Item = [f32; 2]> {
+        let (Window { rows, cols, .. }, here) = (self.pixels, self.heights_m(row));
+        let (north, south) = (self.heights_m(row.saturating_sub(1)), self.heights_m((row + 1).min(rows - 1)));
+        let (west, east) = ([&here[..1], &here[..cols - 1]].concat(), [&here[1..], &here[cols - 1..]].concat());
+        let run_m = (2.0 * self.factor as f64 * self.cell_m) as f32;
+        let slope = |from: &[f32], to: &[f32]| {
+            let or = |height: f32, here: f32| if height.is_nan() | here.is_nan() { here } else { height };
+            let rises = here.iter().zip(from).zip(to).map(|((&here, &from), &to)| or(to, here) - or(from, here));
+            Vec::from_iter(rises.map(|rise| rise / run_m))
         };
-        let rises =
-            [at(row, col + 1) - at(row, col.saturating_sub(1)), at(row + 1, col) - at(row.saturating_sub(1), col)];
-        rises.map(|rise| rise / (2.0 * self.factor as f64 * self.cell_m) as f32)
+        slope(&west, &east).into_iter().zip(slope(north, south)).map(|(east, south)| [east, south])
     }
 }
 
@@ -107,8 +139,8 @@ fn light([east, south]: [f32; 2]) -> f32 {
 
 fn ground(share: f32) -> Colour {
     let place = share * (GROUND.len() - 1) as f32;
-    let below = (place as usize).min(GROUND.len() - 2);
-    blend(GROUND[below], GROUND[below + 1], place - below as f32)
+    let below = usize::from(place >= 1.0) + usize::from(place >= 2.0);
+    blend(GROUND[below], GROUND[below + 1], place - f32::from(below as u8))
 }
 
 fn draw_key(canvas: &mut Canvas, top: usize, factor: usize) {
