@@ -113,6 +113,7 @@ impl Envelope {
                 absent: 0.0,
                 convert: |value| value,
                 on_terrain: false,
+                is_smooth: true,
                 unit,
                 time_s,
                 picture,

@@ -68,6 +68,11 @@ pub(crate) trait Backend: Send {
         false
     }
 
+    /// See [`Flow::memory`](crate::Flow::memory).
+    fn memory(&self) -> u64 {
+        u64::MAX
+    }
+
     /// A folder for large temporary files, if it has one.
     fn disk(&self) -> Option<&Path> {
         None

@@ -87,6 +87,12 @@ impl Flow {
         self.nodes
     }
 
+    /// The bound on this process's tiles in memory, in bytes, or `u64::MAX` in a sequential run. Use it to size caches
+    /// only: the list must not depend on it.
+    pub fn memory(&self) -> u64 {
+        self.backend.memory()
+    }
+
     /// A tile's group, in which to declare others that are to share its home.
     pub fn group<T: Pod>(&mut self, tile: Tile<T>) -> Group {
         self.attempt(|flow| flow.group_raw(tile.id())).unwrap_or(0.into())

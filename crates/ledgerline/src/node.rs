@@ -98,6 +98,10 @@ impl Backend for OnNode {
         Screen(Some(self.0.gauges()))
     }
 
+    fn memory(&self) -> u64 {
+        self.0.launch().settings.memory
+    }
+
     fn disk(&self) -> Option<&Path> {
         Some(&self.0.launch().dir)
     }

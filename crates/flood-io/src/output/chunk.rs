@@ -10,25 +10,74 @@ use ledgerline::Result;
 use parking_lot::Mutex;
 
 use super::codec::encode;
-use super::layout::{Level, NODATA, OVERVIEW_FACTOR};
-use super::maps::Plane;
+use super::layout::{CHUNK_SIDE, Level, NODATA, OVERVIEW_FACTOR};
+use super::maps::{Map, Plane};
 use super::picture::Thumbnail;
 use crate::{Raster, Window};
 
-/// The most that a process keeps of the chunks that it has measured. The others are compressed a second time.
-const CACHE_BYTES_MAX: usize = 32 << 20;
+/// A process keeps the chunks that it has measured in up to this part of its memory. Others are compressed a second
+/// time. The maps of a wet cell are under a quarter of its tiles.
+const CACHED_ONE_IN: u64 = 4;
 
-/// A map's `absent`, `convert` and `on_terrain`.
-pub(super) type Rule = (f32, fn(f32) -> f32, bool);
+/// The fields of a [`Map`] that decide its chunks' bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Rule {
+    absent: f32,
+    convert: fn(f32) -> f32,
+    on_terrain: bool,
+    is_smooth: bool,
+}
+
+impl Rule {
+    pub fn of(&Map { absent, convert, on_terrain, is_smooth, .. }: &Map) -> Rule {
+        Rule { absent, convert, on_terrain, is_smooth }
+    }
+
+    pub fn for_overviews(&self) -> Rule {
+        Rule { absent: NODATA, convert: |mean| mean, on_terrain: false, ..*self }
+    }
+
+    /// The value to write for a stored one.
+    fn value(&self, stored: f32) -> f32 {
+        tidy((self.convert)(stored))
+    }
+}
+
+/// Makes nodata of NaN. Adding zero turns -0 into 0, which a dry block that was skipped would have.
+fn tidy(value: f32) -> f32 {
+    if value.is_nan() { NODATA } else { value + 0.0 }
+}
 
 /// Saves work within one process. No result depends on what it has.
 #[derive(Default)]
 pub(super) struct Cache {
     /// Measured chunks by their numbers, until they are put in their tiles.
     measured: HashMap<usize, Vec<u8>>,
-    measured_bytes: usize,
-    /// Chunks that have one value throughout, such as dry ones, by its bits.
-    uniform: HashMap<u32, Vec<u8>>,
+    /// How many more bytes of them it may keep.
+    room: u64,
+    /// Chunks that have one value throughout, such as dry ones, by its bits and whether their map is smooth.
+    uniform: HashMap<(u32, bool), Vec<u8>>,
+}
+
+impl Cache {
+    /// One for a process whose tiles may take `memory` bytes.
+    pub fn within(memory: u64) -> Cache {
+        Cache { room: memory / CACHED_ONE_IN, ..Cache::default() }
+    }
+}
+
+/// One map's values in a chunk.
+enum Values {
+    Uniform(f32),
+    /// Padded to a whole chunk.
+    Varied(Vec<f32>),
+}
+
+/// The terrain under a chunk.
+#[derive(Default)]
+struct Heights {
+    cells: Vec<f64>,
+    has_gaps: bool,
 }
 
 /// What a task needs to make one chunk of every map.
@@ -60,20 +109,26 @@ impl Chunk {
         let (heights, mut bytes) = (self.heights()?, Vec::new());
         for (map, Measures { length, overview, thumbnail }) in outputs.enumerate() {
             let (values, before) = (self.values(map, inputs, &heights), bytes.len());
-            let uniform = self.compress(&values, &mut bytes);
+            self.compress(map, &values, &mut bytes);
             *length = (bytes.len() - before) as u32;
-            match (overview, uniform) {
-                (Some(overview), Some(value)) => overview.fill(value),
-                (Some(overview), None) => self.average(&values, overview),
+            match (overview, &values) {
+                (Some(overview), Values::Uniform(value)) => overview.fill(*value),
+                (Some(overview), Values::Varied(values)) => self.average(values, overview),
                 (None, _) => {}
             }
             if let Some((thumbnail, terrain)) = thumbnail.zip(self.terrain.as_ref()) {
-                Thumbnail::of(terrain.grid()).shrink(self.cells(), &heights, values.chunks(self.stride()), thumbnail);
+                let rows = match values {
+                    Values::Uniform(value) => vec![value; self.stride()],
+                    Values::Varied(values) => values,
+                };
+                let rows = rows.chunks(self.stride()).cycle();
+                Thumbnail::of(terrain.grid()).shrink(self.cells(), &heights.cells, rows, thumbnail);
             }
         }
+        bytes.shrink_to_fit();
         let cache = &mut *self.cache.lock();
-        if cache.measured_bytes + bytes.len() <= CACHE_BYTES_MAX {
-            cache.measured_bytes += bytes.len();
+        if let Some(room) = cache.room.checked_sub(bytes.len() as u64) {
+            cache.room = room;
             cache.measured.insert(self.number, bytes);
         }
         Ok(())
@@ -84,7 +139,7 @@ impl Chunk {
         let mut bytes = self.cache.lock().measured.remove(&self.number).unwrap_or_default();
         if bytes.is_empty() {
             let heights = self.heights()?;
-            (0..self.rules.len()).for_each(|map| _ = self.compress(&self.values(map, inputs, &heights), &mut bytes));
+            (0..self.rules.len()).for_each(|map| self.compress(map, &self.values(map, inputs, &heights), &mut bytes));
         }
         if bytes.len() != packed.len() {
             return Err(ledgerline::Error::msg("a map changed while it was written. Was the terrain's file changed?"));
@@ -97,63 +152,81 @@ impl Chunk {
         self.level.chunk.1
     }
 
-    fn heights(&self) -> Result<Vec<f64>> {
-        Ok(self.terrain.as_ref().map(|terrain| terrain.read(self.cells())).transpose()?.unwrap_or_default())
+    fn padded_cells(&self) -> usize {
+        self.level.chunk.0 * self.stride()
     }
 
-    /// One map's values, padded to a whole chunk.
-    fn values(&self, map: usize, inputs: &[&[f32]], heights: &[f64]) -> Vec<f32> {
-        let ((absent, convert, on_terrain), cells) = (self.rules[map], self.cells());
-        // Adding zero turns -0 into 0, which a dry block that was skipped would have.
-        let convert = |stored| Some(convert(stored) + 0.0).filter(|value| !value.is_nan()).unwrap_or(NODATA);
-        let (mut values, absent) = (vec![NODATA; self.level.chunk.0 * self.stride()], convert(absent));
+    fn heights(&self) -> Result<Heights> {
+        let Some(terrain) = &self.terrain else { return Ok(Heights::default()) };
+        let cells = terrain.read(self.cells())?;
+        Ok(Heights { has_gaps: cells.iter().fold(false, |any, height| any | height.is_nan()), cells })
+    }
+
+    fn values(&self, map: usize, inputs: &[&[f32]], heights: &Heights) -> Values {
+        let (rule, cells) = (self.rules[map], self.cells());
+        let absent = rule.value(rule.absent);
+        let mut planes = self.planes.iter().zip(inputs).filter(|((of, _), _)| *of == map).peekable();
+        let is_plain = cells.cells() == self.padded_cells() && !heights.has_gaps && !rule.on_terrain;
+        if planes.peek().is_none() && (is_plain || absent == NODATA) {
+            return Values::Uniform(absent);
+        }
+        let mut values = vec![NODATA; self.padded_cells()];
         cells.spans(cells, self.stride()).for_each(|span| values[span].fill(absent));
-        for ((_, plane), input) in self.planes.iter().zip(inputs).filter(|((of, _), _)| *of == map) {
+        for ((_, plane), input) in planes {
             let part = plane.cells.overlap(cells).expect("a chunk's planes touch it");
             for (to, from) in cells.spans(part, self.stride()).zip(plane.cells.spans(part, plane.stride)) {
-                values[to].iter_mut().zip(&input[plane.start..][from]).for_each(|(to, from)| *to = convert(*from));
+                let row = &mut values[to];
+                row.iter_mut().zip(&input[plane.start..][from]).for_each(|(to, from)| *to = (rule.convert)(*from));
+                row.iter_mut().for_each(|value| *value = tidy(*value));
             }
         }
-        for (row, heights) in values.chunks_mut(self.stride()).zip(heights.chunks(cells.cols)) {
-            row.iter_mut()
-                .zip(heights)
-                .for_each(|(value, height)| *value = if height.is_nan() { NODATA } else { *value });
-            if on_terrain {
-                let valid = row.iter_mut().zip(heights).filter(|(value, _)| **value != NODATA);
-                valid.for_each(|(value, height)| *value += *height as f32);
+        for (row, under) in values.chunks_mut(self.stride()).zip(heights.cells.chunks(cells.cols)) {
+            if heights.has_gaps {
+                row.iter_mut().zip(under).for_each(|(value, bed)| *value = if bed.is_nan() { NODATA } else { *value });
+            }
+            if rule.on_terrain {
+                let level = |depth: f32, bed: f64| if depth == NODATA { NODATA } else { depth + bed as f32 };
+                row.iter_mut().zip(under).for_each(|(value, bed)| *value = level(*value, *bed));
             }
         }
-        values
-    }
-
-    /// Appends the values' compressed form. Returns their one value, if they have only one.
-    fn compress(&self, values: &[f32], bytes: &mut Vec<u8>) -> Option<f32> {
         // Comparing a whole row at a time lets the compiler use vectors.
         let is_uniform = |row: &[f32]| row.iter().fold(true, |same, value| same & (*value == values[0]));
-        if !values.chunks(self.stride()).all(is_uniform) {
-            bytes.extend(encode(values, self.stride()));
-            return None;
+        if values.chunks(self.stride()).all(is_uniform) { Values::Uniform(values[0]) } else { Values::Varied(values) }
+    }
+
+    /// Appends the compressed form of one map's values.
+    fn compress(&self, map: usize, values: &Values, bytes: &mut Vec<u8>) {
+        let is_smooth = self.rules[map].is_smooth;
+        let encode = |values: &[f32]| encode(values, self.stride(), is_smooth);
+        match *values {
+            Values::Varied(ref values) => bytes.extend(encode(values)),
+            Values::Uniform(value) => {
+                let (known, whole) = (&mut self.cache.lock().uniform, || encode(&vec![value; self.padded_cells()]));
+                bytes.extend(&*known.entry((value.to_bits(), is_smooth)).or_insert_with(whole));
+            }
         }
-        let mut cache = self.cache.lock();
-        bytes.extend(&*cache.uniform.entry(values[0].to_bits()).or_insert_with(|| encode(values, self.stride())));
-        Some(values[0])
     }
 
     /// Gives each of the overview's cells the mean of the valid values that it covers.
     fn average(&self, values: &[f32], overview: &mut [f32]) {
         let cols = self.cells().shrunk(OVERVIEW_FACTOR).cols;
         for (means, rows) in overview.chunks_mut(cols).zip(values.chunks(OVERVIEW_FACTOR * self.stride())) {
-            let mut sums = vec![(0.0, 0.0); cols];
+            let (mut sums, mut counts) = ([0.0; CHUNK_SIDE / OVERVIEW_FACTOR], [0u32; CHUNK_SIDE / OVERVIEW_FACTOR]);
             for row in rows.chunks(self.stride()) {
-                for ((sum, count), covered) in sums.iter_mut().zip(row.as_chunks::<OVERVIEW_FACTOR>().0) {
+                for ((sum, count), covered) in
+                    sums.iter_mut().zip(&mut counts).zip(row.as_chunks::<OVERVIEW_FACTOR>().0)
+                {
                     for &value in covered {
-                        *sum += if value == NODATA { 0.0 } else { f64::from(value) };
-                        *count += f64::from(value != NODATA);
+                        // A mask, since a branch would be mispredicted wherever the map is patchy.
+                        let is_valid = u32::from(value != NODATA);
+                        *sum += f64::from(f32::from_bits(value.to_bits() & is_valid.wrapping_neg()));
+                        *count += is_valid;
                     }
                 }
             }
-            for (mean, (sum, count)) in means.iter_mut().zip(sums) {
-                *mean = Some((sum / count) as f32).filter(|mean| !mean.is_nan()).unwrap_or(NODATA);
+            for ((mean, sum), count) in means.iter_mut().zip(sums).zip(counts) {
+                let found = (sum / f64::from(count)) as f32;
+                *mean = if found.is_nan() { NODATA } else { found };
             }
         }
     }
@@ -170,9 +243,10 @@ mod tests {
     fn a_chunk_is_the_same_in_a_process_that_did_not_measure_it() {
         let terrain = Raster::from_fn(Grid::new(40, 50, 1.0), |cell| if cell.row == cell.col { f64::NAN } else { 0.0 });
         let level = Layout::new(terrain.grid(), &Crs::default()).levels[0];
-        let rules: [Rule; 2] = [(4.0, f32::sqrt, true), (f32::NAN, f32::sqrt, false)];
+        let rule = |absent, on_terrain| Rule { absent, convert: f32::sqrt, on_terrain, is_smooth: on_terrain };
+        let rules = [rule(4.0, true), rule(f32::NAN, false)];
         let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
-        let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::default() };
+        let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::new(Cache::within(u64::MAX).into()) };
         let mut lengths = [0; 2];
         chunk
             .measure(&[], lengths.iter_mut().map(|length| Measures { length, overview: None, thumbnail: None }))

@@ -1,4 +1,4 @@
-//! A chunk's bytes in the file: TIFF's floating-point predictor and then deflate, which every GIS reads.
+//! A chunk's bytes in the file: deflate, after TIFF's floating-point predictor if that helps. Every GIS reads both.
 
 use libdeflater::{CompressionLvl, Compressor};
 
@@ -8,8 +8,9 @@ use super::layout::LEADER_BYTES;
 ///
 /// The bytes must be the same on every CPU. Those of libdeflate are, where builds of zlib may choose their match
 /// search by the CPU's instructions.
-pub(super) fn encode(values: &[f32], cols: usize) -> Vec<u8> {
-    let predicted = predict(values, cols);
+pub(super) fn encode(values: &[f32], cols: usize, is_smooth: bool) -> Vec<u8> {
+    let predicted =
+        if is_smooth { predict(values, cols) } else { values.iter().flat_map(|it| it.to_le_bytes()).collect() };
     let mut compressor = Compressor::new(CompressionLvl::new(1).expect("1 is the fastest level that compresses"));
     let mut data = vec![0; compressor.zlib_compress_bound(predicted.len())];
     let length = compressor.zlib_compress(&predicted, &mut data).expect("there is room for the worst case");

@@ -11,6 +11,7 @@ use ledgerline::Result;
 use tiff_reader::{ByteOrder, Tag, TagValue, constants as tiff};
 use tiff_writer::encoder;
 
+use super::maps::Map;
 use crate::raster::{Crs, TAG_GDAL_METADATA};
 use crate::{Grid, Window};
 
@@ -67,7 +68,7 @@ impl Level {
         (self.chunks().len() > 1).then_some(Level { cells, first_chunk, ..*self })
     }
 
-    fn tags(&self, lengths: &[u32], offsets: &[u64], is_big: bool) -> Vec<Tag> {
+    fn tags(&self, lengths: &[u32], offsets: &[u64], is_big: bool, is_smooth: bool) -> Vec<Tag> {
         let long = |code, value: usize| Tag::new(code, TagValue::Long(vec![value as u32]));
         let short = |code, value| Tag::new(code, TagValue::Short(vec![value]));
         let offsets = offsets[self.chunks()].iter().map(|offset| offset + LEADER_BYTES as u64);
@@ -76,14 +77,14 @@ impl Level {
             false => TagValue::Long(offsets.map(|offset| offset as u32).collect()),
         };
         let lengths = lengths[self.chunks()].iter().map(|length| length.saturating_sub(2 * LEADER_BYTES as u32));
-        let (deflate, black_is_zero, float) = (8, 1, 3);
+        let (deflate, black_is_zero, none, float) = (8, 1, 1, 3);
         vec![
             long(tiff::TAG_NEW_SUBFILE_TYPE, usize::from(self.first_chunk > 0)),
             long(tiff::TAG_IMAGE_WIDTH, self.cells.cols),
             long(tiff::TAG_IMAGE_LENGTH, self.cells.rows),
             short(tiff::TAG_BITS_PER_SAMPLE, 32),
             short(tiff::TAG_COMPRESSION, deflate),
-            short(tiff::TAG_PREDICTOR, float),
+            short(tiff::TAG_PREDICTOR, if is_smooth { float } else { none }),
             short(tiff::TAG_PHOTOMETRIC_INTERPRETATION, black_is_zero),
             short(tiff::TAG_SAMPLES_PER_PIXEL, 1),
             short(tiff::TAG_SAMPLE_FORMAT, float),
@@ -102,6 +103,8 @@ pub(super) struct Layout {
     pub levels: Vec<Level>,
     /// The tags that put the full map on the earth.
     place: Vec<Tag>,
+    /// Whether its chunks go through the predictor.
+    is_smooth: bool,
 }
 
 /// One map's file, once the lengths of its chunks are known.
@@ -121,15 +124,15 @@ impl Layout {
             Tag::new(geo::TAG_MODEL_TIEPOINT, TagValue::Double(vec![0.0, 0.0, 0.0, grid.west, grid.north, 0.0])),
         ];
         place.extend_from_slice(&crs.tags);
-        Layout { levels: std::iter::successors(Some(full), Level::next).collect(), place }
+        Layout { levels: std::iter::successors(Some(full), Level::next).collect(), place, is_smooth: true }
     }
 
     /// The layout of a map that tells GDAL its unit and its time.
-    pub fn labelled(&self, unit: &str, time_s: f64) -> Layout {
+    pub fn labelled(&self, &Map { unit, time_s, is_smooth, .. }: &Map) -> Layout {
         let unit = format!(r#"<Item name="UNITTYPE" sample="0" role="unittype">{unit}</Item>"#);
         let notes = format!(r#"<GDALMetadata><Item name="time_s">{time_s}</Item>{unit}</GDALMetadata>"#);
         let place = self.place.iter().cloned().chain([Tag::new(TAG_GDAL_METADATA, TagValue::Ascii(notes))]);
-        Layout { levels: self.levels.clone(), place: place.collect() }
+        Layout { levels: self.levels.clone(), place: place.collect(), is_smooth }
     }
 
     /// Lays out a file whose chunks have these lengths, with their leaders and trailers.
@@ -153,7 +156,7 @@ impl Layout {
             .extend(format!("GDAL_STRUCTURAL_METADATA_SIZE={:06} bytes\n{STRUCTURE}", STRUCTURE.len()).bytes());
         let mut link = None;
         for level in &self.levels {
-            let mut tags = level.tags(lengths, offsets, is_big);
+            let mut tags = level.tags(lengths, offsets, is_big, self.is_smooth);
             tags.extend_from_slice(if link.is_none() { &self.place } else { &[] });
             tags.sort_by_key(|tag| tag.code);
             let start = out.get_ref().len().next_multiple_of(2) as u64;
@@ -185,7 +188,7 @@ mod tests {
         assert_eq!([160_000, 170_000].map(|each| layout.place(&lengths(each)).unwrap().header[2] == 43), [false, true]);
 
         let (mut lengths, last) = (lengths(200_000), layout.levels[0].chunks().end - 1);
-        let chunk = encode(&[7.5; CHUNK_SIDE * CHUNK_SIDE], CHUNK_SIDE);
+        let chunk = encode(&[7.5; CHUNK_SIDE * CHUNK_SIDE], CHUNK_SIDE, true);
         lengths[last] = chunk.len() as u32;
         let Placed { header, offsets } = layout.place(&lengths).unwrap();
         // Only the header and the last chunk are written, so the file takes no room.

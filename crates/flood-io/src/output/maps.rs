@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use ledgerline::raw::Rows;
 use ledgerline::{Flow, Group, Result, Tile};
+use parking_lot::Mutex;
 
-use super::chunk::{Chunk, Measures, Rule};
-use super::layout::{Layout, NODATA, OVERVIEW_FACTOR};
+use super::chunk::{Cache, Chunk, Measures, Rule};
+use super::layout::{Layout, OVERVIEW_FACTOR};
 use super::picture::Picture;
 use crate::{Raster, Window};
 
@@ -40,6 +41,9 @@ pub struct Map {
     pub convert: fn(f32) -> f32,
     /// Whether the terrain's height is added to each value, which turns a depth into a level.
     pub on_terrain: bool,
+    /// Whether most values are near their neighbours', so that differences compress best. Values that are scattered
+    /// among equal ones are better left as they are.
+    pub is_smooth: bool,
     /// The unit of the values, such as `m/s`.
     pub unit: &'static str,
     /// The time of the values, or the end of the period that they cover.
@@ -72,7 +76,7 @@ pub fn write_maps(flow: &mut Flow, terrain: &Raster, maps: &[Map]) -> Result<()>
     let mut offsets = Vec::new();
     for (index, map) in maps.iter().enumerate() {
         let lengths = Vec::from_iter(lengths.iter().copied().skip(index).step_by(maps.len()));
-        let placed = layout.labelled(map.unit, map.time_s).place(&lengths)?;
+        let placed = layout.labelled(map).place(&lengths)?;
         flow.write_file(&map.file, placed.header);
         offsets.push(placed.offsets);
     }
@@ -109,9 +113,9 @@ fn measure(
     maps: &[Map],
     pictures: &mut [Option<Picture>],
 ) -> Vec<Measured> {
-    let (mut measured, cache, name) = (Vec::new(), Arc::default(), &maps[0].file);
-    let (mut terrain, mut rules) =
-        (Some(terrain), Arc::from_iter(maps.iter().map(|map| (map.absent, map.convert, map.on_terrain))));
+    let (mut measured, name) = (Vec::new(), &maps[0].file);
+    let cache = Arc::new(Mutex::new(Cache::within(flow.memory())));
+    let (mut terrain, mut rules) = (Some(terrain), Arc::from_iter(maps.iter().map(Rule::of)));
     let planes = maps.iter().enumerate().flat_map(|(index, map)| map.planes.iter().map(move |plane| (index, *plane)));
     let mut planes = Vec::from_iter(planes);
     for &level in &layout.levels {
@@ -140,8 +144,7 @@ fn measure(
                 chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).map(measures))
             });
         }
-        let unchanged: Rule = (NODATA, |mean| mean, false);
-        (terrain, rules) = (None, vec![unchanged; maps.len()].into());
+        (terrain, rules) = (None, rules.iter().map(Rule::for_overviews).collect());
     }
     measured
 }

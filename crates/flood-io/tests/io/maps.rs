@@ -34,6 +34,7 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
         absent: 0.0,
         convert: f32::sqrt,
         on_terrain: false,
+        is_smooth: true,
         unit: "m",
         time_s: 90.5,
         picture: Some("d.png".into()),
