@@ -14,7 +14,7 @@ use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Cores, PART_FILE, Report};
+use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
 use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
@@ -268,29 +268,33 @@ impl Runs {
     }
 
     async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
-        let store = &self.agent.store;
+        let (store, folder) = (&self.agent.store, |run, node| ledgerline_host::node_dir(&self.dir(run), node));
         match ask {
             Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held),
-            Ask::Adopt(run, node, mut room) => {
-                // The held copy is what is checked, since the hash vouches for those bytes from here on.
-                let blob = store.adopt(ledgerline_host::node_dir(&self.dir(run), node).join(PART_FILE)).await?;
-                let held = store.path(blob);
-                let mut contents = Contents::default();
-                let check = move || {
-                    let note = |name: String| {
-                        room = room.saturating_sub(name.len() + 1);
-                        contents.tiles += 1;
-                        contents.names.extend((room > 0).then_some(name));
-                    };
-                    ledgerline_results::check_part(&held, note).map(|()| contents)
-                };
-                Ok(Answer::Adopted(blob, blocking(check).await?))
-            }
+            Ask::Adopt(run, node, room) => self.adopt(folder(run, node).join(PART_FILE), room).await,
+            Ask::AdoptEarly(run, node, part) => self.adopt(early_part(&folder(run, node), part), 0).await,
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)
             }
         }
+    }
+
+    /// Checks a part and holds it. The answer has up to `room` bytes of its tiles' names.
+    async fn adopt(&self, part: PathBuf, mut room: usize) -> io::Result<Answer> {
+        // The held copy is what is checked, since the hash vouches for those bytes from here on.
+        let blob = self.agent.store.adopt(part).await?;
+        let held = self.agent.store.path(blob);
+        let mut contents = Contents::default();
+        let check = move || {
+            let note = |name: String| {
+                room = room.saturating_sub(name.len() + 1);
+                contents.tiles += 1;
+                contents.names.extend((room > 0).then_some(name));
+            };
+            ledgerline_results::check_part(&held, note).map(|()| contents)
+        };
+        Ok(Answer::Adopted(blob, blocking(check).await?))
     }
 
     /// Fetches the run's files and lays them out, once a node waits for that.

@@ -51,6 +51,8 @@ pub enum Request {
     NodeLog(RunId, NodeId),
     /// Answered by [`Reply::Results`], if the run is complete or delivered, or by [`Reply::Run`] if its results are lost.
     Results(RunId),
+    /// Answered by [`Reply::EarlyParts`], whatever the run's state.
+    EarlyParts(RunId),
     /// Stops a run. For its owner or an admin. Answered by [`Reply::Run`], as the run may have ended otherwise.
     Cancel(RunId),
     /// Puts a failed or cancelled run back in the queue, to go on from its last save, perhaps with another number of
@@ -109,6 +111,8 @@ pub enum Reply {
     NodeLog(Vec<(String, String)>),
     /// The run, and for each node its part of the results with the machines that hold it now.
     Results(Box<RunView>, Vec<(Blob, Vec<SocketAddr>)>),
+    /// What a run's nodes have exported while it went on, each part with the machines that hold it now.
+    EarlyParts(Vec<(Blob, Vec<SocketAddr>)>),
     /// The names of the tiles whose owners have answered. A long one is cut short.
     Names(Vec<(TileId, String)>),
 }
@@ -168,6 +172,8 @@ pub struct RunView {
     pub provenance: Option<Box<Provenance>>,
     /// Whether all its nodes' parts can be read, while it waits for their copies. It may yet fail, or make them again.
     pub is_delivered: bool,
+    /// How many early parts of its results are safe.
+    pub early_parts: usize,
     /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
     pub results_lost: bool,
     /// A message that names its input files that are out of reach, if there are any.
@@ -197,6 +203,7 @@ impl RunView {
             ("state", json!(self.state())),
             ("node_count", json!(self.nodes)),
             ("waiting", json!(self.waiting)),
+            ("early_parts", json!(self.early_parts)),
             ("inputs_lost", json!(self.inputs_lost)),
             ("resumable", json!(self.resumable)),
             ("submitted", json!(unix_seconds(self.submitted))),

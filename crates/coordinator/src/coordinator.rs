@@ -450,6 +450,8 @@ impl Coordinator {
             Report::Readout(readout) => run.readout.update(readout),
             Report::Marks(marks) => self.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
             Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
+            // The driver keeps the part, and answers the node.
+            Report::Exported(_) => {}
             Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),

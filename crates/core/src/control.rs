@@ -4,6 +4,7 @@
 //! [`Launch`] and then [`Order`]s. The node answers with [`Report`]s, and exits at once when the socket closes.
 //! Every order and report is safe to repeat.
 
+mod early;
 mod layout;
 mod readout;
 mod values;
@@ -13,6 +14,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::early::{EARLY_FOLDER, early_part};
 pub use self::layout::RunLayout;
 pub(crate) use self::layout::Spillover;
 pub use self::readout::{Readout, SmallMap};
@@ -176,6 +178,8 @@ pub enum Order {
     },
     /// Report a [`Status`] now, with this number in [`Status::probe`].
     Probe(u64),
+    /// The answer to [`Report::Exported`]: that part is safe, or else why it can't be made so.
+    Kept(u64, Result<(), String>),
     /// Report the names of these tiles of yours.
     Name(Vec<TileId>),
 }
@@ -327,6 +331,9 @@ pub enum Report {
     Names(Vec<(TileId, String)>),
     /// Its walk has ended and its last task has finished. A final [`Report::Status`] comes just before.
     Computed,
+    /// Its [`early_part`] with this number is synced, for the coordinator's driver to keep. Until [`Order::Kept`], it
+    /// says so again and again, and seals no save.
+    Exported(u64),
     /// Its part of the results is on disk.
     Delivered,
     /// A kernel panicked. The node exits. A second time at one task fails the run.

@@ -364,6 +364,12 @@ impl Walk {
         self.placement_hash = [self.position, group.id, home.into()].into_iter().fold(self.placement_hash, absorb);
     }
 
+    /// Gives a declared tile's later versions one byte. The next task must overwrite it without reading it.
+    pub fn shrink(&mut self, tile: TileId) {
+        let state = &mut self.tiles[tile as usize];
+        state.size = state.size & TileState::COPIED | 1;
+    }
+
     /// Passes a task if it doesn't concern this node, and says whether it did. If not, call [`Walk::task`].
     #[inline(always)]
     pub fn skip(&mut self, step: Step) -> Result<bool, WalkError> {

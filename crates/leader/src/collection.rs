@@ -57,7 +57,8 @@ impl Collection {
                     this.announce(delivered.iter().copied().collect());
                 }
             };
-            this.collect_one(machine, instance, names, turns, adopted).await.map_err(|error| (instance, error))
+            let adopt = || Ask::Adopt(this.run, instance.node, names);
+            this.copy(machine, adopt, turns, adopted).await.map_err(|error| (instance, error))
         };
         try_join_all(parts.into_iter().enumerate().map(collect)).await
     }
@@ -72,18 +73,17 @@ impl Collection {
     }
 
     /// Every machine takes in its own parts at once, but the copies take `turns`.
-    async fn collect_one(
+    pub async fn copy(
         &self,
         machine: MachineId,
-        node: Instance,
-        names: usize,
+        adopt: impl Fn() -> Ask,
         turns: &Semaphore,
         adopted: impl Fn(Blob),
     ) -> Result<(Pinned, Contents), String> {
         let (leader, mut failing_since) = (&self.leader, None);
         loop {
             let session = leader.live.lock().session(machine).cloned();
-            let asked = session.as_ref().map(|it| it.ask(Ask::Adopt(self.run, node.node, names)));
+            let asked = session.as_ref().map(|it| it.ask(adopt()));
             if let Some(Answer::Adopted(blob, contents)) = OptionFuture::from(asked).await.flatten().transpose()? {
                 self.adopted.lock().insert(blob);
                 leader.live.lock().files.set(machine, blob, true);

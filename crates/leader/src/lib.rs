@@ -5,6 +5,7 @@
 //! steps down, and the next leader, here or elsewhere, starts afresh.
 
 mod collection;
+mod early;
 mod files;
 mod losses;
 mod machines;

@@ -46,9 +46,9 @@ impl Live {
 
     fn show_lost_results(&self, registry: &Registry, run: &Run, ending: &Ending, shown: &mut RunView) {
         let wanted = self.attainable(registry, run.copies());
-        shown.view.short_of_copies =
-            ending.parts.iter().filter(|&&part| self.copies(registry, part) < wanted).count() as u32;
-        let Some(missing) = self.missing(ending.parts.iter().copied().enumerate()) else { return };
+        let parts = run.needs();
+        shown.view.short_of_copies = parts.iter().filter(|&&part| self.copies(registry, part) < wanted).count() as u32;
+        let Some(missing) = self.missing(parts.into_iter().enumerate()) else { return };
         let contents = || missing.files.iter().filter_map(|&node| ending.contents.get(node));
         let mut names = Vec::from_iter(contents().flat_map(|part| part.names.iter().cloned()));
         names.sort_unstable();
@@ -56,7 +56,10 @@ impl Live {
             0 => String::new(),
             count => format!(", with the tiles {}", some_of(names.iter().map(|name| format!("{name:?}")), count)),
         };
-        let nodes = some_of(missing.files.iter().map(|node| format!("node {node}")), missing.files.len());
+        let (nodes, early) = missing.files.split_at(missing.files.partition_point(|&at| at < ending.parts.len()));
+        let early = (!early.is_empty()).then(|| "some early exports".into());
+        let nodes = Vec::from_iter(early.into_iter().chain(nodes.iter().map(|node| format!("node {node}"))));
+        let nodes = some_of(nodes.iter().cloned(), nodes.len());
         let error = format!("the results of {nodes}{tiles}, are lost: {}", missing.advice(registry));
         (shown.view.state, shown.view.error, shown.results_lost) = (State::Failed, Some(error.clone()), true);
         shown.view.missing_tiles.clone_from(&names);
@@ -64,14 +67,20 @@ impl Live {
     }
 
     fn show_lost_inputs(&self, registry: &Registry, run: &Run, shown: &mut RunView) {
+        if let Some(missing) = self.missing(run.early_parts.iter().map(|&part| ((), part))) {
+            add_loss(shown, format!("some of its early exports are lost: {}", missing.advice(registry)));
+        }
         let needs = BTreeSet::from_iter(run.needs());
         let inputs = run.spec.package.files.iter().filter(|file| !file.shared && needs.contains(&file.blob));
         let Some(missing) = self.missing(inputs.map(|file| (&file.path, file.blob))) else { return };
         let paths = some_of(missing.files.iter().map(|path| path.display().to_string()), missing.files.len());
-        let lost = format!("its files {paths} are lost: {}", missing.advice(registry));
-        shown.view.error = Some(shown.view.error.take().map_or(lost.clone(), |error| format!("{error}\n{lost}")));
-        shown.inputs_lost = Some(lost);
+        add_loss(shown, format!("its files {paths} are lost: {}", missing.advice(registry)));
     }
+}
+
+fn add_loss(shown: &mut RunView, lost: String) {
+    shown.view.error = Some(shown.view.error.take().map_or(lost.clone(), |error| format!("{error}\n{lost}")));
+    shown.inputs_lost = Some(lost);
 }
 
 impl<T> Missing<T> {

@@ -24,6 +24,7 @@ use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::collection::{Collected, Collection};
+use super::early::EarlyParts;
 use super::files::Pinned;
 use super::sessions::Session;
 use super::{Leader, TICK, resume, schedule};
@@ -104,10 +105,12 @@ pub fn launch(
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
     let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
     let places_nodes = record.is_none() || changes_count || repairs;
+    let collection = Arc::new(Collection::new(leader.clone(), id, run));
     let mut runner = Runner {
         leader: leader.clone(),
         id,
-        collection: Arc::new(Collection::new(leader.clone(), id, run)),
+        early: EarlyParts::new(leader.clone(), id, collection.clone()),
+        collection,
         spec,
         coordinator,
         allotment: allotment.clone(),
@@ -163,6 +166,7 @@ struct Runner {
     collecting: Option<AbortOnDropHandle<Collected>>,
     logging: Option<BoxFuture<'static, ()>>,
     collection: Arc<Collection>,
+    early: EarlyParts,
     parts: Vec<(Pinned, Contents)>,
     /// The lines that have yet to be committed.
     log: Log,
@@ -224,7 +228,10 @@ impl Runner {
             Input::Events(machine, events) => {
                 for event in events {
                     match event.for_coordinator(machine) {
-                        Ok(event) => self.handle(event),
+                        Ok(event) => {
+                            self.early.note(machine, &event);
+                            self.handle(event);
+                        }
                         Err((source, line)) => self.printed(source, &line),
                     }
                 }
@@ -399,6 +406,7 @@ impl Runner {
             collecting.abort();
             let _ = collecting.await;
         }
+        self.early.tasks.shutdown().await;
         self.collection.delete_leftovers();
         self.leader.live.lock().files.touch();
         self.leader.retire(self.id);

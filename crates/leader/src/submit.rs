@@ -114,7 +114,17 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     let (options, settings) = live.settle(registry, owner, options);
     let spec = Arc::new(Spec { options, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
-    let run = Run { owner: owner.into(), name, spec, submitted, started: None, stage, log, kept: None };
+    let run = Run {
+        owner: owner.into(),
+        name,
+        spec,
+        submitted,
+        started: None,
+        stage,
+        log,
+        kept: None,
+        early_parts: Default::default(),
+    };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)
 }

@@ -1,5 +1,6 @@
 //! One run on this machine: its coordinator and the hosts of its stand-in machines, all in this process.
 
+mod early;
 mod identity;
 mod printed;
 mod saves;
@@ -24,6 +25,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use self::early::EarlyParts;
 pub use self::identity::Identity;
 pub use self::printed::Printed;
 pub use self::saves::Saves;
@@ -108,6 +110,7 @@ struct Launcher {
     persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
     record: PathBuf,
     disks: PathBuf,
+    early: EarlyParts,
     out: Arc<Folder>,
     /// The report as published, once the results are.
     published: Option<Report>,
@@ -164,6 +167,7 @@ impl Launcher {
             events,
             persisting: None,
             record,
+            early: EarlyParts::new(&disks),
             disks,
             out,
             published: None,
@@ -192,6 +196,12 @@ impl Launcher {
                 self.show(source, line);
             }
         }
+        while self.early.answers.join_next().await.is_some() {}
+        let (parts, out) = (self.early.all(), self.out.clone());
+        if outcome != Outcome::Complete && !parts.is_empty() {
+            let ready = blocking(move || early::show_ready(&parts, &out)).await;
+            self.log(ready);
+        }
         (outcome, report)
     }
 
@@ -211,7 +221,10 @@ impl Launcher {
                 _ = self.events.recv_many(&mut batch, usize::MAX) => {
                     for (machine, event) in batch.drain(..) {
                         match event.for_coordinator(machine) {
-                            Ok(event) => self.handle(event),
+                            Ok(event) => {
+                                self.early.note(machine, &event);
+                                self.handle(event);
+                            }
                             Err((source, line)) => self.show(source, line),
                         }
                     }
@@ -220,6 +233,10 @@ impl Launcher {
                     self.persisting = None;
                     stored.map_err(std::io::Error::other)??;
                     self.handle(Event::Persisted);
+                }
+                Some(kept) = self.early.answers.join_next() => {
+                    let (machine, answer) = kept.map_err(std::io::Error::other)?;
+                    self.hosts[machine as usize].obey(&answer);
                 }
                 () = drive::until(deadline) => {}
                 Some((asker, _)) = async { listener?.accept().await.ok() } => self.answer(asker),
@@ -266,8 +283,8 @@ impl Launcher {
         let paths: Arc<[PathBuf]> = parts.iter().map(path).collect();
         let mut report = drive::report(&self.coordinator.view(self.began.elapsed()), self.nodes, &Outcome::Complete);
         report.total_seconds = self.began.elapsed().as_secs_f64();
-        let (out, shared) = (self.out.clone(), paths.clone());
-        let error = match blocking(move || out.assemble(&shared, &report)).await {
+        let (out, early, shared) = (self.out.clone(), self.early.all(), paths.clone());
+        let error = match blocking(move || out.assemble_with(&early, &shared, &report)).await {
             Ok(report) => {
                 self.published = Some(report);
                 return Err(Ended(Outcome::Complete));

@@ -21,7 +21,12 @@ impl Process {
                 DiskLane::Sync => "save-sync",
             };
             let (queue, jobs) = channel::<DiskJob>();
-            let run = move |job: DiskJob| self.tell(Input::Disk(job.run(&self.disk, |_| {})));
+            let run = move |job: DiskJob| {
+                if matches!(job, DiskJob::Seal(_, true)) {
+                    self.post.pass_gate();
+                }
+                self.tell(Input::Disk(job.run(&self.disk, |_| {})));
+            };
             self.spawn(name, SMALL_STACK, move || jobs.into_iter().for_each(run));
             queue
         });

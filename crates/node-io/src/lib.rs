@@ -9,6 +9,7 @@
 
 mod codec;
 mod control;
+mod courier;
 mod crash;
 mod disk;
 pub mod kernel;
@@ -26,6 +27,7 @@ mod window;
 mod worker;
 mod zeros;
 
+pub use courier::Courier;
 pub use ledgerline_node::Gauges;
 pub use program::{Program, WaitWrapper};
 pub use start::{join, start};

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::kernel::{Kernel, panic_message};
 use crate::program::Deliver;
-use crate::{WaitWrapper, control, disk, pump, saves, trace};
+use crate::{WaitWrapper, control, courier, disk, pump, saves, trace};
 
 /// How long a thread with a core of its own tries for the state's lock before it sleeps.
 const LOCK_SPIN: Duration = Duration::from_micros(100);
@@ -54,6 +54,7 @@ pub struct Process {
     /// Whether the walker has been told to go on, for it to look at in the same way.
     pub walker_woken: AtomicBool,
     pub deliver: OnceLock<Deliver>,
+    pub post: courier::Post,
     pub trace: Option<trace::Trace>,
 }
 

@@ -101,6 +101,7 @@ impl Process {
             has_work: AtomicBool::new(false),
             walker_woken: AtomicBool::new(false),
             deliver: OnceLock::new(),
+            post: Default::default(),
             trace: launch.settings.trace.then(|| trace::Trace::new(launch.nodes)),
             launch,
         })

@@ -141,6 +141,9 @@ pub struct Run {
     /// Its coordinator's last record, from when it failed or was cancelled until it starts again.
     #[serde(default)]
     pub kept: Option<Box<Record>>,
+    /// What its nodes have exported while it went on. Its saves don't hold that.
+    #[serde(default)]
+    pub early_parts: BTreeSet<Blob>,
 }
 
 /// How far a run has got.
@@ -238,7 +241,8 @@ impl Run {
     /// The files that the cluster must keep for it.
     pub fn needs(&self) -> Vec<Blob> {
         let last = self.ending().filter(|ending| !ending.resumable);
-        last.map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone())
+        let others = last.map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone());
+        others.into_iter().chain(self.early_parts.iter().copied()).collect()
     }
 }
 
@@ -325,6 +329,8 @@ pub enum Edit {
     Repair(RunId, Box<Record>),
     /// Gives no new run a number up to this one, which a machine has seen in use.
     SkipTo(RunId),
+    /// Adds an early part, which has its copies, to a run that is not complete.
+    EarlyPart(RunId, Blob),
 }
 
 impl Registry {
@@ -400,6 +406,9 @@ impl Registry {
             Edit::Remove(id) => {
                 self.runs.get(&id)?.ending()?;
                 self.runs.remove(&id);
+            }
+            Edit::EarlyPart(id, part) => {
+                self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?.early_parts.insert(part);
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

@@ -139,6 +139,8 @@ pub enum Ask {
     /// Check this node's part of the results, and hold it. The number is how many bytes of tile names the answer may
     /// have.
     Adopt(RunId, NodeId, usize),
+    /// Check this node's early part of this number, and hold it.
+    AdoptEarly(RunId, NodeId, u64),
     /// The end of this node's log.
     Log(RunId, NodeId),
 }

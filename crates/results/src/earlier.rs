@@ -13,7 +13,7 @@ use ledgerline_files::{if_present, in_parallel};
 
 use crate::error::At;
 use crate::names::{FILE_LIST, check_piece_name, folders_of, sidecars};
-use crate::{EARLIER_FOLDER, Error, REPORT_FILE, Report, Result, TILES_FILE, sync};
+use crate::{EARLIER_FOLDER, Error, PARTIAL_FOLDER, REPORT_FILE, Report, Result, TILES_FILE, sync};
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
 
@@ -145,7 +145,8 @@ impl Earlier {
                 || Some(std::path::absolute(input).ok()?.parent()?.canonicalize().ok()?.join(input.file_name()?));
             for path in [input.canonicalize().ok(), link()].into_iter().flatten() {
                 let Some(name) = path.strip_prefix(&self.out).ok().and_then(Path::to_str) else { continue };
-                if matches!(name, TILES_FILE | REPORT_FILE) || path.starts_with(&self.aside) {
+                let is_apart = path.starts_with(&self.aside) || Path::new(name).starts_with(PARTIAL_FOLDER);
+                if matches!(name, TILES_FILE | REPORT_FILE) || is_apart {
                     return Err(Error::Displaced(input.into()));
                 }
                 names.insert(name.into());

@@ -77,6 +77,12 @@ impl Folder {
 
     /// Starts the run. From here on the folder's earlier results can't pass for its own.
     pub fn begin(&self, start: Start) -> Result<()> {
+        self.take_over(start)?;
+        self.delete_partial()
+    }
+
+    /// Like [`Folder::begin`], for a run that another process has begun. The files that it has shown stay.
+    pub fn take_over(&self, start: Start) -> Result<()> {
         let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
         self.clear_staging()?;
         self.earlier.set_aside()?;
@@ -88,6 +94,10 @@ impl Folder {
 
     fn begun(&self) -> &Begun {
         self.begun.get().expect("only a run that has begun can end")
+    }
+
+    pub(crate) fn out(&self) -> &Path {
+        &self.out
     }
 
     /// The absolute path of the staging folder, for [`PartWriter::create`](crate::PartWriter::create).
@@ -109,7 +119,18 @@ impl Folder {
     /// Reads the part files, and [completes](Folder::complete) the run with them. After an error it may be called
     /// again, or [`Folder::fail`].
     pub fn assemble(&self, parts: &[impl AsRef<Path> + Sync], report: &Report) -> Result<Report> {
+        self.assemble_with(&[], parts, report)
+    }
+
+    /// Like [`Folder::assemble`], for a run that has `early` parts too.
+    pub fn assemble_with(
+        &self,
+        early: &[PathBuf],
+        parts: &[impl AsRef<Path> + Sync],
+        report: &Report,
+    ) -> Result<Report> {
         let (began, intake) = (Instant::now(), self.intake());
+        intake.read_early_files(early)?;
         let read = |path: &Path| intake.read(path, File::open(path).at(path)?);
         let parts = in_parallel(parts, |part| read(part.as_ref()))?;
         let total_seconds = report.total_seconds + began.elapsed().as_secs_f64();
@@ -122,7 +143,7 @@ impl Folder {
     pub fn complete(&self, intake: &Intake, parts: Vec<Part>, report: &Report) -> Result<Report> {
         let began = Instant::now();
         self.begun().start.check_pins()?;
-        let Gathered { tiles, fields, files, release } = intake.gather(parts, report)?;
+        let Gathered { tiles, fields, files, release, .. } = intake.gather(parts, report)?;
         let (shares, files): (Vec<_>, Vec<_>) =
             files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
         let mut checksums: BTreeMap<_, _> =
@@ -154,7 +175,7 @@ impl Folder {
             return self.earlier.undo_publication(&self.staging).and(Err(error));
         }
         // What can't be deleted now is deleted by the next run.
-        let _ = self.earlier.delete();
+        let _ = (self.earlier.delete(), self.delete_partial());
         Ok(report)
     }
 

@@ -1,25 +1,48 @@
 //! Puts the parts' pieces in their places as they are read, and checks that they make one whole result.
 
 use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ledgerline_core::{NodeId, TileId};
+use ledgerline_files::in_parallel;
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
+use crate::error::At;
 use crate::part::{PartEntry, PartReader, Span};
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, Report, Result, TileLine, check_field_name};
 
 /// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Gathered {
     pub tiles: Vec<(TileId, TileLine)>,
     pub fields: Map<String, Value>,
     pub files: BTreeMap<String, Vec<Piece>>,
     pub release: Option<String>,
+    /// The files that were exported early, and how many bytes each one's pieces must have.
+    whole: BTreeMap<String, u64>,
+}
+
+impl Gathered {
+    fn add(&mut self, part: Self) {
+        self.tiles.extend(part.tiles);
+        self.fields.extend(part.fields);
+        self.release = part.release;
+        self.whole.extend(part.whole);
+        for (file, spans) in part.files {
+            self.files.entry(file).or_default().extend(spans);
+        }
+    }
+
+    /// Whether a file that was exported early has all its bytes. Its spans must have passed [`check_disjoint`].
+    fn is_whole(&self, file: &str) -> bool {
+        let bytes = |spans: &Vec<Piece>| spans.iter().map(|(span, _)| u64::from(span.bytes)).sum();
+        self.whole.get(file).is_some_and(|&wanted| self.files.get(file).map(bytes) == Some(wanted))
+    }
 }
 
 /// A span of a file, and the CRC of its bytes.
@@ -37,6 +60,8 @@ pub struct Intake {
     /// A hash of each piece that is in the folder, also from parts that were then given up.
     settled: Mutex<HashSet<u64>>,
     hasher: RandomState,
+    /// What the early parts hold.
+    early: Mutex<Gathered>,
 }
 
 /// One node's part, once its pieces are in their files.
@@ -47,7 +72,8 @@ pub struct Part {
 
 impl Intake {
     pub(crate) fn new(staging: &Path) -> Self {
-        Self { files: StagedFiles::new(staging), settled: Mutex::default(), hasher: RandomState::new() }
+        let (settled, hasher, early) = Default::default();
+        Self { files: StagedFiles::new(staging), settled, hasher, early }
     }
 
     /// Reads a part, which errors call `path`. Each piece is checked and then written, once, to its place in its
@@ -72,6 +98,7 @@ impl Intake {
                     }
                     part.files.entry(file).or_default().push((span, checksum.crc32));
                 }
+                PartEntry::Whole { file, bytes } => _ = part.whole.insert(file, bytes),
                 PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
                 PartEntry::Release(release) => part.release = Some(release),
                 PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
@@ -82,24 +109,39 @@ impl Intake {
         Ok(Part { node, contents: part })
     }
 
+    /// Like [`Intake::read`], for an early part. A run has any number, and those of work that was redone repeat pieces.
+    pub fn read_early(&self, path: &Path, bytes: impl Read) -> Result<()> {
+        self.read(path, bytes).map(|part| self.early.lock().add(part.contents))
+    }
+
+    /// Reads early parts from their files.
+    pub fn read_early_files(&self, paths: &[PathBuf]) -> Result<()> {
+        in_parallel(paths, |path| self.read_early(path, File::open(path).at(path)?)).map(drop)
+    }
+
+    /// The files of which the early parts have every byte, once.
+    pub(crate) fn ready_files(&self) -> Vec<String> {
+        let mut early = self.early.lock().clone();
+        early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
+        early.files.keys().filter(|file| early.is_whole(file)).cloned().collect()
+    }
+
     /// Joins one part for each of the report's nodes. The tiles and each file's spans come back in order.
     pub(crate) fn gather(&self, mut parts: Vec<Part>, report: &Report) -> Result<Gathered> {
         parts.sort_by_key(|part| part.node);
         check_each_once("the part of node", parts.iter().map(|part| u32::from(part.node)), report.nodes)?;
 
-        let mut all = Gathered::default();
+        let mut all = self.early.lock().clone();
         // Backwards, so that the lowest node's value of a field holds, whatever order the parts came in.
-        for Part { contents: part, .. } in parts.into_iter().rev() {
-            all.tiles.extend(part.tiles);
-            all.fields.extend(part.fields);
-            all.release = part.release;
-            for (file, spans) in part.files {
-                all.files.entry(file).or_default().extend(spans);
-            }
-        }
+        parts.into_iter().rev().for_each(|part| all.add(part.contents));
         all.tiles.sort_unstable_by_key(|(tile, _)| *tile);
         check_each_once("tile", all.tiles.iter().map(|(tile, _)| *tile), report.tiles)?;
         all.files.iter_mut().try_for_each(|(file, spans)| check_disjoint(file, spans))?;
+        if let Some(file) = all.whole.keys().find(|file| !all.is_whole(file)) {
+            return Err(Error::Misfit(format!(
+                "{file} was exported while the run went on, and some of it is lost. Start the run anew"
+            )));
+        }
         if self.settled.lock().len() > all.files.values().map(Vec::len).sum() {
             return Err(Error::Misfit(
                 "a part that was given up left bytes that are not the run's. Fetch it again".into(),

@@ -18,6 +18,8 @@ pub const TRACE_FILE: &str = "trace.json";
 pub(crate) const TRACE_SHARES: &str = "trace.shares";
 /// Holds an earlier run's results, from the start of the next run until one is complete.
 pub const EARLIER_FOLDER: &str = "ledgerline-previous";
+/// Holds the files that are ready of a run that is not complete.
+pub const PARTIAL_FOLDER: &str = "ledgerline-partial";
 /// Lists the files that a run published, a name a line, so that the next run replaces those and no others.
 pub(crate) const FILE_LIST: &str = ".ledgerline-files";
 /// Begins the names of the folder's own bookkeeping.
@@ -53,7 +55,9 @@ pub(crate) fn check_piece_name(name: &str) -> Result<()> {
     if name.len() > 1024 || name.split('/').any(|step| step.len() > 255) {
         return Err(refusal(name, "the limits are 1,024 bytes in all and 255 between slashes"));
     }
-    if matches!(top(name), TILES_FILE | REPORT_FILE | EARLIER_FOLDER) || name.starts_with(PRIVATE_PREFIX) {
+    if matches!(top(name), TILES_FILE | REPORT_FILE | EARLIER_FOLDER | PARTIAL_FOLDER)
+        || name.starts_with(PRIVATE_PREFIX)
+    {
         return Err(refusal(name, TAKEN));
     }
     Ok(())

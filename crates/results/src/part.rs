@@ -1,4 +1,4 @@
-//! A part file: one node's share of the results.
+//! A part file: one node's share of the results, or an early part, with what it has exported over a while.
 //!
 //! After [`MAGIC`] come entries, from [`PartEntry::Begin`] to [`PartEntry::End`]. Each is in postcard, in a frame of [`FRAMING`]
 //! whose checksum is seeded with its index.
@@ -19,9 +19,11 @@ use crate::names::check_piece_name;
 use crate::staged::{StagedFiles, WRITE_BEHIND_BYTES};
 use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
-/// Its last byte is the format's version.
-const MAGIC: &[u8; 8] = b"LLPART\0\x02";
-/// The first format lacks only [`PartEntry::Release`] and [`PartEntry::Owner`].
+/// Its last byte is the format's version. There is no version 3, of which one flipped bit would make an earlier one.
+const MAGIC: &[u8; 8] = b"LLPART\0\x04";
+/// The second format lacks only [`PartEntry::Whole`].
+const MAGIC_2: &[u8; 8] = b"LLPART\0\x02";
+/// The first also lacks [`PartEntry::Release`] and [`PartEntry::Owner`].
 const MAGIC_1: &[u8; 8] = b"LLPART\0\x01";
 const FRAMING: Framing = Framing { magic: b"", length_bytes: 4 };
 /// Longer pieces are split, so that a reader holds no more than this at a time.
@@ -58,10 +60,15 @@ pub(crate) enum PartEntry {
         tile: TileId,
         node: NodeId,
     },
+    /// A file is whole once its pieces, from any parts, have this many bytes.
+    Whole {
+        file: String,
+        bytes: u64,
+    },
 }
 
 /// Where a piece lies in its file, and what it holds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub offset: u64,
     pub bytes: u32,
@@ -135,6 +142,11 @@ impl PartWriter {
         Ok(())
     }
 
+    /// Says that `file` is whole once its pieces, in this part or in others, have this many bytes.
+    pub fn whole(&self, file: &str, bytes: u64) -> Result<()> {
+        self.append(&PartEntry::Whole { file: file.into(), bytes }, &[])
+    }
+
     /// Adds a field to `report.json`. The last value given for a key holds.
     pub fn field(&self, key: &str, value: serde_json::Value) -> Result<()> {
         check_field_name(key)?;
@@ -197,7 +209,7 @@ impl<'a, R: Read> PartReader<'a, R> {
     /// Errors call the part `path`.
     pub fn new(path: &'a Path, bytes: R) -> Result<Self> {
         let mut reader = Self { path, file: BufReader::with_capacity(32 << 10, bytes), entries: 0, buffer: Vec::new() };
-        if ![MAGIC, MAGIC_1].contains(&&reader.array()?) {
+        if ![MAGIC, MAGIC_2, MAGIC_1].contains(&&reader.array()?) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
         Ok(reader)

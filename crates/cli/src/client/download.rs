@@ -51,13 +51,13 @@ impl Download {
         patience: Duration,
     ) -> Result<Option<RunView>> {
         self.last_arrival = Instant::now();
-        loop {
-            let held = match call(client, &Request::Results(id)).await? {
-                Reply::Results(_, held) => held,
+        let early_parts = loop {
+            let (run, held) = match call(client, &Request::Results(id)).await? {
+                Reply::Results(run, held) => (run, held),
                 Reply::Run(run) if run.results_lost => return Ok(Some(*run)),
                 other => return Err(unexpected(&other)),
             };
-            let Some(trouble) = self.get_missing(client, &held).await? else { break };
+            let Some(trouble) = self.get_missing(client, &held).await? else { break run.early_parts };
             if self.last_arrival.elapsed() > patience {
                 bail!(
                     "no good copy of run {id}'s results from nodes {:?} is in reach: {trouble}. \
@@ -66,6 +66,9 @@ impl Download {
                 );
             }
             tokio::time::sleep(RETRY).await;
+        };
+        if early_parts > 0 {
+            super::early::get_all(client, id, &self.intake, patience).await?;
         }
         let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
         // The program's own fields, such as its notes, come with the parts.

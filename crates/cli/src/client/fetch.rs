@@ -1,4 +1,4 @@
-//! `ledgerline fetch`: leaves an ended run's results, or its report, in an output folder.
+//! `ledgerline fetch`: leaves a run's results, or else its report and the files that are ready, in an output folder.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Report, Start};
 
 use super::download::Download;
-use super::run_view;
+use super::{early, run_view};
 use crate::connect::Connect;
 use crate::exit;
 use crate::progress::summary;
@@ -35,7 +35,12 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let run = run_view(&mut client, Request::Run(args.run)).await?;
     if run.outcome.is_none() {
         let (id, state, out) = (run.id, run.state(), args.out.display());
-        bail!("run {id} is {state}. `ledgerline wait {id} --out {out}` fetches it when it ends");
+        let mut ready = String::new();
+        if run.early_parts > 0 {
+            let folder = begin(Folder::hold(&args.out)?, &run)?;
+            ready = format!(", and {}", early::show_ready(&mut client, id, &folder).await);
+        }
+        bail!("run {id} is {state}{ready}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
     let folder = begin(Folder::hold(&args.out)?, &run)?;
     conclude(&mut client, &run, Some(Download::new(folder)), args.connect.patience, args.json).await
@@ -58,6 +63,10 @@ pub(super) async fn conclude(
     json: bool,
 ) -> Result<()> {
     let (outcome, mut report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
+    let mut ready = String::new();
+    if let Some(download) = download.as_ref().filter(|_| *outcome != Outcome::Complete && run.early_parts > 0) {
+        ready = format!("\nnote: {}", early::show_ready(client, run.id, &download.folder).await);
+    }
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
             if let Some(lost) = download.finish(client, run.id, &mut report, patience).await? {
@@ -86,5 +95,5 @@ pub(super) async fn conclude(
         "\nnote: `ledgerline resume {id}` goes on from {saved} saved, and `ledgerline rm {id}` frees the disks"
     );
     let note = if run.resumable && run.view.tasks_saved > 0 { &note } else { "" };
-    Err(exit::with_code(outcome.exit_code(), format!("run {id} {why}{note}")))
+    Err(exit::with_code(outcome.exit_code(), format!("run {id} {why}{ready}{note}")))
 }

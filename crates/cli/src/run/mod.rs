@@ -221,7 +221,7 @@ impl Launch {
         self.report.total_seconds = self.began.elapsed().as_secs_f64();
         let hold_again = || {
             let folder = Folder::hold(&self.args.out)?;
-            folder.begin(self.checked.start).map(|()| folder.into())
+            folder.take_over(self.checked.start).map(|()| folder.into())
         };
         if let Err(error) = self.folder.map_or_else(hold_again, Ok).and_then(|folder| folder.fail(&self.report)) {
             log(format!("could not write the report: {error}"));

@@ -301,10 +301,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 need.resident = false;
                 need.loads += if old.loading { 0 } else { old.size() };
             }
-            if slot.new.is_none() {
-                continue;
-            }
-            let reusable = slot.mode == Mode::Update || old.data.is_some();
+            let Some(new) = slot.new else { continue };
+            let reusable = slot.mode == Mode::Update || (old.data.is_some() && old.bytes == self.versions[new].bytes);
             if reusable && old.is_shared() && !(old.loading && old.pins == 1 && old.needs == 1 && old.owed == 0) {
                 for_others += old.size();
             } else if !reusable || old.successor_needs > u32::from(slot.mode.reads()) {
@@ -425,10 +423,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.mark_used(slot.old);
         }
         let old = &self.versions[slot.old];
-        let (bytes, stamp, mode) = (old.bytes as usize, old.stamp, slot.mode);
+        let (bytes, stamp, mode) = (self.versions[slot.new.unwrap_or(slot.old)].bytes as usize, old.stamp, slot.mode);
         if let Some(new) = slot.new {
             let also_read = old.successor_needs > u32::from(mode.reads());
-            let spare = !(also_read || old.is_shared() || self.keeping.would_keep(old));
+            let spare = bytes == old.bytes as usize && !(also_read || old.is_shared() || self.keeping.would_keep(old));
             let own_buffer = if spare { self.unload(slot.old) } else { None };
             self.versions[new].state = State::Writing;
             self.memory.charge(bytes as u64);

@@ -1,0 +1,76 @@
+//! Getting the parts that a run's nodes have handed in while it went on.
+
+use std::collections::HashSet;
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunId};
+use ledgerline_blobs::Blob;
+use ledgerline_results::{Folder, Intake};
+
+use crate::connect::{call, unexpected};
+
+const DOWNLOADS_AT_ONCE: usize = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+/// Gets all of a complete run's early parts, unless none has arrived for `patience`.
+pub(super) async fn get_all(client: &mut Client, id: RunId, intake: &Arc<Intake>, patience: Duration) -> Result<()> {
+    let (mut arrived, mut last_arrival) = (HashSet::new(), Instant::now());
+    loop {
+        let before = arrived.len();
+        let Some(trouble) = get_missing(client, id, intake, &mut arrived).await? else { return Ok(()) };
+        if arrived.len() > before {
+            last_arrival = Instant::now();
+        } else if last_arrival.elapsed() > patience {
+            bail!(
+                "no good copy of some of run {id}'s early exports is in reach: {trouble}. \
+                 Fetch it again when the machines are back, or submit it again"
+            );
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Leaves the files that are ready of a run that is not complete, and says what became of them.
+pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) -> String {
+    let show = async {
+        folder.clear_staging()?;
+        let intake = Arc::new(folder.intake());
+        let trouble = get_missing(client, id, &intake, &mut HashSet::new()).await?;
+        anyhow::Ok((tokio::task::block_in_place(|| folder.show_ready(&intake))?, trouble))
+    };
+    folder.describe_ready(show.await)
+}
+
+/// Tries once for each part that has not arrived. If some still have not, it returns the last reason.
+async fn get_missing(
+    client: &mut Client,
+    id: RunId,
+    intake: &Arc<Intake>,
+    arrived: &mut HashSet<Blob>,
+) -> Result<Option<io::Error>> {
+    let mut held = match call(client, &Request::EarlyParts(id)).await? {
+        Reply::EarlyParts(held) => held,
+        other => return Err(unexpected(&other)),
+    };
+    held.retain(|(part, _)| !arrived.contains(part));
+    let dialer = client.dialer();
+    let get = |(part, sources): (Blob, Vec<_>)| {
+        let intake = intake.clone();
+        let take_in = move |bytes: &mut dyn Read| intake.read_early(Path::new("an early part of the results"), bytes);
+        async move { (part, ledgerline_blobs::read(dialer, &sources, part, take_in).await) }
+    };
+    let (mut gets, mut trouble) = (stream::iter(held).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
+    while let Some((part, result)) = gets.next().await {
+        match result {
+            Ok(read) => _ = arrived.insert(read.map(|()| part).context("can't write the results")?),
+            Err(error) => trouble = Some(error),
+        }
+    }
+    Ok(trouble)
+}

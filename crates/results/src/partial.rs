@@ -1,0 +1,59 @@
+//! The files that are ready of a run that is not complete. They lie apart, so that they can't pass for its results.
+
+use std::fmt::Display;
+use std::fs;
+use std::path::PathBuf;
+
+use ledgerline_files::{if_present, in_parallel};
+
+use crate::error::At;
+use crate::{Folder, Intake, PARTIAL_FOLDER, Result, sync};
+
+impl Folder {
+    /// Where they are.
+    pub fn partial(&self) -> PathBuf {
+        self.out().join(PARTIAL_FOLDER)
+    }
+
+    /// Shows the files of which the early parts in `intake` have every byte, and says how many there are.
+    pub fn show_ready(&self, intake: &Intake) -> Result<usize> {
+        let files = intake.ready_files();
+        self.show(&files).map(|()| files.len())
+    }
+
+    /// Shows these whole files of the staging folder, which keeps them too. Each appears at once.
+    pub fn show(&self, files: &[impl AsRef<str> + Sync]) -> Result<()> {
+        let show = |file: &str| {
+            let (staged, shown) = (self.staging().join(file), self.partial().join(file));
+            sync(&staged)?;
+            shown.parent().map_or(Ok(()), fs::create_dir_all).at(&shown)?;
+            if fs::hard_link(&staged, &shown).is_ok() {
+                return Ok(());
+            }
+            // Not every file system has links.
+            let draft = self.staging().join(format!(".ledgerline-copy-{:?}", std::thread::current().id()));
+            fs::copy(&staged, &draft).at(&draft)?;
+            sync(&draft)?;
+            fs::rename(&draft, &shown).at(&shown)
+        };
+        in_parallel(files, |file| show(file.as_ref())).map(drop)
+    }
+
+    /// For people: how many files [`Folder::show_ready`] has shown and why there are not more, or why it failed.
+    pub fn describe_ready(&self, shown: Result<(usize, Option<impl Display>), impl Display>) -> String {
+        let (count, trouble) = match shown {
+            Ok(shown) => shown,
+            Err(error) => return format!("the files that are ready could not be written: {error:#}"),
+        };
+        let ready = match count {
+            0 => "no file is ready".into(),
+            1 => format!("the 1 file that is ready is in {}", self.partial().display()),
+            _ => format!("the {count} files that are ready are in {}", self.partial().display()),
+        };
+        trouble.map_or(ready.clone(), |why| format!("{ready}, and some could not be had: {why}"))
+    }
+
+    pub(crate) fn delete_partial(&self) -> Result<()> {
+        if_present(fs::remove_dir_all(self.partial())).map(drop).at(&self.partial())
+    }
+}
