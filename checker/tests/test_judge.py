@@ -6,12 +6,15 @@ import re
 from collections.abc import Callable
 from pathlib import Path
 
-from .. import jobs, judge, launches, modelers, nemesis, record, storm
+import pytest
+
+from .. import jobs, judge, launches, modelers, nemesis, network, record, storm
 from ..jobs import KINDS, LONG_KINDS, ROOT, Build
 from ..lists import Json
 from ..stand_in import StandIn
 
 
+@pytest.mark.usefixtures("net")
 def test_a_round_of_clients_under_random_faults_keeps_every_promise(cluster: StandIn) -> None:
     nemesis.round_of(cluster, "ci", lambda clients: modelers.work(clients, "ci", KINDS, 30), 30)
     broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
@@ -19,6 +22,8 @@ def test_a_round_of_clients_under_random_faults_keeps_every_promise(cluster: Sta
     assert all(seen[f"runs: {kind}, {'failed' if kind == 'crash' else 'complete'}"] for kind in KINDS), seen
 
 
+@pytest.mark.usefixtures("net")
+@pytest.mark.skipif(not network.can_lose_packets(), reason="this needs nft")
 def test_long_runs_under_overlapping_faults_keep_every_promise(cluster: StandIn) -> None:
     cluster.options.append(nemesis.KEEP_FILES)
     nemesis.round_of(cluster, "storm", lambda clients: modelers.work(clients, "storm", LONG_KINDS, 30), 30, storm.Storm)

@@ -132,9 +132,10 @@ fn an_agent_whose_folder_vanishes_stops_and_its_runs_go_on() {
 }
 
 #[test]
+#[ignore = "needs root and network namespaces"]
 fn runs_end_although_nobody_can_reach_one_agent_be_it_the_leader() {
     let scene = Scene::new();
-    let Some(network) = Network::new(&scene, 5) else { return eprintln!("skipped: no network namespaces here") };
+    let network = Network::new(&scene, 5);
     let (cluster, list) = (StandIn::on(&scene, &network, 5), List::ring(10, 64, 2));
     let submit = format!("submit --nodes 5 --out out {}", scene.tasks(&list));
     cluster.ask("ana", &submit).right(&list);
@@ -316,9 +317,10 @@ fn a_paused_leader_is_replaced_and_then_wakes() {
 }
 
 #[test]
+#[ignore = "needs root and network namespaces"]
 fn a_leader_that_is_cut_off_changes_nothing_and_the_rest_go_on() {
     let scene = Scene::new();
-    let Some(network) = Network::new(&scene, 3) else { return eprintln!("skipped: no network namespaces here") };
+    let network = Network::new(&scene, 3);
     let mut run = Held::on(&scene, StandIn::on(&scene, &network, 3), "--nodes 3");
     let small = List::ring(2, 64, 2);
     fs::write(scene.path("small.jsonl"), small.text()).unwrap();

@@ -13,10 +13,10 @@ pub struct Network<'a> {
 }
 
 impl<'a> Network<'a> {
-    /// `None` where this user may not make namespaces and bridges.
-    pub fn new(scene: &'a Scene, machines: usize) -> Option<Self> {
+    pub fn new(scene: &'a Scene, machines: usize) -> Self {
         let trial = "ip link add hub type bridge && ip link add name a type veth peer name b && command -v nsenter";
-        Command::new("unshare").args(["--net", "sh", "-c", trial]).output().ok().filter(|it| it.status.success())?;
+        let trial = Command::new("unshare").args(["--net", "sh", "-c", trial]).output();
+        assert!(trial.is_ok_and(|it| it.status.success()), "this user may not make namespaces and bridges");
         let network = Self { hub: namespace(scene), machines: (0..machines).map(|_| namespace(scene)).collect() };
         ip(&network.hub, "link add hub up type bridge");
         ip(&network.hub, "address add 10.0.0.254/24 dev hub");
@@ -29,7 +29,7 @@ impl<'a> Network<'a> {
             ip(machine, "link set eth up");
             ip(machine, "link set lo up");
         }
-        Some(network)
+        network
     }
 
     pub fn address(machine: usize) -> SocketAddr {
