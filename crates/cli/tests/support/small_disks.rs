@@ -15,7 +15,7 @@ pub struct SmallDisks<'a> {
 impl<'a> SmallDisks<'a> {
     /// Mounts one of `bytes` on each of these folders of the scene.
     pub fn new(scene: &'a Scene, folders: &[&str], bytes: u64) -> Self {
-        let mount = |folder| format!("mkdir -p {folder} && mount -t tmpfs -o size={bytes} small {folder} && ");
+        let mount = |folder| format!("mkdir -p {folder} && mount -t tmpfs -o size={bytes},mode=755 small {folder} && ");
         let mounting = |then: &str| {
             let mut command = Command::new("unshare");
             let script = String::from_iter(folders.iter().map(mount)) + then;
