@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -103,8 +102,7 @@ impl Fs for RealFs {
 
     fn begin_sync(&self, name: &str) {
         if let Ok(file) = self.file(name, false) {
-            // SAFETY: the descriptor is open. The call waits for no write, so it leaves their errors to the sync.
-            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+            ledgerline_files::begin_sync(&file);
         }
     }
 
