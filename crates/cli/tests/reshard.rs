@@ -69,7 +69,7 @@ fn a_program_whose_list_depends_on_the_node_count_is_stopped_and_goes_on_with_it
 
 #[test]
 fn a_save_of_the_first_release_is_not_resharded_and_goes_on_with_its_old_count() {
-    let scene = Scene::with_old_files();
+    let scene = Scene::with_files_of("0.1.0");
     for nodes in [2, 5] {
         scene.run(&format!("--nodes {nodes} --state tasks-state"), "tasks list.jsonl").failed(2, &["release 0.1"]);
     }

@@ -61,11 +61,11 @@ impl Saves {
             let other = "the state of a run of another program, input or node count. Repeat that command to resume it";
             return self.all_disks().any(|found| found != disks).then(|| other.into());
         };
+        let release = fs::read_to_string(self.0.join(BEGUN_BY)).unwrap_or_else(|_| FIRST_RELEASE.into());
         Some(match identity.difference(&earlier) {
-            Some(_) if earlier.is_built_in("flood") && !self.0.join(BEGUN_BY).exists() => format!(
-                "a flood that release {FIRST_RELEASE} saved. Release {RELEASE} solves other equations, the full \
-                 shallow-water ones, so it can neither continue those saves nor recompute their result. The files \
-                 are untouched: finish that run with {FIRST_RELEASE}"
+            Some(_) if earlier.is_built_in("flood") && release != RELEASE => format!(
+                "a flood that release {release} saved. Release {RELEASE} has another solver, so it can neither \
+                 continue those saves nor recompute their result. The files are untouched: finish that run with {release}"
             ),
             Some(other) => format!("the state of {other}. Repeat that command to resume it"),
             None => return None,

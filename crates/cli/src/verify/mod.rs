@@ -9,7 +9,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
 use ledgerline_blobs::Blob;
-use ledgerline_results::{FIRST_RELEASE, RELEASE, Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
+use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
 
 use crate::exit::bad_input;
 use crate::job::{self, Job};
@@ -37,13 +37,13 @@ pub fn run(args: Args) -> Result<()> {
     let (dir, scratch) = (&args.dir, Scratch::new()?);
     let found = Results::read(dir);
     let is_flood = BuiltIn::named(&args.words[0]) == Some(BuiltIn::Flood);
-    let is_old_flood = is_flood && found.as_ref().is_ok_and(|found| found.report.provenance.release == FIRST_RELEASE);
+    let is_old_flood = is_flood && found.as_ref().is_ok_and(|found| found.report.provenance.release != RELEASE);
     // The files are read while the program is checked and its list is walked.
     let (of_list, of_files) = std::thread::scope(|scope| {
         let of_files = scope.spawn(|| found.as_ref().ok().map(|found| files::check_results(dir, found)));
-        let of_list = match is_old_flood {
-            true => old_flood(&args),
-            false => job::prepare(&args.words, scratch.path()).and_then(|job| match &found {
+        let of_list = match &found {
+            Ok(found) if is_old_flood => old_flood(&args, &found.report, scratch.path()),
+            _ => job::prepare(&args.words, scratch.path()).and_then(|job| match &found {
                 Ok(found) => check_job(&args, &job, found, &scratch.path().join("out")),
                 Err(_) => Ok(Findings::default()),
             }),
@@ -87,15 +87,18 @@ pub fn run(args: Args) -> Result<()> {
         .try_for_each(|what| say(format!("not checked: {what}")).map(drop))
 }
 
-/// The first release's solver is gone, and its list with it.
-fn old_flood(args: &Args) -> Result<Findings> {
-    let why = format!(
-        "release {FIRST_RELEASE} made this flood, and {RELEASE} solves other equations, the full shallow-water ones"
-    );
+/// A flood's list, and the layout of the values that it reads, are those of the solver that made it.
+fn old_flood(args: &Args, report: &Report, scratch: &Path) -> Result<Findings> {
+    let release = &report.provenance.release;
+    let why = format!("release {release} made this flood, and {RELEASE} has another solver");
     if args.recompute {
-        return Err(bad_input(format!("{why}, so it can't recompute it: verify it with {FIRST_RELEASE}")));
+        return Err(bad_input(format!("{why}, so it can't recompute it: verify it with {release}")));
     }
-    let mut findings = Findings::default();
+    // This release may refuse a scenario that the other one took.
+    let mut findings = match job::prepare(&args.words, scratch) {
+        Ok(job) => files::check_inputs(&args.dir, report, &job)?,
+        Err(error) => Findings { unchecked: vec![format!("its inputs: {error:#}")], ..Findings::default() },
+    };
     findings.lacks_list(&why);
     Ok(findings)
 }

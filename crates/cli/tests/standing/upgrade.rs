@@ -1,4 +1,4 @@
-//! Disks that the last release wrote, under today's agents. `fixtures/make-format-2.sh` made them.
+//! Disks that earlier releases wrote, under today's agents. `make-format-2.sh` and `0.2.0/make.sh`, in `fixtures`, made them.
 
 use std::fs;
 use std::path::Path;
@@ -7,7 +7,9 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::stand_in::StandIn;
-use crate::support::Scene;
+use crate::support::{COMMAND, Scene};
+
+const OPTIONS: &str = "--voters 1 --cores 1 --memory 1GiB";
 
 #[test]
 fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way() {
@@ -15,9 +17,24 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-2");
     assert!(Command::new("cp").arg("-r").arg(&fixture).arg(scene.path("cluster")).status().unwrap().success());
     let env = format!("TEST_PROGRAM={} TEST_FOLDER={}", scene.path("program").display(), scene.path("").display());
-    let mut cluster = StandIn::on_disks(&scene, 2, &env, "--voters 1 --cores 1 --memory 1GiB");
-    let before: Vec<Value> = serde_json::from_slice(&fs::read(fixture.join("ps.json")).unwrap()).unwrap();
-    let tiles = fs::read_to_string(fixture.join("tiles.jsonl")).unwrap();
+    has_all_it_had(&scene, &mut StandIn::on_disks(&scene, 2, &env, OPTIONS));
+}
+
+#[test]
+fn a_registry_of_format_3_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
+    let scene = Scene::with_files_of("0.2.0");
+    let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
+    has_all_it_had(&scene, &mut cluster);
+
+    cluster.ask("ana", "resume 3 --out out").says(0, &[]);
+    assert_eq!(scene.files("out")["tiles.jsonl"], scene.files("cluster")["tiles.jsonl"]);
+    assert!(cluster.ask("ana", "logs 3").output.contains("from the last save, of 2"));
+}
+
+/// Runs 1 to 3 had ended: complete, failed and cancelled. Run 4 was under way, and run 5 waited.
+fn has_all_it_had(scene: &Scene, cluster: &mut StandIn) {
+    let before: Vec<Value> = serde_json::from_slice(&fs::read(scene.path("cluster/ps.json")).unwrap()).unwrap();
+    let tiles = fs::read_to_string(scene.path("cluster/tiles.jsonl")).unwrap();
 
     // The second round reads what the first has written in today's format.
     for round in 0..2 {

@@ -29,11 +29,11 @@ impl Scene {
         scene
     }
 
-    /// With the files that release 0.1.0 left, from `fixtures/0.1.0`.
-    pub fn with_old_files() -> Self {
+    /// With the files that an earlier release left, from its folder in `fixtures`.
+    pub fn with_files_of(release: &str) -> Self {
         let scene = Self::new();
-        let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/.");
-        assert!(Command::new("cp").args(["-r", fixtures]).arg(scene.path("")).status().unwrap().success());
+        let fixtures = format!("{}/tests/fixtures/{release}/.", env!("CARGO_MANIFEST_DIR"));
+        assert!(Command::new("cp").args(["-r", &fixtures]).arg(scene.path("")).status().unwrap().success());
         scene
     }
 
