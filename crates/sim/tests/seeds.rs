@@ -3,11 +3,19 @@
 use ledgerline_core::{Rule, Rules};
 use ledgerline_sim::{Focus, RULES, Setup, simulate, simulate_all};
 
+/// Runs the first `seeds`. All must pass, and take each of `paths` at least ten times.
+fn pass_and_reach(seeds: u64, focus: Option<Focus>, paths: &[&str]) {
+    let (tally, failures) = simulate_all(0..seeds, Setup { focus, ..Setup::default() });
+    let replay = "replay one with `cargo run -p ledgerline-sim -- --trace SEED [--focus FOCUS]`";
+    assert!(failures.is_empty(), "with the focus {focus:?}; {replay}: {failures:#?}");
+    for path in paths {
+        assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
+    }
+}
+
 #[test]
 fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
-    let (tally, failures) = simulate_all(0..10_000, Setup::default());
-    assert!(failures.is_empty(), "replay one with `cargo run -p ledgerline-sim -- --trace SEED`: {failures:#?}");
-    for path in [
+    let paths = [
         "runs without a fault",
         "runs stopped with every copy destroyed",
         "roll-backs",
@@ -28,36 +36,28 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "log segments borrowed",
         "saves found again",
         "commits that freed what was kept for replay",
-    ] {
-        assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
-    }
+    ];
+    pass_and_reach(10_000, None, &paths);
 }
 
 /// A single seed changes its meaning with the code, so a failure that one finds becomes a story in the coordinator's
 /// `races.rs`. These meet the same troubles often, whatever the order of events.
 #[test]
 fn seeds_with_a_focus_pass() {
-    for focus in [Focus::Disks, Focus::Registry, Focus::Layouts] {
-        let (tally, failures) = simulate_all(0..10_000, Setup { focus: Some(focus), ..Setup::default() });
-        assert!(failures.is_empty(), "with {focus:?}: {failures:#?}");
-        for path in ["disks repaired", "saves loaded at a later try"].iter().filter(|_| focus == Focus::Disks) {
-            assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
-        }
-    }
+    pass_and_reach(10_000, Some(Focus::Disks), &["disks repaired", "saves loaded at a later try"]);
+    pass_and_reach(10_000, Some(Focus::Registry), &["saves chosen by the disks"]);
+    pass_and_reach(10_000, Some(Focus::Layouts), &["reshards"]);
 }
 
 #[test]
 fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
-    let (tally, failures) = simulate_all(0..3000, Setup { focus: Some(Focus::Speeds), ..Setup::default() });
-    assert!(failures.is_empty(), "{failures:#?}");
-    for path in [
+    let paths = [
         "shares changed for a slow machine",
         "shares made equal again",
         "lost machines' work spread",
         "machines emptied for a lossy link",
-    ] {
-        assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
-    }
+    ];
+    pass_and_reach(3000, Some(Focus::Speeds), &paths);
 }
 
 #[test]
