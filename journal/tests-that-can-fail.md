@@ -1,0 +1,57 @@
+# Tests that could not fail
+
+## Seeds that once failed
+
+A test replayed five seeds that had each found a fault. Any change to the order of events gives a seed another meaning, so it guarded nothing.
+
+The simulator could have been given scripted faults. Its schedule would still come from dice, and these races are a few events wide. The coordinator's
+scripted nodes can stop at any poll, so each failure became a story in `crates/coordinator/tests/stories/races.rs`. Each fix was then taken out in turn:
+
+| seed | taken out | what fails |
+| --- | --- | --- |
+| 70,070,943 | moving only one disk of a save at a time | its story |
+| the same | filing and sharing a failed restore's finds | the store's two tests of `two_damaged_folders` |
+| 123,876,878 | the last search, for a run with no folder left behind | its story |
+| 900,418,807 | killing a replaced node ahead of the queue | its story, at the second attempt |
+| 1,008,900,670 | waiting for every process before the last probe | its story |
+| 1,004,900,210 | dropping the marks with a stale record | its story |
+
+Before these stories, no other test of the coordinator failed for any of them. My first story for 900,418,807 passed without the fix: it had the machine
+return after one poll, which was too early. It now tries after every poll.
+
+The last story found that the fix had been partial. It covered the sign that the seed met, a probe number ahead of the record's. An unknown incarnation or
+manifest set the record aside by another route, and kept the marks. All routes now drop them.
+
+## Speeds, losses and room in the simulator
+
+Kernels reported no time, links no loss, programs no progress and machines no room. So the coordinator never changed a share by itself, spread a lost
+machine's work or emptied a lossy machine there.
+
+Giving it the figures was not enough, since it wants seconds of evidence and a run with far to go. Long runs cost about 40 ms each, where others cost 1 to 2.
+So one plain seed in 64 is long, and all with `--focus speeds`.
+
+| long runs, for each 1,000 seeds with that focus | slow machine's share cut | shares equal again | work spread | lossy machine emptied |
+| --- | --- | --- | --- | --- |
+| the usual programs, longer, with up to 22 faults | 22 | 4 | 35 | 544 |
+| more tiles, wider windows, mostly one worker, up to 11 faults | 51 | 6 | 27 | 378 |
+
+Three early seeds seemed to hang. The one that I traced was the model's fault: processes that only served a folder counted as sharing the machine's one core.
+They no longer do, and long runs have ten times the simulated time. The limit on steps is the same for all.
+
+From seed 2,000,000,000 none failed: 60,000 with the focus on speeds, 300,000 plain, and 60,000 for each other focus.
+The simulator checks that these shifts keep results and saves right. It does not check that they were wise.
+
+## Tests that passed without their tools
+
+Two tests of namespaces returned at once. Two rounds of random faults quietly left out the network's faults, and CI had no `nft`, so its storms never lost a packet.
+All now show as skipped, which CI refuses.
+
+Running the skipped tests showed that nine tests of full disks hung. Agents had begun to refuse a shared folder, and a tmpfs is mounted open to all.
+
+## What 0.2.0 stored
+
+Fixtures covered 0.1.0 alone. With 0.2.0's, `verify` panicked on a flood: it fed that solver's recorded reads to today's, whose layout differs. `--recompute`
+called the result wrong. The code had named one release as having another solver. The rule is now that any other release has.
+
+A run of `tasks` or `flood` ships the whole command, 36 MB, so the cluster's fixture runs a script in its place. The real case was tried once by hand: 0.2.0's
+executable, in a running, a queued and a cancelled run, completed all three under today's agents.
