@@ -14,8 +14,8 @@ use ledgerline_core::stamp::fold_bytes;
 use ledgerline_core::{Buffer, Digest, Name, NodeId};
 use smallvec::SmallVec;
 
+use crate::packing::{History, Packing};
 use crate::sharing::Loan;
-use crate::zeros;
 
 const _: () = assert!(cfg!(target_endian = "little"), "headers and tiles are little-endian");
 
@@ -34,7 +34,7 @@ const ASK: u16 = 4;
 const HANDOVER: u16 = 5;
 const LENT: u16 = 6;
 const RETURNED: u16 = 7;
-/// A [`HAVE`] without its zeros.
+/// A [`HAVE`] whose version is [packed](crate::packing). Its digest is that of the version and the payload together.
 const PACKED: u16 = 8;
 
 /// What a connection carries.
@@ -58,7 +58,7 @@ struct Header {
     /// A hash of the rest of the header.
     check: u32,
     kind: u16,
-    /// A want's route, a relay, or the length of a packed version in words of 4 bytes.
+    /// A want's route, a relay, or 1 for a version that the receiver's history has to keep.
     detail: u16,
     payload: u32,
     tile: u32,
@@ -80,6 +80,11 @@ impl Header {
     }
 }
 
+/// One digest for two things. Zeros stand for nothing.
+fn both(first: [u8; 16], second: [u8; 16]) -> [u8; 16] {
+    std::array::from_fn(|at| first[at] ^ second[at])
+}
+
 struct Chunk {
     bytes: Vec<u8>,
     then: Option<(Arc<Buffer>, Option<Pin>)>,
@@ -97,26 +102,34 @@ pub struct Outbox {
     chunks: VecDeque<Chunk>,
     /// How much of the first chunk has been written.
     written: usize,
+    /// Without one, versions go as they are.
+    history: Option<History>,
 }
 
 impl Outbox {
+    pub fn new(history: Option<History>) -> Self {
+        Self { history, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.chunks.is_empty()
     }
 
     /// Adds a message. A pin goes to `done` once its buffer is no longer needed.
-    pub fn push(&mut self, frame: Frame, pin: Option<Pin>, done: &mut Vec<Pin>) {
+    pub fn push(&mut self, frame: Frame, mut pin: Option<Pin>, done: &mut Vec<Pin>) {
         let (mut header, payload) = match frame {
             Frame::Lent(name, stamp, loan) => {
                 (Header { extra: stamp, digest: bytemuck::cast(loan), ..Header::about(LENT, name) }, None)
             }
             Frame::Returned(loan) => (Header { kind: RETURNED, number: loan.into(), ..Header::default() }, None),
             Frame::Message(Message::Have(name, buffer)) => {
-                let header = Header { extra: buffer.stamp(), ..Header::about(HAVE, name) };
-                let words = u16::try_from(buffer.bytes().len() / 4).ok().filter(|_| buffer.bytes().len() > COPY_UP_TO);
-                match words.and_then(|words| Some((words, zeros::pack(buffer.bytes())?))) {
-                    Some((detail, packed)) => {
-                        (Header { kind: PACKED, detail, ..header }, Some(Arc::new(Buffer::copy_of(&packed, 0))))
+                let history = self.history.as_mut();
+                let Packing { packed, kept } = history.map(|past| past.send(name.tile, &buffer)).unwrap_or_default();
+                let header = Header { extra: buffer.stamp(), detail: kept.into(), ..Header::about(HAVE, name) };
+                match packed {
+                    Some(packed) => {
+                        done.extend(pin.take());
+                        (Header { kind: PACKED, digest: buffer.digest().0, ..header }, Some(Arc::new(packed)))
                     }
                     None => (header, Some(buffer)),
                 }
@@ -139,7 +152,7 @@ impl Outbox {
             }
         };
         if let Some(payload) = &payload {
-            (header.payload, header.digest) = (payload.bytes().len() as u32, payload.digest().0);
+            (header.payload, header.digest) = (payload.bytes().len() as u32, both(header.digest, payload.digest().0));
         }
         header.check = header.checksum();
         if self.chunks.back().is_none_or(|last| last.then.is_some() || last.bytes.len() >= 64 << 10) {
@@ -193,6 +206,7 @@ pub struct Inbox {
     /// How much of the header, or then of the payload, has arrived.
     filled: usize,
     payload: Option<Buffer>,
+    history: History,
 }
 
 fn damaged() -> io::Error {
@@ -243,13 +257,13 @@ impl Inbox {
         Ok(Some(Frame::Message(match (kind, payload) {
             (LENT, None) => return Ok(Some(Frame::Lent(name, extra, bytemuck::cast(digest)))),
             (RETURNED, None) => return Ok(Some(Frame::Returned(number as u32))),
-            (_, Some(payload)) if payload.digest() != Digest(digest) => return Err(damaged()),
-            (HAVE, Some(payload)) => Message::Have(name, Arc::new(payload)),
             (PACKED, Some(payload)) => {
-                let mut version = Buffer::scratch(4 * usize::from(detail), extra);
-                zeros::unpack(payload.bytes(), version.bytes_mut()).ok_or_else(damaged)?;
-                Message::Have(name, Arc::new(version))
+                let is_sound = |version: &Buffer| both(version.digest().0, payload.digest().0) == digest;
+                let version = self.history.unpack(tile, &payload).filter(is_sound).ok_or_else(damaged)?;
+                self.have(name, version, detail)?
             }
+            (_, Some(payload)) if payload.digest() != Digest(digest) => return Err(damaged()),
+            (HAVE, Some(payload)) => self.have(name, payload, detail)?,
             (WANT, Some(payload)) => {
                 let words: &[[u64; 2]] = bytemuck::try_cast_slice(payload.bytes()).map_err(|_| damaged())?;
                 let names = words.iter().map(|&[version, tile]| Name { version, tile: tile as u32 });
@@ -265,11 +279,17 @@ impl Inbox {
             _ => return Err(damaged()),
         })))
     }
+
+    fn have(&mut self, name: Name, version: Buffer, kept: u16) -> io::Result<Message> {
+        self.history.receive(name.tile, &version, kept == 1).ok_or_else(damaged)?;
+        Ok(Message::Have(name, Arc::new(version)))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::packing::Room;
 
     /// Takes or gives at most a few bytes at a time.
     struct Trickle<T>(T, usize);
@@ -297,12 +317,17 @@ mod tests {
             let bytes: Vec<u8> = (0..size).map(|index| (index % 251) as u8).collect();
             Message::Have(name, Arc::new(Buffer::copy_of(&bytes, 77)))
         };
+        let steps = |last: u8| {
+            let bytes = [&[0; 500][..], &[7; 490], &[last; 10]].concat();
+            Message::Have(Name { tile: 10, ..name }, Arc::new(Buffer::copy_of(&bytes, 78)))
+        };
         let progress = Message::Progress { prefix: 1 << 33, save: 4 };
         vec![
             have(1),
             Message::Want(Route::Log(1 << 35), vec![name; 3]),
             have(large),
-            Message::Have(name, Arc::new(Buffer::copy_of(&[[0; 500], [7; 500]].concat(), 78))),
+            steps(7),
+            steps(8),
             progress,
             Message::Gone(name),
             Message::Ask(name, 999),
@@ -315,7 +340,7 @@ mod tests {
     }
 
     fn encode(messages: &[Message], step: usize) -> Vec<u8> {
-        let (mut outbox, mut wire) = (Outbox::default(), Trickle(Vec::new(), step));
+        let (mut outbox, mut wire) = (Outbox::new(Some(History::new(Room::new(1 << 20)))), Trickle(Vec::new(), step));
         messages.iter().for_each(|message| outbox.push(Frame::Message(message.clone()), None, &mut Vec::new()));
         outbox.write_to(&mut wire, &mut Vec::new()).unwrap();
         wire.0
@@ -346,7 +371,7 @@ mod tests {
     #[test]
     fn a_version_of_zeros_takes_little_room() {
         let zeros = Message::Have(Name { version: 1, tile: 2 }, Arc::new(Buffer::zeros(32 << 10, 3)));
-        assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 1024);
+        assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 4 + 1024);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod disk;
 pub mod kernel;
 mod loss;
 mod pace;
+mod packing;
 mod process;
 mod program;
 mod pump;
@@ -25,7 +26,6 @@ mod start;
 mod trace;
 mod window;
 mod worker;
-mod zeros;
 
 pub use courier::Courier;
 pub use ledgerline_node::Gauges;

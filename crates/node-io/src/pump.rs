@@ -21,6 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
+use crate::packing::Room;
 use crate::process::{PLENTY_READY, Process, SMALL_STACK, UNKNOWN_TASK_TIME};
 use crate::sharing::{self, Arena, Loans};
 use crate::sockets::Sockets;
@@ -69,7 +70,7 @@ struct Traffic {
 }
 
 impl Pump {
-    /// The node may lend `loan_budget` bytes of `arena` at once.
+    /// The node may lend `loan_budget` bytes of `arena` at once, and keep as many to pack what it sends.
     pub fn new(arena: Option<&'static Arena>, loan_budget: u64) -> io::Result<Self> {
         let epoll: &'static OwnedFd = Box::leak(Box::new(epoll::create(epoll::CreateFlags::CLOEXEC)?));
         let waker: &'static OwnedFd = Box::leak(Box::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?));
@@ -81,7 +82,7 @@ impl Pump {
             arena,
             thread: OnceLock::new(),
             traffic: Mutex::new(Traffic {
-                sockets: Sockets::new(epoll.as_fd(), loans),
+                sockets: Sockets::new(epoll.as_fd(), loans, Room::new(loan_budget as usize)),
                 actions: Vec::new(),
                 looked_at: 0,
             }),

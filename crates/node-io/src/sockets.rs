@@ -14,6 +14,7 @@ use slab::Slab;
 
 use crate::codec::{Frame, Inbox, Outbox};
 use crate::loss::LossMeter;
+use crate::packing::{History, Room};
 use crate::sharing::{Address, Loans};
 
 const SCRATCH_BYTES: usize = 128 << 10;
@@ -34,6 +35,8 @@ pub struct Sockets {
     epoll: BorrowedFd<'static>,
     connections: Slab<Connection>,
     loans: Loans,
+    /// For the histories of what is sent to other machines.
+    room: Room,
     scratch: Vec<u8>,
     /// Connections whose outboxes have gained something since they were last written.
     unwritten: Vec<Token>,
@@ -44,9 +47,9 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn new(epoll: BorrowedFd<'static>, loans: Loans) -> Self {
+    pub fn new(epoll: BorrowedFd<'static>, loans: Loans, room: Room) -> Self {
         let (connections, unwritten, events, done) = Default::default();
-        Self { epoll, connections, loans, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
+        Self { epoll, connections, loans, room, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
     }
 
     /// Takes on a connection to `peer`, with its arena if they share memory. `opened` makes the event that tells the node of it.
@@ -56,7 +59,9 @@ impl Sockets {
         (stream, arena): (Stream, Option<Address>),
         opened: impl FnOnce(Token) -> LinkEvent,
     ) {
-        let (inbox, outbox) = Default::default();
+        // Within a machine, where nothing is encrypted, copying a version costs less than packing it.
+        let history = stream.is_encrypted().then(|| History::new(self.room.clone()));
+        let (inbox, outbox) = (Inbox::default(), Outbox::new(history));
         let token = self.connections.insert(Connection {
             peer,
             stream,
