@@ -330,9 +330,8 @@ fn fill_halo<T: Pod>(layout: &Layout, block: &Block, reach: &[usize], rims: [Opt
     for (direction, rim) in rims.into_iter().enumerate() {
         if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
             neighbour.rim(7 - direction, block, reach, |RimLine { all, sent }| {
-                if sent.len() < all.len() {
-                    clear_line(&mut cells[all]);
-                }
+                clear_line(&mut cells[all.start..sent.start]);
+                clear_line(&mut cells[sent.end..all.end]);
                 copy_line(rim.split_off(..sent.len()).expect("a rim holds its lines"), &mut cells[sent]);
             });
         }
@@ -353,15 +352,25 @@ fn fill_rims<T: Pod>(block: &Block, reach: &[usize], cells: &[T], rims: [Option<
 fn copy_line<T: Pod>(from: &[T], to: &mut [T]) {
     match from.len() {
         1 => to[0] = from[0],
-        len @ 8..=16 => [0, len - 8].into_iter().for_each(|at| to[at..at + 8].copy_from_slice(&from[at..at + 8])),
+        2..=4 => copy_ends::<T, 2>(from, to),
+        5..=8 => copy_ends::<T, 4>(from, to),
+        9..=16 => copy_ends::<T, 8>(from, to),
+        17..=32 => copy_ends::<T, 16>(from, to),
         _ => to.copy_from_slice(from),
     }
 }
 
+/// Copies a line of `N` to `2 * N` values as its first and last `N`.
+#[inline(always)]
+fn copy_ends<T: Pod, const N: usize>(from: &[T], to: &mut [T]) {
+    [0, from.len() - N].into_iter().for_each(|at| to[at..at + N].copy_from_slice(&from[at..at + N]));
+}
+
 #[inline(always)]
 fn clear_line<T: Pod>(line: &mut [T]) {
-    match line.len() {
-        16 => line[..16].fill(T::zeroed()),
+    match line {
+        [] => {}
+        [cell] => *cell = T::zeroed(),
         _ => line.fill(T::zeroed()),
     }
 }
