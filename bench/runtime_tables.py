@@ -25,7 +25,14 @@ RIVALS = {
 DASK_TASKS_MAX = 160_000
 
 SMALL = ("basin size=65536", "cholesky n=96 size=8192", "zipf", "pair", "skip")
-LARGE = ("basin", "cholesky", "fanout", "exchange", "transpose n=16 rounds=20 size=2097152")
+LARGE = (
+    "basin",
+    "cholesky",
+    "fanout",
+    "exchange",
+    "exchange members=12 dearest=8 work=500000",
+    "transpose n=16 rounds=20 size=2097152",
+)
 OTHERS = ("ensemble", "pipeline", "butterfly", "wavefront", "transpose", "ragged work=200")
 
 

@@ -184,12 +184,16 @@ def ensemble(out: ListWriter, members: int = 64, blocks: int = 4, steps: int = 2
 
 
 @shape
-def exchange(out: ListWriter, members: int = 16, cycles: int = 40, size: int = 2 * MIB) -> None:
-    """An ensemble filter: each member takes a step, and is then corrected from the forecasts of all the others."""
+def exchange(out: ListWriter, members: int = 16, cycles: int = 40, size: int = 2 * MIB, dearest: int = 1) -> None:
+    """An ensemble filter: each member takes a step, and is then corrected from the forecasts of all the others.
+
+    A member's step costs from 1 to `dearest` times as much as a correction.
+    """
+    weights = [out.random.randint(1, dearest) for _ in range(members)]
     states, forecasts = ([out.tile(f"{side}{m}", size, m) for m in range(members)] for side in ("state", "forecast"))
     for _ in range(cycles):
-        for state, forecast in zip(states, forecasts, strict=True):
-            out.task(read=[state], write=[forecast])
+        for state, forecast, weight in zip(states, forecasts, weights, strict=True):
+            out.task(read=[state], write=[forecast], weight=weight)
         for state in states:
             out.task(read=forecasts, update=[state])
 

@@ -23,12 +23,14 @@ POLL_SECONDS = 0.25
 class Timer:
     """Runs the command, and notes when each phase ends."""
 
-    def __init__(self, command: Path) -> None:
+    def __init__(self, command: Path, env: dict[str, str] | None = None) -> None:
+        self.env = os.environ | (env or {})
         self.command, self.began = command, time.monotonic()
         self.ends: dict[str, float] = {}
 
     def call(self, *words: str | int | Path) -> str:
-        return subprocess.run([self.command, *map(str, words)], stdout=subprocess.PIPE, text=True, check=True).stdout
+        line = [str(word) for word in (self.command, *words)]
+        return subprocess.run(line, env=self.env, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def ask(self, *words: str) -> Any:
         return json.loads(self.call(*words, "--json"))
