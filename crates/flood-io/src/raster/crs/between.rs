@@ -26,7 +26,9 @@ impl Crs {
         match (&self.kind, &other.kind) {
             (Kind::Unstated, _) | (_, Kind::Unstated) => false,
             (Kind::Degrees, kind) | (kind, Kind::Degrees) => !matches!(kind, Kind::Degrees),
-            (Kind::Projected(ours), Kind::Projected(theirs)) if ours != theirs || self.datum != other.datum => {
+            (Kind::Projected(ours), Kind::Projected(theirs))
+                if ours != theirs || self.datum.differs_from(other.datum) =>
+            {
                 let is_apart = |point| match (ours.on_globe(point), theirs.on_globe(point)) {
                     (Some(a), Some(b)) => distance_m(a, b) > SAME_PLACE_M || self.datums_part(other, a),
                     (a, b) => a.is_some() != b.is_some(),
@@ -40,7 +42,7 @@ impl Crs {
     /// Whether a longitude and latitude are known to be different places on the two datums.
     fn datums_part(&self, other: &Crs, place: Place) -> bool {
         let on_wgs_84 = |crs: &Crs| shift(&crs.globe()?, &proj_core::lookup_epsg(4326)?, place)?.convert(place).ok();
-        self.datum != other.datum
+        self.datum.differs_from(other.datum)
             && on_wgs_84(self).zip(on_wgs_84(other)).is_some_and(|(a, b)| distance_m(a, b) > SAME_PLACE_M)
     }
 
@@ -52,7 +54,7 @@ impl Crs {
             (_, Kind::Degrees) => false,
             (Kind::Unstated, _) => theirs.unit_m == self.unit_m,
             _ if self.epsg == Some(code) => theirs.unit_m == self.unit_m,
-            _ => self.datum.is_none() && !self.differs_from(&theirs, grid),
+            _ => self.datum.code().is_none() && !self.differs_from(&theirs, grid),
         };
         if is_same {
             return Ok(points.to_vec());
@@ -85,7 +87,7 @@ impl Crs {
     }
 
     fn globe(&self) -> Option<CrsDef> {
-        proj_core::lookup_datum_epsg(self.datum?).map(globe)
+        proj_core::lookup_datum_epsg(self.datum.code()?).map(globe)
     }
 }
 

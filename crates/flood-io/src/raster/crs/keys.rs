@@ -4,7 +4,7 @@ use geotiff_core::geokeys::{self, GeoKeyDirectory, GeoKeyValue};
 use tiff_reader::Tag;
 
 use super::projection::Projection;
-use super::system::{Crs, Kind, Vertical, exact_m, names_feet};
+use super::system::{Crs, Datum, Kind, Vertical, exact_m, names_feet};
 use super::tags::{self, MODEL_PROJECTED, USER_DEFINED, WKT_CITATION};
 use super::wkt;
 use crate::units::{FOOT_M, US_FOOT_M};
@@ -61,7 +61,7 @@ impl Crs {
             (_, Some((projection, size))) => projection.in_unit(size, unit_m).map_or(Kind::Local, Kind::Projected),
             _ if stated_m.is_none() && code(keys, geokeys::PROJ_LINEAR_UNITS).is_some() => Kind::Unknown,
             _ if keys.get_short(geokeys::PROJ_COORD_TRANS) == Some(SOUTH_ORIENTED_MERCATOR) => Kind::Local,
-            _ => match parameters(keys, datum, unit_m) {
+            _ => match parameters(keys, datum.code(), unit_m) {
                 Some(text) => Projection::spelled(&text).map_or(Kind::Unknown, |(it, _)| Kind::Projected(it)),
                 None if stated_m.is_some() => Kind::Local,
                 None if epsg.is_some() => Kind::Unknown,
@@ -92,10 +92,9 @@ fn unit_m(keys: &GeoKeyDirectory, key: u16) -> Option<f64> {
     UNITS.iter().find(|(code, _)| keys.get_short(key) == Some(*code)).map(|(_, size)| *size)
 }
 
-fn datum(keys: &GeoKeyDirectory) -> Option<u32> {
-    let of_system = |key| proj_core::lookup_datum_code_for_crs(code(keys, key)?.into());
-    let stated = code(keys, geokeys::GEODETIC_DATUM).map(u32::from);
-    of_system(geokeys::PROJECTED_CRS_TYPE).or_else(|| of_system(geokeys::GEODETIC_CRS_TYPE)).or(stated)
+fn datum(keys: &GeoKeyDirectory) -> Datum {
+    let systems = [geokeys::PROJECTED_CRS_TYPE, geokeys::GEODETIC_CRS_TYPE].map(|key| code(keys, key));
+    Datum { systems, stated: code(keys, geokeys::GEODETIC_DATUM).map(u32::from) }
 }
 
 fn vertical(keys: &GeoKeyDirectory, cited: Option<&Crs>) -> Vertical {

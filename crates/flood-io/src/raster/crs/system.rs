@@ -17,9 +17,29 @@ pub(crate) struct Crs {
     pub vertical: Vertical,
     /// Its name has feet in it.
     pub mentions_feet: bool,
-    /// The EPSG code of its datum.
-    pub(super) datum: Option<u32>,
+    pub(super) datum: Datum,
     pub(super) kind: Kind,
+}
+
+/// What tells a system's datum. It is looked up only where that matters, since the registry takes 10 ms to load.
+#[derive(Default, Clone, Copy, PartialEq)]
+pub(super) struct Datum {
+    /// The EPSG codes of systems on it. The first that the registry knows counts.
+    pub systems: [Option<u16>; 2],
+    /// Its own EPSG code, for want of those.
+    pub stated: Option<u32>,
+}
+
+impl Datum {
+    /// Its EPSG code.
+    pub fn code(self) -> Option<u32> {
+        let of_system = |system: u16| proj_core::lookup_datum_code_for_crs(system.into());
+        self.systems.into_iter().flatten().find_map(of_system).or(self.stated)
+    }
+
+    pub fn differs_from(self, other: Datum) -> bool {
+        self != other && self.code() != other.code()
+    }
 }
 
 /// The vertical part of a coordinate system.
@@ -52,7 +72,7 @@ impl Default for Crs {
             unit_m: 1.0,
             vertical,
             mentions_feet: false,
-            datum: None,
+            datum: Datum::default(),
             kind: Kind::Unstated,
         }
     }

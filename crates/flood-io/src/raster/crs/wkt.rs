@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use proj4wkt::parser::{Attribute, Processor, parse};
 
 use super::projection::Projection;
-use super::system::{Crs, Kind, Vertical, exact_m, names_feet};
+use super::system::{Crs, Datum, Kind, Vertical, exact_m, names_feet};
 use super::tags;
 use crate::units::{Label, is_among};
 
@@ -73,7 +73,7 @@ pub(super) fn read(text: &str) -> Option<Crs> {
         "CH1903" | "D_CH1903" => Some(6149),
         name => proj_core::lookup_datum_code_for_name(name),
     };
-    let datum = epsg.and_then(|code| proj_core::lookup_datum_code_for_crs(code.into())).or_else(named);
+    let datum = Datum { systems: [epsg, None], stated: named() };
     Some(Crs { tags, epsg, datum, unit_m, vertical, mentions_feet: names_feet(text), kind })
 }
 
