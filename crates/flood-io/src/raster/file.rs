@@ -56,12 +56,17 @@ impl Raster {
         let read = move |window| {
             let files = Arc::clone(OPEN_FILES.lock().try_get_or_insert(id, &reopen)?);
             let mut values = files.read(&grid, window, flips)?;
-            for value in &mut values {
-                *value = if is_nodata(*value, nodata) { f64::NAN } else { *value * scale + offset };
-            }
+            unpack(&mut values, nodata, scale, offset);
             Ok(values)
         };
         Ok((Raster::new(grid, Arc::clone(&source.crs), read), source))
+    }
+}
+
+/// Turns stored numbers into values.
+fn unpack(values: &mut [f64], nodata: Option<f64>, scale: f64, offset: f64) {
+    for value in values {
+        *value = if is_nodata(*value, nodata) { f64::NAN } else { *value * scale + offset };
     }
 }
 

@@ -38,6 +38,7 @@ pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {
 /// The marker is text in both formats, often with fewer digits than the cells have, so they are compared to the digits
 /// of single precision, as in GDAL.
 pub(super) fn is_nodata(value: f64, marker: Option<f64>) -> bool {
-    let is_near = |marker: f64| marker.is_finite() && (value - marker).abs() <= f64::from(f32::EPSILON) * marker.abs();
-    is_always_nodata(value) || marker.is_some_and(is_near)
+    // Without branches, a loop over a window's values can use vectors.
+    let marker = marker.filter(|marker| marker.is_finite()).unwrap_or(f64::NAN);
+    is_always_nodata(value) | ((value - marker).abs() <= f64::from(f32::EPSILON) * marker.abs())
 }

@@ -1,6 +1,7 @@
 //! The terrain: its unit and direction, a grid that is true to the ground, and heights that can be meant.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use toml::{Spanned, Value};
 
@@ -16,6 +17,8 @@ const SIDE_MAX: f64 = 1_000_000.0;
 const HEIGHT_MAX_M: f64 = 9000.0;
 /// No land is lower.
 const LOWEST_SHORE_M: f64 = -450.0;
+/// Stored numbers that are taken for heights, however many nines they have.
+const UNLIKE_MARKERS: RangeInclusive<f64> = -98.5..=32_766.5;
 /// How many cells are searched for markers before a refusal advises to interpolate.
 const SEARCHED_CELLS_MAX: usize = 16 << 20;
 
@@ -119,7 +122,7 @@ fn is_doubtful(source: &Source, stored: f64, height_m: f64) -> bool {
 /// Whether a stored number is more likely a marker than a height, if it stands beside a cliff. GDAL fills with 0
 /// where a file has no way to mark a gap.
 fn is_suspect(source: &Source, stored: f64) -> bool {
-    stored == 0.0 && !source.declares_gaps || !(-98.5..=32_766.5).contains(&stored) && is_like_a_marker(stored)
+    stored == 0.0 && !source.declares_gaps || !UNLIKE_MARKERS.contains(&stored) && is_like_a_marker(stored)
 }
 
 /// Turns a file's values into heights in metres.
@@ -133,6 +136,11 @@ impl Heights {
     /// A marker that was taken for a height would be a pit that swallows the flood. One that can't be a height is
     /// nodata, declared or not. One that could be is refused if the ground beside it is far off.
     fn convert(&self, window: Window, values: &mut [f64]) -> Result<()> {
+        if self.are_plain(values) {
+            let to_m = self.to_m;
+            values.iter_mut().for_each(|value| *value *= to_m);
+            return Ok(());
+        }
         let mut doubtful = Vec::new();
         for (at, value) in values.iter_mut().enumerate() {
             let (stored, height) = (self.source.stored(*value), *value * self.to_m);
@@ -159,6 +167,25 @@ impl Heights {
             Some(&(at, stored)) => Err(self.refuse(window, at, stored, values, faulty.all(|other| other.1 == stored))),
             None => Ok(()),
         }
+    }
+
+    /// Whether all values lie between two that are above suspicion, as in most windows. It is a quick pass in vectors.
+    fn are_plain(&self, values: &[f64]) -> bool {
+        let (mut lows, mut highs) = ([f64::INFINITY; 8], [f64::NEG_INFINITY; 8]);
+        let mut widen = |part: &[f64]| {
+            for ((low, high), &value) in lows.iter_mut().zip(&mut highs).zip(part) {
+                (*low, *high) = (if value < *low { value } else { *low }, if value > *high { value } else { *high });
+            }
+        };
+        let (parts, rest) = values.as_chunks::<8>();
+        parts.iter().for_each(|part| widen(part));
+        widen(rest);
+        let ends =
+            [lows.into_iter().fold(f64::INFINITY, f64::min), highs.into_iter().fold(f64::NEG_INFINITY, f64::max)];
+        let stored = ends.map(|value| self.source.stored(value));
+        ends.iter().all(|value| (LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&(value * self.to_m)))
+            && stored.iter().all(|stored| UNLIKE_MARKERS.contains(stored))
+            && (self.source.declares_gaps || stored[0] * stored[1] > 0.0)
     }
 
     fn refuse(&self, window: Window, at: usize, stored: f64, heights: &[f64], is_the_only_one: bool) -> Error {
