@@ -21,6 +21,8 @@ const STEEPEST: f64 = 0.42;
 const HILLSIDE_M: f64 = 100.0;
 /// The steepest slope between two lattice points.
 const CLIFF: f64 = 0.6;
+/// The rows and columns from a point to its neighbours.
+const STEPS: [(isize, isize); 8] = [(-1, 0), (0, -1), (0, 1), (1, 0), (-1, -1), (-1, 1), (1, -1), (1, 1)];
 
 pub(super) struct Hills {
     /// Cells between lattice points.
@@ -93,12 +95,10 @@ impl Hills {
 
     /// A point's neighbours, each with its distance in lattice spacings.
     fn neighbours(&self, point: usize) -> impl Iterator<Item = (usize, f64)> + use<> {
-        const STEPS: [(isize, isize); 8] = [(-1, 0), (0, -1), (0, 1), (1, 0), (-1, -1), (-1, 1), (1, -1), (1, 1)];
         let (cols, points, col) = (self.cols, self.heights_m.len(), point % self.cols);
         STEPS.into_iter().filter_map(move |(down, right)| {
             let other = point.wrapping_add_signed(down * cols as isize + right);
-            let distance = if down * right == 0 { 1.0 } else { SQRT_2 };
-            (col.wrapping_add_signed(right) < cols && other < points).then_some((other, distance))
+            (col.wrapping_add_signed(right) < cols && other < points).then_some((other, distance(down, right)))
         })
     }
 
@@ -122,17 +122,31 @@ impl Hills {
     }
 
     fn steepest_descent(&self) -> Vec<(usize, f64)> {
-        let from = |point: usize| {
-            let mut best = (0.0, (point, 0.0));
-            for (other, distance) in self.neighbours(point).filter(|_| !self.outlet[point]) {
-                let slope = (self.heights_m[point] - self.heights_m[other]) / distance;
-                if slope > best.0 {
-                    best = (slope, (other, distance));
+        // A row at a time for each direction, which needs no branch. Beyond the lattice is infinitely high.
+        let rows = Vec::from_iter(
+            self.heights_m.chunks(self.cols).map(|row| [&[f64::INFINITY], row, &[f64::INFINITY]].concat()),
+        );
+        let mut downstream = Vec::with_capacity(self.outlet.len());
+        for (row, heights_m) in self.heights_m.chunks(self.cols).enumerate() {
+            let (mut slopes, mut steps) = (vec![0.0; self.cols], vec![STEPS.len(); self.cols]);
+            for (step, &(down, right)) in STEPS.iter().enumerate() {
+                let Some(others) = rows.get(row.wrapping_add_signed(down)) else { continue };
+                let (falls, distance) = (heights_m.iter().zip(&others[(1 + right) as usize..]), distance(down, right));
+                for ((steepest, best), (here, other)) in slopes.iter_mut().zip(&mut steps).zip(falls) {
+                    let slope = (here - other) / distance;
+                    (*steepest, *best) = if slope > *steepest { (slope, step) } else { (*steepest, *best) };
                 }
             }
-            best.1
-        };
-        (0..self.outlet.len()).map(from).collect()
+            downstream.extend(steps.into_iter().zip(row * self.cols..).map(|(step, point)| {
+                match STEPS.get(step).filter(|_| !self.outlet[point]) {
+                    Some(&(down, right)) => {
+                        (point.wrapping_add_signed(down * self.cols as isize + right), distance(down, right))
+                    }
+                    None => (point, 0.0),
+                }
+            }));
+        }
+        downstream
     }
 
     /// Lowers the cliffs that are left where a long, high catchment borders a short one. A point that is lowered is
@@ -168,6 +182,10 @@ impl Hills {
             self.heights_m[point] = self.heights_m[below] + slope * distance * spacing_m;
         }
     }
+}
+
+fn distance(down: isize, right: isize) -> f64 {
+    if down * right == 0 { 1.0 } else { SQRT_2 }
 }
 
 /// A stream's slope as a share of a hillside's, by how many lattice points it drains.
