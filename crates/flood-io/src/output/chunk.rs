@@ -95,7 +95,7 @@ pub(super) struct Chunk {
 /// What measuring a chunk gives for one map.
 pub(super) struct Measures<'a> {
     pub length: &'a mut u32,
-    /// The chunk's cells in the next overview.
+    /// The chunk's cells in the next overview, unless it needs none or an earlier map has given them.
     pub overview: Option<&'a mut [f32]>,
     pub thumbnail: Option<&'a mut [f32]>,
 }
@@ -103,6 +103,24 @@ pub(super) struct Measures<'a> {
 impl Chunk {
     pub fn cells(&self) -> Window {
         self.level.cells(self.number)
+    }
+
+    /// For each map, its layer of the tile with the chunk's cells in the next overview. Maps that have no plane here
+    /// need none if they are nodata, and share one if they are equal, so dry land takes one layer for all.
+    pub fn overview_layers(&self) -> Vec<Option<usize>> {
+        let mut layers = Vec::new();
+        let layer = |(map, rule): (usize, &Rule)| {
+            let is_absent = self.planes.iter().all(|(of, _)| *of != map);
+            let content = is_absent.then(|| (rule.value(rule.absent), rule.on_terrain));
+            if content.is_some_and(|(value, _)| value == NODATA) {
+                return None;
+            }
+            layers.iter().position(|known| is_absent && *known == content).or_else(|| {
+                layers.push(content);
+                Some(layers.len() - 1)
+            })
+        };
+        self.rules.iter().enumerate().map(layer).collect()
     }
 
     pub fn measure<'a>(&self, inputs: &[&[f32]], outputs: impl Iterator<Item = Measures<'a>>) -> Result<()> {

@@ -68,6 +68,11 @@ impl Level {
         (self.chunks().len() > 1).then_some(Level { cells, first_chunk, ..*self })
     }
 
+    /// The chunk of the next overview that covers one of this level.
+    pub fn above(&self, chunk: usize) -> Option<usize> {
+        self.next()?.chunks_of(self.cells(chunk).shrunk(OVERVIEW_FACTOR)).next()
+    }
+
     fn tags(&self, lengths: &[u32], offsets: &[u64], is_big: bool, is_smooth: bool) -> Vec<Tag> {
         let long = |code, value: usize| Tag::new(code, TagValue::Long(vec![value as u32]));
         let short = |code, value| Tag::new(code, TagValue::Short(vec![value]));

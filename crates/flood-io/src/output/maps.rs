@@ -128,10 +128,11 @@ fn measure(
             let chunk = Arc::new(Chunk { level, number, planes: own, rules, terrain, cache });
             let (group, cells) = (group_of(&chunk), chunk.cells().shrunk(OVERVIEW_FACTOR));
             let lengths = flow.tile::<u32>(&format!("{name}[{number}] lengths"), maps.len(), group);
-            let overview = level.next().map(|_| {
-                let tile = flow.tile::<f32>(&format!("{name}[{number}] overview"), maps.len() * cells.cells(), group);
-                let plane = |map| Plane { tile, group, cells, start: map * cells.cells(), stride: cells.cols };
-                planes.extend((0..maps.len()).map(|map| (map, plane(map))));
+            let layers = chunk.overview_layers();
+            let overview = level.next().and(layers.iter().flatten().max()).map(|last| {
+                let tile = flow.tile::<f32>(&format!("{name}[{number}] overview"), (last + 1) * cells.cells(), group);
+                let plane = |layer| Plane { tile, group, cells, start: layer * cells.cells(), stride: cells.cols };
+                planes.extend(layers.iter().enumerate().filter_map(|(map, layer)| Some((map, plane((*layer)?)))));
                 tile.fill()
             });
             let mut part = |picture: &mut Picture| picture.part(flow, chunk.cells(), group).fill();
@@ -139,9 +140,14 @@ fn measure(
             let accesses = (inputs(&chunk), lengths.fill(), overview, Vec::from_iter(parts));
             measured.push(Measured { chunk: chunk.clone(), group, lengths });
             flow.task_with("map", number, accesses, move |_, (inputs, lengths, overview, thumbnails)| {
-                let mut overviews = overview.into_iter().flat_map(|all| all.chunks_mut(cells.cells()));
-                let measures = |(length, thumbnail)| Measures { length, overview: overviews.next(), thumbnail };
-                chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).map(measures))
+                let mut unwritten =
+                    Vec::from_iter(overview.into_iter().flat_map(|all| all.chunks_mut(cells.cells())).map(Some));
+                let measures = |((length, thumbnail), layer): (_, &Option<usize>)| Measures {
+                    length,
+                    overview: layer.and_then(|layer| unwritten.get_mut(layer)?.take()),
+                    thumbnail,
+                };
+                chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).zip(&layers).map(measures))
             });
         }
         (terrain, rules) = (None, rules.iter().map(Rule::for_overviews).collect());
@@ -152,8 +158,10 @@ fn measure(
 fn group_of(chunk: &Chunk) -> Group {
     let shared = |plane: &&Plane| plane.cells.overlap(chunk.cells()).map_or(0, |part| part.cells());
     let largest = chunk.planes.iter().map(|(_, plane)| plane).max_by_key(shared);
-    // A chunk that no block touches has a group of its own, from the end that programs don't number from.
-    largest.map_or(Group::from(u64::MAX - chunk.number as u64), |plane| plane.group)
+    // A chunk that no block touches joins the others under the same chunk of the next overview, so that their cells
+    // need not travel. Such groups are from the end that programs don't number from.
+    let above = chunk.level.above(chunk.number);
+    largest.map_or(Group::from(u64::MAX - above.unwrap_or(chunk.number) as u64), |plane| plane.group)
 }
 
 /// Copies the chunks' lengths into as few tiles as can be read, since every read stops every node.

@@ -12,7 +12,7 @@ fn stored(row: isize, col: isize) -> f32 {
     }
 }
 
-/// Writes `d.tif` and `d.png` from blocks with a rim, leaving out the dry ones.
+/// Writes `d.tif`, `d.png` and, without the predictor, `patchy.tif` from blocks with a rim, leaving out the dry ones.
 pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
     let folder = Folder::new();
     let mut flow = Flow::sequential(Some(&folder.path("out")));
@@ -39,7 +39,8 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
         time_s: 90.5,
         picture: Some("d.png".into()),
     };
-    let written = write_maps(&mut flow, terrain, &[map]);
+    let patchy = Map { file: "patchy.tif".into(), planes: map.planes.clone(), is_smooth: false, picture: None, ..map };
+    let written = write_maps(&mut flow, terrain, &[map, patchy]);
     flow.close(written).unwrap();
     folder
 }
@@ -55,7 +56,7 @@ fn slope_with_a_hole(rows: usize, cols: usize) -> Raster {
 fn maps_hold_every_cell_and_are_the_same_bytes_for_any_blocks() {
     let terrain = slope_with_a_hole(300, 530);
     let runs = [(256, 256), (37, 91), (1000, 1000)].map(|block| write(&terrain, block));
-    for file in ["out/d.tif", "out/d.png"] {
+    for file in ["out/d.tif", "out/d.png", "out/patchy.tif"] {
         let bytes = runs.each_ref().map(|run| std::fs::read(run.path(file)).unwrap());
         assert!(bytes[0] == bytes[1] && bytes[0] == bytes[2], "{file}");
     }
@@ -89,9 +90,14 @@ fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
         let mut level = Vec::from_iter((0..rows).map(|row| Vec::from_iter((0..cols).map(|col| depth(row, col)))));
         for overview in 0..=overviews {
             let choice = if overview == 0 { String::new() } else { format!("-oo OVERVIEW_LEVEL={}", overview - 1) };
-            run.run(&format!("gdal_translate -q -of ENVI {choice} out/d.tif raw"));
-            let expected = level.concat().into_iter().flat_map(|value| value.unwrap_or(-9999.0).to_ne_bytes());
-            assert!(std::fs::read(run.path("raw")).unwrap().into_iter().eq(expected), "{rows} rows, level {overview}");
+            for file in ["d.tif", "patchy.tif"] {
+                run.run(&format!("gdal_translate -q -of ENVI {choice} out/{file} raw"));
+                let expected = level.concat().into_iter().flat_map(|value| value.unwrap_or(-9999.0).to_ne_bytes());
+                assert!(
+                    std::fs::read(run.path("raw")).unwrap().into_iter().eq(expected),
+                    "{file}: {rows} rows, level {overview}"
+                );
+            }
             let mean = |rows: &[Vec<Option<f32>>], col| {
                 let valid = Vec::from_iter(rows.iter().flat_map(|row| row.iter().skip(col).take(4).flatten()));
                 let sum: f64 = valid.iter().map(|&&value| f64::from(value)).sum();
