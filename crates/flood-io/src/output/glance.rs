@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ledgerline::{Flow, Screen, Tile};
 
 use super::maps::Plane;
-use super::render::depth_class;
+use super::render::{deeper, depth_class};
 use crate::{Gauge, Grid, Window};
 
 /// A run shows only so many figures, and the ledger needs some of them.
@@ -45,13 +45,20 @@ impl Glances {
             let tile = *self.tiles.entry((cells.row, cells.col)).or_insert_with(declare);
             flow.task("glance", (plane.tile.read(), tile.write()), move |(values, out)| {
                 let (values, (deepest, readings)) = (&values[plane.start..], out.split_at_mut(pixels.cells()));
+                // Down the columns first, which the compiler can do in vectors.
+                let mut columns = vec![0.0; cells.cols];
                 for (row, span) in cells.row_range().zip(plane.cells.spans(cells, plane.stride)) {
+                    columns.iter_mut().zip(&values[span]).for_each(|(most, depth)| *most = deeper(*most, depth));
+                    if !(row as usize + 1).is_multiple_of(factor) && row + 1 < cells.row_range().end {
+                        continue;
+                    }
                     // The block may begin partway through a pixel.
-                    let (first, rest) = values[span].split_at(cells.cols.min(factor - cells.col as usize % factor));
+                    let (first, rest) = columns.split_at(cells.cols.min(factor - cells.col as usize % factor));
                     let line = &mut deepest[(row as usize / factor - pixels.row as usize) * pixels.cols..];
                     for (pixel, depths) in line.iter_mut().zip([first].into_iter().chain(rest.chunks(factor))) {
-                        *pixel = depths.iter().fold(*pixel, |most, &depth| if depth > most { depth } else { most });
+                        *pixel = depths.iter().fold(0.0, deeper);
                     }
+                    columns.fill(0.0);
                 }
                 for (reading, (_, Gauge { cell, .. })) in readings.iter_mut().zip(gauges_in(&gauges, cells)) {
                     let place = plane.cells.index_of(*cell).expect("the gauge is in the block");

@@ -4,7 +4,7 @@ use ledgerline::raw::Rows;
 use ledgerline::{Flow, Group, Result, Tile};
 
 use super::layout::CHUNK_SIDE;
-use super::render::{self, Scene};
+use super::render::{self, Scene, deeper};
 use crate::{Grid, Raster, Window};
 
 const PIXELS_ACROSS_MAX: usize = 1400;
@@ -40,9 +40,7 @@ impl Thumbnail {
                     *sum += if height.is_nan() { 0.0 } else { *height };
                     *count += if height.is_nan() { 0.0 } else { 1.0 };
                 }
-                most.iter_mut()
-                    .zip(depths)
-                    .for_each(|(most, &depth)| *most = if depth > *most { depth } else { *most });
+                most.iter_mut().zip(depths).for_each(|(most, depth)| *most = deeper(*most, depth));
             }
             for (mean, (sums, counts)) in means.iter_mut().zip(sums.chunks(self.factor).zip(counts.chunks(self.factor)))
             {
@@ -51,7 +49,7 @@ impl Thumbnail {
                 *mean = if count == 0.0 { f32::NAN } else { (sums.iter().sum::<f64>() / count) as f32 };
             }
             for (deepest, depths) in deepest.iter_mut().zip(most.chunks(self.factor)) {
-                *deepest = depths.iter().fold(0.0, |most, &depth| if depth > most { depth } else { most });
+                *deepest = depths.iter().fold(0.0, deeper);
             }
             sums.fill(0.0);
             counts.fill(0.0);

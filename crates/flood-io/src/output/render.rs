@@ -42,6 +42,11 @@ pub(super) fn depth_class(depth_m: f32) -> u8 {
     CLASSES.iter().map(|(least, _)| u8::from(depth_m >= *least)).sum()
 }
 
+/// Unlike `f32::max`, it is one instruction.
+pub(super) fn deeper(most_m: f32, &depth_m: &f32) -> f32 {
+    if depth_m > most_m { depth_m } else { most_m }
+}
+
 /// The enlargement, and the image's width and height.
 fn frame(pixels: Window) -> (usize, usize, usize) {
     let zoom = (ENLARGED_SIDE / pixels.rows.max(pixels.cols)).max(1);
