@@ -97,7 +97,9 @@ impl Sequential {
     /// Takes hold of the output folder, if there is one, which clears it of earlier results.
     pub fn claim(&mut self) -> Result<()> {
         if self.folder.is_none() {
-            self.folder = self.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+            let folder = self.out.as_deref().map(ledgerline_results::prepare).transpose()?;
+            self.folder =
+                if matches!(self.values, Values::Dry { .. }) { folder.map(Folder::throwaway) } else { folder };
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ pub struct Folder {
     begun: OnceLock<Begun>,
     /// The folder itself, locked.
     handle: File,
+    is_durable: bool,
 }
 
 #[derive(Debug)]
@@ -67,7 +68,13 @@ impl Folder {
         }
         let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
         earlier.undo_publication(&staging)?;
-        Ok(Self { out, staging, earlier, made: made.into(), begun: OnceLock::new(), handle })
+        Ok(Self { out, staging, earlier, made: made.into(), begun: OnceLock::new(), handle, is_durable: true })
+    }
+
+    /// Publishes without waiting for the disk, for results that are looked at once and deleted.
+    pub fn throwaway(mut self) -> Self {
+        self.is_durable = false;
+        self
     }
 
     /// Says why [`Folder::begin`] would refuse a run with these inputs.
@@ -159,7 +166,7 @@ impl Folder {
             })
         })?;
         checksums.insert(TILES_FILE.into(), of_tiles);
-        in_parallel(&Vec::from_iter(checksums.keys()), |file| sync(&self.staging.join(file)))?;
+        in_parallel(&Vec::from_iter(checksums.keys()), |file| self.sync_path(&self.staging.join(file)))?;
 
         let provenance =
             Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.begun().start.provenance.clone() };
@@ -220,12 +227,12 @@ impl Folder {
         let folders: Vec<PathBuf> = folders_of(files).into_iter().map(|folder| self.out.join(folder)).collect();
         folders.iter().try_for_each(|folder| fs::create_dir_all(folder).at(folder))?;
         files.iter().try_for_each(|file| self.publish(file))?;
-        in_parallel(&folders, |folder| sync(folder)).map(drop)
+        in_parallel(&folders, |folder| self.sync_path(folder)).map(drop)
     }
 
     fn publish_text(&self, name: &str, text: &str) -> Result<()> {
         self.stage(name, |file| file.write_all(text.as_bytes()))?;
-        sync(&self.staging.join(name))?;
+        self.sync_path(&self.staging.join(name))?;
         self.publish(name)?;
         self.sync()
     }
@@ -243,7 +250,11 @@ impl Folder {
     }
 
     fn sync(&self) -> Result<()> {
-        self.handle.sync_all().at(&self.out)
+        if self.is_durable { self.handle.sync_all().at(&self.out) } else { Ok(()) }
+    }
+
+    fn sync_path(&self, path: &Path) -> Result<()> {
+        if self.is_durable { sync(path) } else { Ok(()) }
     }
 }
 

@@ -1,8 +1,7 @@
 //! The forms of `report.json` and `tiles.jsonl`.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::BufReader;
+use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -136,7 +135,8 @@ pub struct TileLine {
 /// Reads the tiles in the output folder `out`, in tile order.
 pub fn read_tiles(out: &Path) -> Result<Vec<TileLine>> {
     let path = out.join(TILES_FILE);
-    let lines = serde_json::Deserializer::from_reader(BufReader::new(File::open(&path).at(&path)?));
+    let text = fs::read(&path).at(&path)?;
+    let lines = serde_json::Deserializer::from_slice(&text);
     lines.into_iter().collect::<Result<_, _>>().map_err(|why| Error::damaged(&path, why))
 }
 
