@@ -52,7 +52,8 @@ pub struct Basin {
     /// The tallies of the blocks that are awake, in the order in which they woke.
     tallies: Vec<(Tile<Tally>, Group)>,
     culverts: Culverts,
-    dealer: Dealer,
+    /// Chooses the blocks' nodes.
+    pub dealer: Dealer,
     tree: Tree,
     spell: Option<usize>,
     time_s: f64,

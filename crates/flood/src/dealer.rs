@@ -1,10 +1,11 @@
 //! Choosing the blocks' nodes. Each node has one compact patch, and the patches follow the water.
 
 use ledgerline::grid::{Block, Grid, Layout};
-use ledgerline::{Arg, Flow, Group, Shares};
+use ledgerline::{Flow, Group};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
+use crate::line::Stretch;
 use crate::survey::Survey;
 
 /// What a dry block costs, as a share of a wet one.
@@ -18,8 +19,8 @@ const SMALL_MEMBER_BLOCKS: usize = 256;
 pub struct Dealer {
     layout: Layout,
     placement: Placement,
-    /// Its place among the members of an ensemble, and their number, if it is to keep to its part of the nodes.
-    part: Option<(usize, usize)>,
+    /// Its part of an ensemble's line, if it is in that.
+    stretch: Option<Stretch>,
     /// The cells that each block computes in a step, or 0 while it is asleep.
     costs: Vec<f64>,
     /// The batches until the next cut.
@@ -31,8 +32,14 @@ impl Dealer {
     pub fn new(model: &Model) -> Self {
         let (layout, placement) = (model.settings.layout, model.settings.placement);
         let is_even = model.settings.rains || layout.blocks().len() <= SMALL_MEMBER_BLOCKS;
-        let part = model.membership.as_ref().filter(|_| is_even).map(|member| (member.place, member.count));
-        Self { layout, placement, part, costs: vec![0.0; layout.blocks().len()], wait: 0 }
+        let (member, blocks) = (model.membership.as_ref(), layout.blocks().len());
+        let stretch = member.filter(|_| is_even && placement == Placement::Compact).map(|it| Stretch::new(it, blocks));
+        Self { layout, placement, stretch, costs: vec![0.0; blocks], wait: 0 }
+    }
+
+    /// Its part of an ensemble's line, with its blocks' costs.
+    pub fn stretch(&mut self) -> Option<(&mut Stretch, &[f64])> {
+        Some((self.stretch.as_mut()?, &self.costs))
     }
 
     /// Notes that a block has to be awake, and computes at least this share of its cells.
@@ -61,25 +68,11 @@ impl Dealer {
         }
         self.wait = BATCHES_A_CUT;
         let waking = self.layout.blocks().filter(|block| self.costs[block.index] > 0.0 && water.tile(block).is_none());
-        match (self.placement, self.part) {
+        match (self.placement, &mut self.stretch) {
             (Placement::Compact, None) => water.extend(flow, &self.costs),
-            (Placement::Compact, Some(part)) => {
-                let shares = flow.shares();
-                waking.map(|block| (block, self.in_line(&shares, block.index, part))).collect()
-            }
+            (Placement::Compact, Some(stretch)) => stretch.admit(&flow.shares(), &self.costs, waking),
             (Placement::Scattered, _) => waking.map(|block| (block, Group::from(block.index as u64))).collect(),
         }
-    }
-
-    /// The blocks of all members lie in one line, which is cut into the nodes' shares.
-    fn in_line(&self, shares: &Shares, block: usize, (place, count): (usize, usize)) -> Group {
-        let all: f64 = (0..shares.nodes()).map(|node| shares.of_node(node)).sum();
-        let mut left = all * (place as f64 + (block as f64 + 0.5) / self.costs.len() as f64) / count as f64;
-        let node = (0..shares.nodes()).position(|node| {
-            left -= shares.of_node(node);
-            left < 0.0
-        });
-        shares.group(("member", place, block).fold(0), node.unwrap_or(0))
     }
 
     fn cost(&self, block: usize, load: f64) -> f64 {

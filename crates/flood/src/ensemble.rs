@@ -1,48 +1,63 @@
 //! Several floods on one terrain, and the maps of all of them together.
 //!
-//! The members take turns to add a batch, so the nodes always have the others' work while one's survey is on its way.
+//! In each round every member adds a batch. Their surveys are read together, a round late, so the nodes wait for one
+//! value a round, and have a batch of every member to work on meanwhile.
 
 use std::collections::BTreeMap;
 
 use ledgerline::{Error, Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, Raster, Window, write_maps};
+use ledgerline_flood_io::{Map, Plane, Raster, Scenario, Window, write_maps};
 
+use crate::clock::Verdict;
 use crate::kernel::records;
 use crate::solve::{Figures, Solve};
-use crate::{Model, recorder};
+use crate::survey::Bundle;
+use crate::watch::EnsembleWatch;
+use crate::{Model, line, recorder};
 
 /// The side of the envelope's pieces. Members may have different blocks.
 const SIDE: usize = 256;
 
 /// Solves all members, and gives `watch` the mean of the shares that they have solved.
-pub fn solve(flow: &mut Flow, terrain: &Raster, members: Vec<Model>, mut watch: impl FnMut(f64)) -> Result<()> {
+pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, mut watch: impl FnMut(f64)) -> Result<()> {
     let count = members.len();
     let end_s = members.iter().map(|member| member.scenario.duration_s).fold(0.0, f64::max);
-    let mut running = Vec::new();
+    let mut solves = Vec::new();
     for member in members {
         let name = member.name().to_owned();
-        running.push(Solve::start(flow, member).map_err(named(&name))?);
+        solves.push(Solve::start(flow, member).map_err(named(&name))?);
     }
-    let (mut ended, mut shares) = (Vec::new(), vec![0.0; count]);
-    let mut running = Vec::from_iter(running.into_iter().enumerate());
-    while !running.is_empty() {
-        for (place, mut solve) in std::mem::take(&mut running) {
-            let duration_s = solve.model.scenario.duration_s;
-            let advanced = solve.advance(flow, |_, survey| shares[place] = survey.time_s / duration_s);
-            match advanced.map_err(named(solve.model.name()))? {
-                Some(_) => running.push((place, solve)),
-                None => ended.push((place, solve)),
+    let mut shown = EnsembleWatch::new(scenario, &solves);
+    // The surveys of this round and of the last, each with its members' places. One that followed a broken batch has none.
+    let mut rounds: [(Bundle, Vec<Option<usize>>); 2] = Default::default();
+    loop {
+        let [(bundle, places), (last_bundle, last_places)] = &mut rounds;
+        let mut added = Vec::new();
+        // A member that has to see its newest survey before it goes on sits this round out.
+        for (place, solve) in solves.iter_mut().enumerate().filter(|(_, solve)| solve.due().is_none()) {
+            added.extend(solve.add_batch(flow).map_err(named(solve.model.name()))?.map(|survey| (place, survey)));
+        }
+        if added.is_empty() && last_places.is_empty() {
+            break;
+        }
+        *places = added.iter().map(|&(place, _)| Some(place)).collect();
+        bundle.pack(flow, added.into_iter().map(|(_, survey)| survey));
+        for (place, survey) in last_places.iter().zip(last_bundle.read(flow)?) {
+            let Some(place) = *place else { continue };
+            let solve = &mut solves[place];
+            match solve.judge(flow, &survey).map_err(named(solve.model.name()))? {
+                Verdict::Sound => shown.note(place, survey),
+                Verdict::Broken => places.iter_mut().filter(|it| **it == Some(place)).for_each(|it| *it = None),
             }
         }
-        let share = shares.iter().sum::<f64>() / count as f64;
-        flow.progress(share);
-        flow.show("members solved", format_args!("{} of {count}", ended.len()));
-        watch(share);
+        let running = solves.iter_mut().filter(|solve| solve.time_s() < solve.model.scenario.duration_s);
+        line::cut(flow, running.filter_map(|solve| solve.basin.dealer.stretch()).collect());
+        watch(shown.show(flow, &solves));
+        rounds.swap(0, 1);
     }
 
-    ended.sort_by_key(|(place, _)| *place);
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
-    for (_, solve) in ended {
+    for solve in solves {
         let name = solve.model.name().to_owned();
         let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
         let flooded_m = solve.model.scenario.arrival_depth_m as f32;
@@ -53,7 +68,7 @@ pub fn solve(flow: &mut Flow, terrain: &Raster, members: Vec<Model>, mut watch: 
         all.notes.extend(notes.into_iter().map(|note| format!("member {name:?}: {note}")));
     }
     all.report(flow);
-    envelope.write(flow, terrain, end_s)
+    envelope.write(flow, &scenario.terrain, end_s)
 }
 
 /// Says which member an error is of.

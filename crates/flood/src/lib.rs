@@ -12,6 +12,7 @@ mod effort;
 mod ensemble;
 mod ground;
 mod kernel;
+mod line;
 mod readings;
 mod recorder;
 mod settings;
@@ -77,7 +78,7 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 /// Like [`solve`], and gives `watch` the share of the duration that is known to be solved, after each batch of steps.
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
     if !model.members.is_empty() {
-        return ensemble::solve(flow, &model.scenario.terrain, model.members, watch);
+        return ensemble::solve(flow, &model.scenario, model.members, watch);
     }
     let (mut shown, duration_s) = (watch::Watch::new(&model.scenario), model.scenario.duration_s);
     let mut solve = Solve::start(flow, model)?;

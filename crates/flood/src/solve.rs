@@ -47,8 +47,10 @@ pub struct Solve {
     /// Its tiles.
     pub basin: Basin,
     clock: Clock,
-    /// Those that have not been read.
+    /// Those that have not been judged.
     surveys: VecDeque<Pending>,
+    /// How many of them may wait until the next batch has been added.
+    late: usize,
     recorder: Recorder,
     keeper: Keeper,
 }
@@ -66,36 +68,71 @@ impl Solve {
         basin.follow(flow, &first);
         let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
         keeper.record(flow, &basin, &clock)?;
-        Ok(Self { model, basin, clock, surveys: VecDeque::new(), recorder, keeper })
+        Ok(Self { model, basin, clock, surveys: VecDeque::new(), late: 0, recorder, keeper })
     }
 
     /// Adds the next batch, and gives `watch` the surveys that it finds sound. Returns the basin's new time, or `None`
     /// if the flood had already ended.
     pub fn advance(&mut self, flow: &mut Flow, mut watch: impl FnMut(&mut Flow, &Survey)) -> Result<Option<f64>> {
-        let Self { model, basin, clock, surveys, recorder, keeper } = self;
+        if self.add_batch(flow)?.is_none() {
+            return Ok(None);
+        }
+        while let Some(pending) = self.due() {
+            let survey = pending.read(flow)?;
+            if self.judge(flow, &survey)? == Verdict::Sound {
+                watch(flow, &survey);
+            }
+        }
+        Ok(Some(self.time_s()))
+    }
+
+    /// The basin's time.
+    pub fn time_s(&self) -> f64 {
+        self.clock.memory().now_s
+    }
+
+    /// Adds the next batch and its survey, unless the flood has ended. No survey may be [due](Self::due).
+    pub fn add_batch(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
+        let Self { model, basin, clock, surveys, late, recorder, keeper } = self;
         let Some(batch) = clock.plan() else { return Ok(None) };
         basin.advance(flow, batch);
-        surveys.push_back(basin.survey(flow));
+        let survey = basin.survey(flow);
+        surveys.push_back(survey);
         // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
         // or a restart point is made only of water that is known to be sound.
         let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
-        let late = usize::from(!is_final && !clock.wants_restart_point());
-        for pending in surveys.drain(..surveys.len() - late).collect::<Vec<_>>() {
-            let survey = pending.read(flow)?;
-            if clock.judge(&survey)? == Verdict::Broken {
-                surveys.clear();
-                basin.restore(flow);
-                clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
-                move_restart_point(flow, clock, basin);
-                return Ok(Some(clock.memory().now_s));
-            }
-            basin.follow(flow, &survey);
-            watch(flow, &survey);
+        *late = usize::from(!is_final && !clock.wants_restart_point());
+        self.close_batch(flow).map(|()| Some(survey))
+    }
+
+    /// The next survey that must be judged before another batch is added.
+    pub fn due(&self) -> Option<Pending> {
+        self.surveys.front().copied().filter(|_| self.surveys.len() > self.late)
+    }
+
+    /// Acts on the survey that is due. If its batch is broken, any later survey is dropped.
+    pub fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
+        let Self { basin, clock, surveys, .. } = self;
+        surveys.pop_front();
+        if clock.judge(survey)? == Verdict::Broken {
+            surveys.clear();
+            basin.restore(flow);
+            clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
+            move_restart_point(flow, clock, basin);
+            return Ok(Verdict::Broken);
         }
-        recorder.record(flow, basin, batch.end_s)?;
-        keeper.record(flow, basin, clock)?;
-        move_restart_point(flow, clock, basin);
-        Ok(Some(batch.end_s))
+        basin.follow(flow, survey);
+        self.close_batch(flow).map(|()| Verdict::Sound)
+    }
+
+    /// Records the newest batch, once no survey is due.
+    fn close_batch(&mut self, flow: &mut Flow) -> Result<()> {
+        if self.due().is_none() {
+            self.recorder.record(flow, &self.basin, self.time_s())?;
+            self.keeper.record(flow, &self.basin, &self.clock)?;
+            move_restart_point(flow, &mut self.clock, &mut self.basin);
+        }
+        Ok(())
     }
 
     /// Writes the results, once the flood has ended.

@@ -7,6 +7,7 @@ use crate::Model;
 use crate::basin::Basin;
 use crate::kernel::DEPTH;
 use crate::recorder::water_map;
+use crate::solve::Solve;
 use crate::survey::Survey;
 
 /// The gauges and the map are shown afresh this many times in a run, at most.
@@ -30,17 +31,7 @@ impl Watch {
     pub fn ledger(&self, flow: &mut Flow, survey: &Survey) {
         flow.progress(survey.time_s / self.duration_s);
         flow.show("simulated", format_args!("{} of {}", clock(survey.time_s), clock(self.duration_s)));
-        let it = survey.tally.volume();
-        // Only the last survey adds up the water on the ground, so until then the ledger's balance stands for it.
-        let stored_m3 = it.initial_m3 + it.rain_m3 + it.inflow_m3 - it.outflow_m3 - it.infiltration_m3;
-        let labels = ["rain", "inflow", "outflow", "infiltration", "stored"];
-        for (label, m3) in
-            labels.into_iter().zip([it.rain_m3, it.inflow_m3, it.outflow_m3, it.infiltration_m3, stored_m3])
-        {
-            let (amount, unit) =
-                if m3 < 1e6 { (m3.round(), "m³") } else { ((m3 / 1e4).round() / 100.0, "million m³") };
-            flow.show(label, format_args!("{} {unit}", amount + 0.0));
-        }
+        show_volumes(flow, survey);
     }
 
     /// Shows the gauges and the map, if they are due. The basin is at `time_s`.
@@ -52,6 +43,76 @@ impl Watch {
             self.glances.take(flow, &depths, clock(time_s));
         }
     }
+}
+
+/// Shows an ensemble's progress, and the volumes, gauges and map of the member that holds the most water.
+pub struct EnsembleWatch {
+    /// Each member's newest sound survey.
+    surveys: Vec<Option<Survey>>,
+    /// Each member's looks at the gauges that the ensemble gives to all.
+    glances: Vec<Glances>,
+    /// The member of the last glance, and the share of the run then, in steps of `1 / GLANCES`.
+    glanced: Option<(usize, u32)>,
+}
+
+impl EnsembleWatch {
+    pub fn new(scenario: &Scenario, members: &[Solve]) -> Self {
+        let glances = members.iter().map(|_| Glances::new(scenario.terrain.grid(), &scenario.gauges)).collect();
+        Self { surveys: members.iter().map(|_| None).collect(), glances, glanced: None }
+    }
+
+    /// Takes a member's newest sound survey.
+    pub fn note(&mut self, place: usize, survey: Survey) {
+        self.surveys[place] = Some(survey);
+    }
+
+    /// Shows how far the members have got, and returns the mean of their shares.
+    pub fn show(&mut self, flow: &mut Flow, members: &[Solve]) -> f64 {
+        let (mut solved, mut share, mut end_s) = (0, 0.0, 0.0_f64);
+        let (mut least_s, mut most_s) = (f64::INFINITY, 0.0_f64);
+        for (Solve { model, .. }, survey) in members.iter().zip(&self.surveys) {
+            let (time_s, duration_s) =
+                (survey.as_ref().map_or(model.start_s(), |it| it.time_s), model.scenario.duration_s);
+            solved += usize::from(time_s == duration_s);
+            share += time_s / duration_s;
+            (least_s, most_s, end_s) = (least_s.min(time_s), most_s.max(time_s), end_s.max(duration_s));
+        }
+        share /= members.len() as f64;
+        flow.progress(share);
+        flow.show("members solved", format_args!("{solved} of {}", members.len()));
+        flow.show("slowest member", format_args!("{} of {}", clock(least_s), clock(end_s)));
+        flow.show("fastest member", format_args!("{} of {}", clock(most_s), clock(end_s)));
+
+        let due = (share * GLANCES) as u32;
+        if due > self.glanced.map_or(0, |(_, last)| last) {
+            let stored = |place: &usize| self.surveys[*place].as_ref().map_or(0.0, stored_m3);
+            let place = (0..members.len()).max_by(|a, b| stored(a).total_cmp(&stored(b))).unwrap_or(0);
+            let (Solve { model, basin, .. }, time_s) = (&members[place], members[place].time_s());
+            let depths = water_map(model, basin, String::new(), DEPTH, time_s).planes;
+            self.glances[place].take(flow, &depths, format!("{} in {}", clock(time_s), model.name()));
+            flow.show("wettest member", model.name());
+            self.glanced = Some((place, due));
+        }
+        if let Some(survey) = self.glanced.and_then(|(place, _)| self.surveys[place].as_ref()) {
+            show_volumes(flow, survey);
+        }
+        share
+    }
+}
+
+fn show_volumes(flow: &mut Flow, survey: &Survey) {
+    let (it, labels) = (survey.tally.volume(), ["rain", "inflow", "outflow", "infiltration", "stored"]);
+    let volumes = [it.rain_m3, it.inflow_m3, it.outflow_m3, it.infiltration_m3, stored_m3(survey)];
+    for (label, m3) in labels.into_iter().zip(volumes) {
+        let (amount, unit) = if m3 < 1e6 { (m3.round(), "m³") } else { ((m3 / 1e4).round() / 100.0, "million m³") };
+        flow.show(label, format_args!("{} {unit}", amount + 0.0));
+    }
+}
+
+/// Only the last survey adds up the water on the ground, so until then the ledger's balance stands for it.
+fn stored_m3(survey: &Survey) -> f64 {
+    let it = survey.tally.volume();
+    it.initial_m3 + it.rain_m3 + it.inflow_m3 - it.outflow_m3 - it.infiltration_m3
 }
 
 /// Hours, minutes and seconds.

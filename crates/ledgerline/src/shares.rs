@@ -38,6 +38,11 @@ impl Shares {
         if self.is_equal { Group::on(id, node) } else { Group::exactly_on(id, node) }
     }
 
+    /// The node whose share holds a point of the work, if that is laid out from 0 to 1 in the nodes' order.
+    pub fn node_at(&self, point: f64) -> usize {
+        self.before[1..self.nodes()].partition_point(|&before| before <= point * self.before[self.nodes()])
+    }
+
     /// The part of all the work that goes to the nodes before `node`.
     pub(crate) fn before(&self, node: usize) -> f64 {
         self.before[node] / self.before[self.nodes()]
@@ -49,5 +54,10 @@ impl Flow {
     /// placement only: the list must not depend on them.
     pub fn shares(&self) -> Shares {
         Shares::of(&self.walk.layout().shares())
+    }
+
+    /// Like [`Flow::place`], to the node that [`Shares::group`] gave the group.
+    pub fn place_by_shares(&mut self, group: Group) {
+        self.walk.place(group);
     }
 }
