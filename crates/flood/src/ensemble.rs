@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use ledgerline::{Error, Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, Raster, Scenario, Window, write_maps};
+use ledgerline_flood_io::{Map, Plane, Raster, Scenario, Window, write_map_sets};
 
 use crate::clock::Verdict;
 use crate::kernel::records;
-use crate::solve::{Figures, Solve};
+use crate::solve::{Figures, Opening, Solve};
 use crate::survey::Bundle;
 use crate::watch::EnsembleWatch;
 use crate::{Model, line, recorder};
@@ -19,15 +19,19 @@ use crate::{Model, line, recorder};
 const SIDE: usize = 256;
 
 /// Solves all members, and gives `watch` the mean of the shares that they have solved.
-pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, mut watch: impl FnMut(f64)) -> Result<()> {
-    let count = members.len();
-    let end_s = members.iter().map(|member| member.scenario.duration_s).fold(0.0, f64::max);
-    let mut solves = Vec::new();
-    for member in members {
-        let name = member.name().to_owned();
-        solves.push(Solve::start(flow, member).map_err(named(&name))?);
-    }
-    let mut shown = EnsembleWatch::new(scenario, &solves);
+pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, watch: impl FnMut(f64)) -> Result<()> {
+    let names = Vec::from_iter(members.iter().map(|member| member.name().to_owned()));
+    let open = |(member, name): (_, &String)| Opening::new(flow, member).map_err(named(name));
+    let openings = members.into_iter().zip(&names).map(open).collect::<Result<Vec<_>>>()?;
+    let start = |(opening, name): (Opening, &String)| opening.start(flow).map_err(named(name));
+    let mut solves = openings.into_iter().zip(&names).map(start).collect::<Result<Vec<_>>>()?;
+    advance(flow, scenario, &mut solves, watch)?;
+    finish(flow, &scenario.terrain, solves)
+}
+
+/// Takes all members to their ends.
+fn advance(flow: &mut Flow, scenario: &Scenario, solves: &mut [Solve], mut watch: impl FnMut(f64)) -> Result<()> {
+    let mut shown = EnsembleWatch::new(scenario, solves);
     // The surveys of this round and of the last, each with its members' places. One that followed a broken batch has none.
     let mut rounds: [(Bundle, Vec<Option<usize>>); 2] = Default::default();
     loop {
@@ -38,7 +42,7 @@ pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, mut watc
             added.extend(solve.add_batch(flow).map_err(named(solve.model.name()))?.map(|survey| (place, survey)));
         }
         if added.is_empty() && last_places.is_empty() {
-            break;
+            return Ok(());
         }
         *places = added.iter().map(|&(place, _)| Some(place)).collect();
         bundle.pack(flow, added.into_iter().map(|(_, survey)| survey));
@@ -52,23 +56,41 @@ pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, mut watc
         }
         let running = solves.iter_mut().filter(|solve| solve.time_s() < solve.model.scenario.duration_s);
         line::cut(flow, running.filter_map(|solve| solve.basin.dealer.stretch()).collect());
-        watch(shown.show(flow, &solves));
+        watch(shown.show(flow, solves));
         rounds.swap(0, 1);
     }
+}
 
+/// Writes the results of each member, and of all together.
+fn finish(flow: &mut Flow, terrain: &Raster, solves: Vec<Solve>) -> Result<()> {
+    let (count, end_s) = (solves.len(), solves.iter().map(Solve::time_s).fold(0.0, f64::max));
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
+    let (mut sets, mut layers, mut noted) = (Vec::new(), Vec::new(), Vec::new());
     for solve in solves {
         let name = solve.model.name().to_owned();
         let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
-        let flooded_m = solve.model.scenario.arrival_depth_m as f32;
-        let Figures { steps, steps_redone, courant, cell_updates, notes } = solve.finish(flow).map_err(named(&name))?;
-        envelope.add(flow, depths, flooded_m);
+        layers.push((depths, solve.model.scenario.arrival_depth_m as f32));
+        let (Figures { steps, steps_redone, courant, cell_updates, notes }, maps) =
+            solve.finish(flow).map_err(named(&name))?;
         (all.steps, all.steps_redone) = (all.steps + steps, all.steps_redone + steps_redone);
         (all.courant, all.cell_updates) = (all.courant.max(courant), all.cell_updates + cell_updates);
-        all.notes.extend(notes.into_iter().map(|note| format!("member {name:?}: {note}")));
+        noted.push((name, notes));
+        sets.push(maps);
     }
-    all.report(flow);
-    envelope.write(flow, &scenario.terrain, end_s)
+    Figures { notes: merged(&noted), ..all }.report(flow);
+    layers.into_iter().for_each(|(depths, flooded_m)| envelope.add(flow, depths, flooded_m));
+    sets.push(envelope.maps(end_s));
+    write_map_sets(flow, terrain, &sets)
+}
+
+/// The notes of all members. One that they all have is given once.
+fn merged(members: &[(String, Vec<String>)]) -> Vec<String> {
+    let shared = Vec::from_iter(members[0].1.iter().filter(|note| members.iter().all(|(_, own)| own.contains(note))));
+    let mut all = Vec::from_iter(shared.iter().map(|note| format!("every member: {note}")));
+    for (name, notes) in members {
+        all.extend(notes.iter().filter(|note| !shared.contains(note)).map(|note| format!("member {name:?}: {note}")));
+    }
+    all
 }
 
 /// Says which member an error is of.
@@ -112,7 +134,7 @@ impl Envelope {
         }
     }
 
-    fn write(self, flow: &mut Flow, terrain: &Raster, time_s: f64) -> Result<()> {
+    fn maps(self, time_s: f64) -> Vec<Map> {
         let map = |file: &str, layer: usize, unit, picture| {
             let plane = |(&(row, col), &(tile, group))| Plane {
                 tile,
@@ -134,8 +156,6 @@ impl Envelope {
                 picture,
             }
         };
-        let maps =
-            [map("max_depth.tif", 0, "m", Some("max_depth.png".to_owned())), map("flooded_share.tif", 2, "1", None)];
-        write_maps(flow, terrain, &maps)
+        vec![map("max_depth.tif", 0, "m", Some("max_depth.png".to_owned())), map("flooded_share.tif", 2, "1", None)]
     }
 }

@@ -38,7 +38,7 @@ use edges::Edges;
 pub use effort::Effort;
 use ground::Ground;
 use settings::Settings;
-use solve::Solve;
+use solve::Opening;
 use state::Resumed;
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
@@ -81,15 +81,17 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
         return ensemble::solve(flow, &model.scenario, model.members, watch);
     }
     let (mut shown, duration_s) = (watch::Watch::new(&model.scenario), model.scenario.duration_s);
-    let mut solve = Solve::start(flow, model)?;
+    let mut solve = Opening::new(flow, model)?.start(flow)?;
     while let Some(time_s) = solve.advance(flow, |flow, survey| {
         shown.ledger(flow, survey);
         watch(survey.time_s / duration_s);
     })? {
         shown.glance(flow, &solve.model, &solve.basin, time_s);
     }
-    solve.finish(flow)?.report(flow);
-    Ok(())
+    let terrain = solve.model.scenario.terrain.clone();
+    let (figures, maps) = solve.finish(flow)?;
+    figures.report(flow);
+    io::write_maps(flow, &terrain, &maps)
 }
 
 /// A scenario, and how to solve it.

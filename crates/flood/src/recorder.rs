@@ -41,8 +41,14 @@ impl Recorder {
         Ok(())
     }
 
-    /// Writes the results, unless the last tally shows that they are nonsense.
-    pub fn finish(self, flow: &mut Flow, basin: &Basin, tally: &Tally, tables: &[(String, Readings)]) -> Result<()> {
+    /// Writes the tables and returns the maps to write, unless the last tally shows that they are nonsense.
+    pub fn finish(
+        self,
+        flow: &mut Flow,
+        basin: &Basin,
+        tally: &Tally,
+        tables: &[(String, Readings)],
+    ) -> Result<Vec<Map>> {
         let volume = tally.volume();
         let balances = volume.error_m3().abs() <= 1e-3 * (volume.initial_m3 + volume.rain_m3 + volume.inflow_m3);
         if !balances {
@@ -57,15 +63,14 @@ impl Recorder {
         let record = |file: &str, line| record_map(model, basin, file.to_owned(), line, end_s);
         // Only water that is deep enough leaves these, so under rain they are threads among zeros or nodata.
         let patchy = |file, line| Map { is_smooth: false, ..record(file, line) };
-        let maps = [
+        Ok(vec![
             water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
             Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
             crate::state::regraded::max_level(flow, &self.model, basin),
             Map { unit: "m/s", convert: f32::sqrt, ..patchy("max_speed.tif", records::SPEED2) },
             Map { unit: "m2/s", convert: f32::sqrt, ..patchy("max_hazard.tif", records::HAZARD2) },
             Map { unit: "s", ..patchy("arrival_s.tif", records::ARRIVAL) },
-        ];
-        write_maps(flow, &model.scenario.terrain, &maps)
+        ])
     }
 }
 

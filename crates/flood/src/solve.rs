@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline::{Flow, Result};
+use ledgerline_flood_io::Map;
 
 use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
@@ -55,22 +56,38 @@ pub struct Solve {
     keeper: Keeper,
 }
 
-impl Solve {
-    /// Puts the first water in.
-    pub fn start(flow: &mut Flow, model: Model) -> Result<Self> {
+/// A flood whose first water is being put in.
+pub struct Opening {
+    model: Arc<Model>,
+    basin: Basin,
+    recorder: Recorder,
+    first: Pending,
+}
+
+impl Opening {
+    /// Adds the tasks that read the ground and put the first water in.
+    pub fn new(flow: &mut Flow, model: Model) -> Result<Self> {
         let model = past::settle(flow, model, |flow, model| {
             Ok(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model })
         })?;
         let model = Arc::new(Model { chains: Chains::lay(flow, &model)?, ..model });
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
         recorder.record(flow, &basin, model.start_s())?;
-        let first = basin.survey(flow).read(flow)?;
+        Ok(Self { first: basin.survey(flow), model, basin, recorder })
+    }
+
+    /// Waits for them.
+    pub fn start(self, flow: &mut Flow) -> Result<Solve> {
+        let Self { model, mut basin, recorder, first } = self;
+        let first = first.read(flow)?;
         basin.follow(flow, &first);
         let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
         keeper.record(flow, &basin, &clock)?;
-        Ok(Self { model, basin, clock, surveys: VecDeque::new(), late: 0, recorder, keeper })
+        Ok(Solve { model, basin, clock, surveys: VecDeque::new(), late: 0, recorder, keeper })
     }
+}
 
+impl Solve {
     /// Adds the next batch, and gives `watch` the surveys that it finds sound. Returns the basin's new time, or `None`
     /// if the flood had already ended.
     pub fn advance(&mut self, flow: &mut Flow, mut watch: impl FnMut(&mut Flow, &Survey)) -> Result<Option<f64>> {
@@ -135,21 +152,22 @@ impl Solve {
         Ok(())
     }
 
-    /// Writes the results, once the flood has ended.
-    pub fn finish(self, flow: &mut Flow) -> Result<Figures> {
+    /// Writes the results, once the flood has ended, except for the maps, which it returns.
+    pub fn finish(self, flow: &mut Flow) -> Result<(Figures, Vec<Map>)> {
         let Self { model, basin, clock, recorder, keeper, .. } = self;
         let mut tally = basin.measure(flow).read(flow)?.tally;
         let parts = basin.culverts(flow, "last culverts")?;
         tally.initial_m3 += model.chains.initial_m3;
         tally.stored_m3 += model.chains.all.iter().map(|chain| chain.m3(&parts)).sum::<f64>();
         let tables = readings::gather(flow, &model, &basin)?;
-        recorder.finish(flow, &basin, &tally, &tables)?;
+        let maps = recorder.finish(flow, &basin, &tally, &tables)?;
         keeper.finish(flow, &basin, &clock, tables)?;
-        Ok(Figures {
+        let figures = Figures {
             cell_updates: tally.cell_updates,
             notes: [model.past.notes.clone(), edges::notes::of(&model, &tally)].concat(),
             ..clock.figures()
-        })
+        };
+        Ok((figures, maps))
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::chunk::{Cache, Chunk, Measures, Rule};
 use super::layout::{Layout, OVERVIEW_FACTOR};
-use super::picture::Picture;
+use super::picture::{Drawing, Picture};
 use crate::{Raster, Window};
 
 /// As many as fit in the 1 MiB that a program may read at once.
@@ -62,15 +62,34 @@ pub fn snapshot_file(time_s: f64) -> String {
 /// Adds the tasks and exports that write maps of the planes' current values, with the terrain's grid, coordinate
 /// system and nodata cells. It waits until they are compressed, as every node needs the lengths of the chunks.
 pub fn write_maps(flow: &mut Flow, terrain: &Raster, maps: &[Map]) -> Result<()> {
-    if maps.is_empty() {
-        return Ok(());
-    }
+    write_map_sets(flow, terrain, &[maps])
+}
+
+/// Like [`write_maps`] for each set, such as those of floods on different nodes, which are compressed side by side.
+pub fn write_map_sets(flow: &mut Flow, terrain: &Raster, sets: &[impl AsRef<[Map]>]) -> Result<()> {
     let layout = Layout::new(terrain.grid(), terrain.crs());
-    let mut pictures: Vec<_> =
-        maps.iter().map(|map| map.picture.as_ref().map(|file| Picture::new(file, terrain))).collect();
-    let chunks = measure(flow, terrain, &layout, maps, &mut pictures);
-    let gathered = gather_lengths(flow, &chunks, maps);
-    let drawings: Vec<_> = pictures.into_iter().flatten().map(|picture| picture.draw(flow)).collect();
+    let mut begun = Vec::new();
+    for maps in sets.iter().map(AsRef::as_ref).filter(|maps| !maps.is_empty()) {
+        let mut pictures: Vec<_> =
+            maps.iter().map(|map| map.picture.as_ref().map(|file| Picture::new(file, terrain))).collect();
+        let cache = Cache::within(flow.memory() / sets.len() as u64);
+        let chunks = measure(flow, terrain, &layout, maps, &mut pictures, cache);
+        let gathered = gather_lengths(flow, &chunks, maps);
+        let drawings = pictures.into_iter().flatten().map(|picture| picture.draw(flow)).collect();
+        begun.push(Begun { maps, chunks, gathered, drawings });
+    }
+    begun.into_iter().try_for_each(|set| export(flow, &layout, set))
+}
+
+/// A set of maps whose chunks are being measured.
+struct Begun<'a> {
+    maps: &'a [Map],
+    chunks: Vec<Measured>,
+    gathered: Vec<Tile<u32>>,
+    drawings: Vec<Drawing>,
+}
+
+fn export(flow: &mut Flow, layout: &Layout, Begun { maps, chunks, gathered, drawings }: Begun) -> Result<()> {
     let lengths = gathered.into_iter().map(|tile| flow.read(tile)).collect::<Result<Vec<_>>>()?.concat();
 
     let mut offsets = Vec::new();
@@ -112,9 +131,10 @@ fn measure(
     layout: &Layout,
     maps: &[Map],
     pictures: &mut [Option<Picture>],
+    cache: Cache,
 ) -> Vec<Measured> {
     let (mut measured, name) = (Vec::new(), &maps[0].file);
-    let cache = Arc::new(Mutex::new(Cache::within(flow.memory())));
+    let cache = Arc::new(Mutex::new(cache));
     let (mut terrain, mut rules) = (Some(terrain), Arc::from_iter(maps.iter().map(Rule::of)));
     let planes = maps.iter().enumerate().flat_map(|(index, map)| map.planes.iter().map(move |plane| (index, *plane)));
     let mut planes = Vec::from_iter(planes);

@@ -36,6 +36,12 @@ fn members_are_their_own_runs_and_the_envelope_covers_them() {
         all.number("report.json", "steps"),
         alone.iter().map(|run| run.number("report.json", "steps")).sum::<f64>()
     );
+    let report = String::from_utf8(all.bytes("report.json")).unwrap();
+    assert_eq!(report.matches("an inflow enters").count(), 1, "{report}");
+    assert!(
+        report.contains("every member: an inflow enters") && report.contains(r#"member \"storm 1.5\": "#),
+        "{report}"
+    );
 
     let (depths, shares) = (alone.map(|run| run.map("max_depth.tif")), all.map("flooded_share.tif"));
     for (at, (most_m, share)) in all.map("max_depth.tif").into_iter().zip(&shares).enumerate() {
@@ -43,6 +49,29 @@ fn members_are_their_own_runs_and_the_envelope_covers_them() {
         assert_eq!(*share as f32, depths.iter().filter(|depths| depths[at] as f32 >= 0.05).count() as f32 / 3.0);
     }
     assert!([0.0, 1.0, 2.0, 3.0].iter().all(|count| shares.iter().any(|share| (3.0 * share - count).abs() < 1e-6)));
+}
+
+#[test]
+fn a_member_that_redoes_steps_or_waits_for_a_snapshot_keeps_its_bits() {
+    let [mut ensemble, plain, mut snapped] = [(); 3].map(|()| same_bits::surprise());
+    snapped.snapshots_s = vec![100.0, 100.5, 230.0];
+    let scenarios = [plain, snapped];
+    let member =
+        |place: usize| ledgerline_flood_io::Member { name: place.to_string(), scenario: scenarios[place].clone() };
+    ensemble.members = vec![member(0), member(1)];
+    let all = Run(tempfile::tempdir().unwrap());
+    let mut flow = Flow::sequential(Some(all.0.path()));
+    let outcome = solve(&mut flow, Model::new(ensemble).unwrap());
+    flow.close(outcome).unwrap();
+
+    let alone = scenarios.map(|scenario| Run::of(&scenario));
+    let redone = alone.each_ref().map(|run| run.number("report.json", "steps_redone"));
+    assert!(redone[0] > 0.0 && redone[1] > 0.0);
+    assert_eq!(all.number("report.json", "steps_redone"), redone[0] + redone[1]);
+    for (place, alone) in alone.iter().enumerate() {
+        assert!(MAPS.iter().all(|map| all.bytes(&format!("{place}/{map}")) == alone.bytes(map)));
+    }
+    assert!(all.bytes("1/depth_000230s.tif") == alone[1].bytes("depth_000230s.tif"));
 }
 
 #[test]
