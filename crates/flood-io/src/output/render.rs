@@ -17,6 +17,9 @@ const CLASSES: [(f32, Colour); 8] = [
 /// The ground's colours from its lowest point to its highest.
 const GROUND: [Colour; 4] =
     [[196.0, 208.0, 168.0], [218.0, 214.0, 176.0], [216.0, 196.0, 166.0], [240.0, 234.0, 226.0]];
+/// The ground is drawn in so many tints, by its height, and so many shades of each, by its slope.
+const TINTS: u32 = 64;
+const SHADES: u32 = 128;
 /// Gentler terrain is exaggerated to this mean slope, or a flood plain would show no relief.
 const SHADED_SLOPE: f32 = 0.3;
 /// A smaller map is enlarged, by a whole factor, towards this size.
@@ -77,19 +80,19 @@ impl Scene {
         let exaggeration = self.exaggeration();
         let (low, high) = self.extremes_m();
         let (relief, mut pixels) = ((high - low).max(1e-6), vec![[0; 3]; cols]);
-        let mut palette = [WHITE; CLASSES.len() + 1];
-        palette[1..].copy_from_slice(&CLASSES.map(|(_, colour)| colour));
-        let palette = palette.map(|colour| colour.map(|channel| channel as u8));
+        let palette = palette();
         for row in 0..rows {
-            let (heights_m, depths_m) = (self.heights_m(row), &self.depths_m[row * cols..][..cols]);
-            let lights = Vec::from_iter(self.slopes(row).map(|slope| light(slope.map(|slope| slope * exaggeration))));
-            let shares = Vec::from_iter(heights_m.iter().map(|height_m| (height_m - low) / relief));
-            let classes = Vec::from_iter(depths_m.iter().map(|depth_m| depth_class(*depth_m)));
-            for (pixel, ((share, light), class)) in pixels.iter_mut().zip(shares.into_iter().zip(lights).zip(classes)) {
-                let dry = ground(share).map(|channel| (channel * light) as u8);
-                let is_dry = class == 0 && !share.is_nan();
-                *pixel = *std::hint::select_unpredictable(is_dry, &dry, &palette[usize::from(class)]);
-            }
+            let ([east, south], depths_m) = (self.slopes(row), &self.depths_m[row * cols..][..cols]);
+            let lit = east.iter().zip(&south).map(|(east, south)| facing(east * exaggeration, south * exaggeration));
+            let colours = lit.zip(self.heights_m(row)).zip(depths_m).map(|((facing, height_m), depth_m)| {
+                let dry = level((height_m - low) / relief, TINTS) * SHADES + level(facing, SHADES);
+                let class = u32::from(depth_class(*depth_m));
+                if (class > 0) | height_m.is_nan() { TINTS * SHADES + class } else { dry }
+            });
+            pixels
+                .iter_mut()
+                .zip(Vec::from_iter(colours))
+                .for_each(|(pixel, colour)| *pixel = palette[colour as usize]);
             put(row, &pixels);
         }
     }
@@ -112,7 +115,8 @@ impl Scene {
     fn exaggeration(&self) -> f32 {
         let (mut sums, mut counts) = (vec![0.0; self.pixels.cols], vec![0.0; self.pixels.cols]);
         for row in 0..self.pixels.rows {
-            for ((sum, count), [east, south]) in sums.iter_mut().zip(&mut counts).zip(self.slopes(row)) {
+            let [east, south] = self.slopes(row);
+            for ((sum, count), (east, south)) in sums.iter_mut().zip(&mut counts).zip(east.iter().zip(&south)) {
                 *sum += if east.is_nan() { 0.0 } else { east.abs() + south.abs() };
                 *count += if east.is_nan() { 0.0 } else { 1.0 };
             }
@@ -122,7 +126,7 @@ impl Scene {
     }
 
     /// A row's rises to the east and to the south. A neighbour that is missing counts as level.
-    fn slopes(&self, row: usize) -> impl Iterator<Item = [f32; 2]> {
+    fn slopes(&self, row: usize) -> [Vec<f32>; 2] {
         let (Window { rows, cols, .. }, here) = (self.pixels, self.heights_m(row));
         let (north, south) = (self.heights_m(row.saturating_sub(1)), self.heights_m((row + 1).min(rows - 1)));
         let (west, east) = ([&here[..1], &here[..cols - 1]].concat(), [&here[1..], &here[cols - 1..]].concat());
@@ -132,20 +136,33 @@ impl Scene {
             let rises = here.iter().zip(from).zip(to).map(|((&here, &from), &to)| or(to, here) - or(from, here));
             Vec::from_iter(rises.map(|rise| rise / run_m))
         };
-        slope(&west, &east).into_iter().zip(slope(north, south)).map(|(east, south)| [east, south])
+        [slope(&west, &east), slope(north, south)]
     }
 }
 
-/// The brightness of a slope under a sun 45 degrees above the north-west.
-fn light([east, south]: [f32; 2]) -> f32 {
-    let facing = (0.5 * (east + south) + std::f32::consts::FRAC_1_SQRT_2) / (1.0 + east * east + south * south).sqrt();
-    0.3 + 0.88 * facing.max(0.0)
+/// How squarely a slope faces a sun 45 degrees above the north-west, from -1 to 1.
+fn facing(east: f32, south: f32) -> f32 {
+    (0.5 * (east + south) + std::f32::consts::FRAC_1_SQRT_2) / (1.0 + east * east + south * south).sqrt()
 }
 
-fn ground(share: f32) -> Colour {
-    let place = share * (GROUND.len() - 1) as f32;
-    let below = usize::from(place >= 1.0) + usize::from(place >= 2.0);
-    blend(GROUND[below], GROUND[below + 1], place - f32::from(below as u8))
+/// The nearest of `count` levels from 0 to 1. NaN is at the first.
+fn level(share: f32, count: u32) -> u32 {
+    // Floats from 2^23 on are whole numbers, which their low bits hold. A cast would not be done in vectors.
+    const WHOLE: f32 = 8_388_608.0;
+    let share = if share > 0.0 { share.min(1.0) } else { 0.0 };
+    (share * (count - 1) as f32 + WHOLE).to_bits() - WHOLE.to_bits()
+}
+
+/// Each tint of the ground in each shade, then white for no terrain, and then the classes of depth.
+fn palette() -> Vec<[u8; 3]> {
+    let ground = (0..TINTS).flat_map(|tint| {
+        let place = (tint * (GROUND.len() as u32 - 1)) as f32 / (TINTS - 1) as f32;
+        let below = (place as usize).min(GROUND.len() - 2);
+        let colour = blend(GROUND[below], GROUND[below + 1], place - below as f32);
+        (0..SHADES).map(move |shade| blend([0.0; 3], colour, 0.3 + 0.88 * shade as f32 / (SHADES - 1) as f32))
+    });
+    let colours = ground.chain([WHITE]).chain(CLASSES.map(|(_, colour)| colour));
+    colours.map(|[red, green, blue]| [red as u8, green as u8, blue as u8]).collect()
 }
 
 fn draw_key(canvas: &mut Canvas, top: usize, factor: usize) {
