@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline::{Error, Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, Raster, Scenario, Window, write_map_sets};
+use ledgerline_flood_io::{Convert, Map, Plane, Raster, Scenario, Window, write_map_sets};
 
 use crate::clock::Verdict;
 use crate::kernel::records;
@@ -148,7 +148,7 @@ impl Envelope {
                 file: file.to_owned(),
                 planes,
                 absent: 0.0,
-                convert: |value| value,
+                convert: Convert::Same,
                 on_terrain: false,
                 is_smooth: true,
                 unit,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Map, Plane, Readings, snapshot_file, write_maps};
+use ledgerline_flood_io::{Convert, Map, Plane, Readings, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
@@ -67,8 +67,8 @@ impl Recorder {
             water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
             Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
             crate::state::regraded::max_level(flow, &self.model, basin),
-            Map { unit: "m/s", convert: f32::sqrt, ..patchy("max_speed.tif", records::SPEED2) },
-            Map { unit: "m2/s", convert: f32::sqrt, ..patchy("max_hazard.tif", records::HAZARD2) },
+            Map { unit: "m/s", convert: Convert::Root, ..patchy("max_speed.tif", records::SPEED2) },
+            Map { unit: "m2/s", convert: Convert::Root, ..patchy("max_hazard.tif", records::HAZARD2) },
             Map { unit: "s", ..patchy("arrival_s.tif", records::ARRIVAL) },
         ])
     }
@@ -84,8 +84,7 @@ pub fn record_map(model: &Model, basin: &Basin, file: String, line: usize, time_
     let place = |block: &Block, _| {
         Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
     };
-    let convert = |value: f32| if value.is_finite() { value } else { f32::NAN };
-    Map { absent: records::blank(line), convert, ..map(model, basin, file, time_s, place) }
+    Map { absent: records::blank(line), convert: Convert::Finite, ..map(model, basin, file, time_s, place) }
 }
 
 /// A map with a plane for each block that is awake. From a block and its water, `place` gives the tile, start and stride.
@@ -106,7 +105,7 @@ fn map(
         file: model.own(&file),
         planes,
         absent: 0.0,
-        convert: |value| value,
+        convert: Convert::Same,
         on_terrain: false,
         is_smooth: true,
         unit: "m",

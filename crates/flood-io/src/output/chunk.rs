@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::codec::encode;
 use super::layout::{CHUNK_SIDE, Level, NODATA, OVERVIEW_FACTOR};
-use super::maps::{Map, Plane};
+use super::maps::{Convert, Map, Plane};
 use super::picture::Thumbnail;
 use crate::{Raster, Window};
 
@@ -23,7 +23,7 @@ const CACHED_ONE_IN: u64 = 4;
 #[derive(Clone, Copy)]
 pub(super) struct Rule {
     absent: f32,
-    convert: fn(f32) -> f32,
+    convert: Convert,
     on_terrain: bool,
     is_smooth: bool,
 }
@@ -34,18 +34,15 @@ impl Rule {
     }
 
     pub fn for_overviews(&self) -> Rule {
-        Rule { absent: NODATA, convert: |mean| mean, on_terrain: false, ..*self }
+        Rule { absent: NODATA, convert: Convert::Same, on_terrain: false, ..*self }
     }
 
     /// The value to write for a stored one.
     fn value(&self, stored: f32) -> f32 {
-        tidy((self.convert)(stored))
+        let value = self.convert.apply(stored);
+        // Adding zero turns -0 into 0, which a dry block that was skipped would have.
+        if value.is_nan() { NODATA } else { value + 0.0 }
     }
-}
-
-/// Makes nodata of NaN. Adding zero turns -0 into 0, which a dry block that was skipped would have.
-fn tidy(value: f32) -> f32 {
-    if value.is_nan() { NODATA } else { value + 0.0 }
 }
 
 /// Saves work within one process. No result depends on what it has.
@@ -193,9 +190,7 @@ impl Chunk {
         for ((_, plane), input) in planes {
             let part = plane.cells.overlap(cells).expect("a chunk's planes touch it");
             for (to, from) in cells.spans(part, self.stride()).zip(plane.cells.spans(part, plane.stride)) {
-                let row = &mut values[to];
-                row.iter_mut().zip(&input[plane.start..][from]).for_each(|(to, from)| *to = (rule.convert)(*from));
-                row.iter_mut().for_each(|value| *value = tidy(*value));
+                values[to].iter_mut().zip(&input[plane.start..][from]).for_each(|(to, from)| *to = rule.value(*from));
             }
         }
         for (row, under) in values.chunks_mut(self.stride()).zip(heights.cells.chunks(cells.cols)) {
@@ -261,7 +256,7 @@ mod tests {
     fn a_chunk_is_the_same_in_a_process_that_did_not_measure_it() {
         let terrain = Raster::from_fn(Grid::new(40, 50, 1.0), |cell| if cell.row == cell.col { f64::NAN } else { 0.0 });
         let level = Layout::new(terrain.grid(), &Crs::default()).levels[0];
-        let rule = |absent, on_terrain| Rule { absent, convert: f32::sqrt, on_terrain, is_smooth: on_terrain };
+        let rule = |absent, on_terrain| Rule { absent, convert: Convert::Root, on_terrain, is_smooth: on_terrain };
         let rules = [rule(4.0, true), rule(f32::NAN, false)];
         let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
         let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::new(Cache::within(u64::MAX).into()) };

@@ -29,6 +29,31 @@ pub struct Plane {
     pub stride: usize,
 }
 
+/// How a stored value becomes the one to write. NaN is written as nodata.
+#[derive(Debug, Clone, Copy)]
+pub enum Convert {
+    /// It stays as it is.
+    Same,
+    /// Its square root is written.
+    Root,
+    /// It is nodata unless it is finite.
+    Finite,
+    /// It is nodata unless it is above 0.
+    Positive,
+}
+
+impl Convert {
+    /// The value to write.
+    pub fn apply(self, stored: f32) -> f32 {
+        match self {
+            Convert::Root => stored.sqrt(),
+            Convert::Finite if stored.is_infinite() => f32::NAN,
+            Convert::Positive if stored <= 0.0 => f32::NAN,
+            _ => stored,
+        }
+    }
+}
+
 /// One GeoTIFF to write.
 pub struct Map {
     /// Its name in the results.
@@ -37,8 +62,8 @@ pub struct Map {
     pub planes: Vec<Plane>,
     /// The stored value of the cells that no plane covers.
     pub absent: f32,
-    /// Turns a stored value into the one to write. NaN is written as nodata.
-    pub convert: fn(f32) -> f32,
+    /// Turns a stored value into the one to write.
+    pub convert: Convert,
     /// Whether the terrain's height is added to each value, which turns a depth into a level.
     pub on_terrain: bool,
     /// Whether most values are near their neighbours', so that differences compress best. Values that are scattered

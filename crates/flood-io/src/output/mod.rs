@@ -11,5 +11,5 @@ mod render;
 mod tables;
 
 pub use glance::Glances;
-pub use maps::{Map, Plane, snapshot_file, write_map_sets, write_maps};
+pub use maps::{Convert, Map, Plane, snapshot_file, write_map_sets, write_maps};
 pub use tables::{ByEdge, Readings, Volume};

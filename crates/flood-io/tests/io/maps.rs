@@ -1,5 +1,5 @@
 use ledgerline::{Flow, Group};
-use ledgerline_flood_io::{Cell, Grid, Map, Plane, Raster, Readings, Window, snapshot_file, write_maps};
+use ledgerline_flood_io::{Cell, Convert, Grid, Map, Plane, Raster, Readings, Window, snapshot_file, write_maps};
 
 use crate::{Folder, assert_refused, fixture, known};
 
@@ -32,7 +32,7 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
         file: "d.tif".into(),
         planes,
         absent: 0.0,
-        convert: f32::sqrt,
+        convert: Convert::Root,
         on_terrain: false,
         is_smooth: true,
         unit: "m",

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ledgerline::{Arg, Flow, Result, bad_input};
-use ledgerline_flood_io::{KeptState, Map, Scenario, write_maps};
+use ledgerline_flood_io::{Convert, KeptState, Map, Scenario, write_maps};
 use serde::{Deserialize, Serialize};
 
 use super::history::History;
@@ -149,6 +149,6 @@ pub fn keep(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Result<[Strin
     flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&model.past)?);
     let depths =
         recorder::water_map(model, basin, KeptState::result_name(regraded::LEVEL), DEPTH, model.scenario.duration_s);
-    write_maps(flow, &model.scenario.terrain, &[Map { on_terrain: true, convert: regraded::if_wet, ..depths }])?;
+    write_maps(flow, &model.scenario.terrain, &[Map { on_terrain: true, convert: Convert::Positive, ..depths }])?;
     Ok([FILE, regraded::LEVEL].map(str::to_owned))
 }

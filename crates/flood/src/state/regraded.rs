@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Flow, Result, bad_input};
-use ledgerline_flood_io::{Cell, KeptState, Map, Plane, Raster, Scenario, Window};
+use ledgerline_flood_io::{Cell, Convert, KeptState, Map, Plane, Raster, Scenario, Window};
 
 use crate::basin::Basin;
 use crate::kernel::records;
@@ -25,11 +25,6 @@ pub struct Regraded {
     depth: Raster,
     /// A state of version 1 has none.
     level: Option<Raster>,
-}
-
-/// Makes nodata of a depth of 0.
-pub fn if_wet(depth_m: f32) -> f32 {
-    if depth_m > 0.0 { depth_m } else { f32::NAN }
 }
 
 impl Regraded {
@@ -92,7 +87,7 @@ impl Regraded {
         let kept = [self.max_level.read(window)?, self.max_depth.read(window)?, self.arrival_s.read(window)?];
         for (cell, level) in levels.iter_mut().enumerate() {
             let (depth, arrival) = (at(block, records::DEPTH, cell), at(block, records::ARRIVAL, cell));
-            *level = if_wet(tile[depth]) + beds[cell] as f32;
+            *level = Convert::Positive.apply(tile[depth]) + beds[cell] as f32;
             if misfits[cell] {
                 *level = level.max(kept[0][cell] as f32);
                 tile[depth] = tile[depth].max(kept[1][cell] as f32);
@@ -113,7 +108,7 @@ pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
     let file = KeptState::MAX_LEVEL.to_owned();
     let depths = recorder::record_map(model, basin, file, records::DEPTH, model.scenario.duration_s);
     if model.resumed.as_ref().is_none_or(|resumed| resumed.regraded.is_none()) {
-        return Map { on_terrain: true, convert: if_wet, ..depths };
+        return Map { on_terrain: true, convert: Convert::Positive, ..depths };
     }
     let plane = |(block, _): (Block, _)| {
         let records = basin.records(&block).expect("the block is awake");
