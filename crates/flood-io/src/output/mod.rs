@@ -3,6 +3,8 @@
 mod canvas;
 mod chunk;
 mod codec;
+#[cfg(test)]
+mod deflate;
 mod glance;
 mod layout;
 mod maps;
