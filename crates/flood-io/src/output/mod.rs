@@ -3,8 +3,6 @@
 mod canvas;
 mod chunk;
 mod codec;
-#[cfg(test)]
-mod deflate;
 mod glance;
 mod layout;
 mod maps;
