@@ -19,6 +19,9 @@ const LEAST_FIT: f64 = 0.85;
 pub struct JobSize {
     /// The most cores that it keeps usefully busy.
     pub cores: u32,
+    /// About how long one core would take, or 0 if that is not known.
+    #[serde(default)]
+    pub core_seconds: u64,
     /// About how many bytes its tiles take, or 0 if that is not known.
     pub memory: u64,
     /// Whether a node runs its kernels on one thread, however many workers it has.
@@ -34,18 +37,29 @@ pub struct Shape {
     pub workers: u32,
 }
 
+impl Shape {
+    /// All nodes' workers.
+    pub fn cores(self) -> u32 {
+        u32::from(self.nodes).saturating_mul(self.workers)
+    }
+}
+
 impl JobSize {
     /// For a program that can't say.
-    pub const UNKNOWN: Self = Self { cores: 128, memory: 0, single_threaded: false };
+    pub const UNKNOWN: Self = Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false };
 
-    /// Fits the job to `machines`, of which it may take `share` cores, and more only if its tiles need the memory.
+    /// The cores that it asks for: its `share` if it can use them, and more only if its tiles need the memory.
+    pub fn wants(self, share: u32, memory_per_core: u64) -> u32 {
+        self.cores.min(share).max(self.memory.div_ceil(memory_per_core.max(1)).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Fits the job to `machines`, of whose cores it has this `share`.
     /// `workers` is the user's choice. With `copies` machines or more, that many get a node.
     pub fn fit(self, machines: &[Size], share: u32, copies: u8, workers: Option<u32>) -> Shape {
         let usable = |size: &Size| size.cores - size.cores / SPARE_ONE_IN;
         let slots = |workers: u32| machines.iter().map(move |size| usable(size).max(workers.min(size.cores)) / workers);
-        let for_memory = self.memory.div_ceil(memory_per_core(machines).max(1)).try_into().unwrap_or(u32::MAX);
         let all = workers.map_or(slots(1).sum(), |workers| slots(workers).sum::<u32>() * workers);
-        let wanted = self.cores.min(share).max(for_memory).min(all).max(1);
+        let wanted = self.wants(share, memory_per_core(machines)).min(all).max(1);
         let fewest = slots(1).filter(|&slots| slots > 0).count().clamp(1, copies.into()) as u32;
         let suits = |&workers: &u32| {
             slots(workers).filter(|&slots| slots > 0).count() as u32 >= fewest

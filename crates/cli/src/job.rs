@@ -56,11 +56,11 @@ impl Job {
         Ok(match (self.built_in, self.args.last().map(Path::new)) {
             (Some(BuiltIn::Tasks), Some(list)) => {
                 let effort = List::open(list)?.effort()?;
-                JobSize { cores: effort.cores, memory: effort.memory, ..unknown }
+                JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
             (Some(BuiltIn::Flood), Some(scenario)) => {
                 let effort = Model::new(Scenario::open(scenario).map_err(bad_input)?).map_err(bad_input)?.effort();
-                JobSize { cores: effort.cores, memory: effort.memory, ..unknown }
+                JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
             _ => unknown,
         })

@@ -1,55 +1,64 @@
-//! How many cores a flood can use, judged from its scenario before any step is taken. It changes no result.
+//! How much work a flood is, and how many cores it can use, judged from its scenario before any step is taken.
+//! It changes no result. journal/sizing-by-work.md has the measurements.
 
 use ledgerline_flood_io::Initial;
 
 use crate::Model;
 
-/// With fewer wet cells than this, a core's task is shorter than its rims' trip between machines.
-const WET_CELLS_A_CORE: f64 = 32_000.0;
-/// About two seconds of one core. Starting the nodes and storing the results take as long.
-const UPDATES_A_CORE: f64 = 4e8;
+/// A core needs one block to work on while another waits for its rims.
+const BLOCKS_A_CORE: f64 = 2.0;
+/// Of one core. Rain is about twice as fast as this, and a river half as fast.
+const UPDATES_A_SECOND: f64 = 3e8;
 /// The depth at which inflows are taken to spread.
 const USUAL_DEPTH_M: f64 = 2.0;
-/// The part of the grid that a lake or the sea is taken to cover.
-const STANDING_SHARE: f64 = 0.25;
 /// The speed of the fastest signal in most floods.
 const USUAL_SIGNAL_M_S: f64 = 12.0;
 /// The tiles of a block that is awake, with its restart point.
 const BYTES_A_CELL: f64 = 64.0;
 
 /// What a flood can put to use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Effort {
     /// The most cores that it keeps usefully busy.
     pub cores: u32,
+    /// About how long one core would take.
+    pub core_seconds: u64,
     /// About how many bytes its tiles take.
     pub memory: u64,
 }
 
 impl Model {
-    /// Estimates what the flood can put to use.
+    /// Estimates what the flood can put to use. No core gets less than a second of work.
     pub fn effort(&self) -> Effort {
         if !self.members.is_empty() {
-            let sum =
-                |all: Effort, one: Effort| Effort { cores: all.cores + one.cores, memory: all.memory + one.memory };
-            return self.members.iter().map(Model::effort).fold(Effort { cores: 0, memory: 0 }, sum);
+            return self.members.iter().map(Model::effort).fold(Effort::default(), |all, one| Effort {
+                cores: all.cores.saturating_add(one.cores),
+                core_seconds: all.core_seconds.saturating_add(one.core_seconds),
+                memory: all.memory.saturating_add(one.memory),
+            });
         }
         let Self { scenario, settings, .. } = self;
-        let wet = self.expected_wet_cells();
+        let blocks = self.expected_wet_blocks();
+        let cells = blocks * self.cells_a_block();
         let dt_s = settings.max_dt_s.min(settings.alpha * self.cell_m() / USUAL_SIGNAL_M_S);
-        let cores = (wet / WET_CELLS_A_CORE).min(wet * scenario.duration_s / dt_s / UPDATES_A_CORE);
-        Effort { cores: cores.ceil().max(1.0) as u32, memory: (wet * BYTES_A_CELL) as u64 }
+        let seconds = (cells * scenario.duration_s / dt_s / UPDATES_A_SECOND).ceil().max(1.0);
+        let cores = (blocks / BLOCKS_A_CORE).ceil().min(seconds);
+        Effort { cores: cores as u32, core_seconds: seconds as u64, memory: (cells * BYTES_A_CELL) as u64 }
     }
 
-    fn expected_wet_cells(&self) -> f64 {
-        let (scenario, grid) = (&self.scenario, self.scenario.terrain.grid());
-        let cells = (grid.rows * grid.cols) as f64;
-        if self.settings.rains {
-            return cells;
+    fn cells_a_block(&self) -> f64 {
+        let (rows, cols) = self.settings.layout.block;
+        (rows * cols) as f64
+    }
+
+    /// Rain, a lake or the sea may wet every block. A river wets a line of them across the grid, however little it carries.
+    fn expected_wet_blocks(&self) -> f64 {
+        let (scenario, (down, across)) = (&self.scenario, self.settings.layout.counts());
+        let all = (down * across) as f64;
+        if self.settings.rains || !scenario.levels.is_empty() || !matches!(scenario.initial, Initial::Dry) {
+            return all;
         }
         let inflow_m3: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.integral(0.0, scenario.duration_s)).sum();
-        let stands = !scenario.levels.is_empty() || !matches!(scenario.initial, Initial::Dry);
-        let standing = if stands { STANDING_SHARE * cells } else { 0.0 };
-        (standing + inflow_m3 / (USUAL_DEPTH_M * self.cell_m2())).min(cells)
+        (inflow_m3 / (USUAL_DEPTH_M * self.cell_m2() * self.cells_a_block())).clamp(down.max(across) as f64, all)
     }
 }

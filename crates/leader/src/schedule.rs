@@ -11,9 +11,10 @@ use ledgerline_coordinator::{MachineId, Record, View};
 use ledgerline_queue::{Allotment, Demand, Pace, Room, Situation};
 use ledgerline_registry::session::{Down, Keep};
 use ledgerline_registry::{Edit, Registry, Run, Stage};
+use tokio::time::Instant;
 
 use super::files::COPIES;
-use super::{Leader, Live, resume, runner};
+use super::{Leader, Live, resume, runner, sizes};
 
 /// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
 const RECONSIDER: Duration = Duration::from_secs(1);
@@ -107,12 +108,14 @@ impl Live {
 
 impl Leader {
     pub(super) async fn tend_queue(self: &Arc<Self>) {
+        let mut last_change = Instant::now();
         loop {
             let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
             for edit in self.with(|live, registry| live.refits(registry)) {
                 self.commit(edit).await;
             }
             self.with(|live, registry| self.tend_repairs(live, registry));
+            let mut refits = Vec::new();
             let starts = self.with(|live, registry| {
                 // The first machines to dial a new leader would get all the runs.
                 if self.began.elapsed() < RECONSIDER && !live.is_settled() {
@@ -121,20 +124,37 @@ impl Leader {
                 let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
                 let queued = queued.filter(|&(&id, _)| live.under_way(id).is_none());
                 let capacity = live.capacity(registry);
+                let mut sizes = live.sizes_now(registry, last_change.elapsed());
+                let demand = |(&id, run)| match sizes.get(&id) {
+                    Some(size) => sizes::resized(demand(id, run), size),
+                    None => demand(id, run).at(resume::saved_on(run), &capacity),
+                };
                 let situation = Situation {
-                    waiting: queued.map(|(&id, run)| demand(id, run).at(resume::saved_on(run), &capacity)).collect(),
+                    waiting: queued.map(demand).collect(),
                     capacity,
                     running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
                     paces: live.occupants().filter_map(|run| Some((run.demand.run, pace(&run.view)?))).collect(),
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };
-                live.queue.decide(&situation)
+                let starts = live.queue.decide(&situation);
+                if situation.waiting.is_empty() || !starts.is_empty() {
+                    last_change = Instant::now();
+                }
+                for &(id, _) in &starts {
+                    let spec = &registry.runs[&id].spec;
+                    let size = sizes.remove(&id).filter(|it| (&it.0, &it.1) != (&spec.options, &spec.settings));
+                    refits.extend(size.map(|size| Edit::Refit(id, size.into())));
+                }
+                starts
             });
             if !starts.is_empty() {
                 join_all(starts.iter().map(|&(id, _)| self.stop_repair(id))).await;
+                join_all(refits.into_iter().map(|refit| self.commit(refit))).await;
                 self.commit(Edit::Start(starts, SystemTime::now())).await;
                 self.launch_started();
+                // Another run may take a shape that fits what is left.
+                self.requeue.notify_one();
             }
         }
     }

@@ -1,14 +1,15 @@
 //! Settling the nodes, workers and memory that a submission leaves open.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_api::options::{RunOptions, Size};
-use ledgerline_api::sizing::{Shape, memory_per_core};
+use ledgerline_api::sizing::{JobSize, Shape, memory_per_core};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
-use ledgerline_queue::{Demand, Room};
+use ledgerline_queue::{Claim, Demand, Room, Shares};
 use ledgerline_registry::{Edit, Registry, Run, Stage};
 
 use super::files::COPIES;
@@ -46,19 +47,78 @@ fn compare(demand: &Demand, there_are: &str, room: &Room) -> String {
 }
 
 impl Live {
-    /// The options with the node count, and the nodes' settings.
-    pub(super) fn settle(&self, registry: &Registry, owner: &str, options: RunOptions) -> (RunOptions, Settings) {
+    /// The options with the node count, and the nodes' settings. The queue settles them again when the run starts.
+    pub(super) fn settle(
+        &self,
+        registry: &Registry,
+        id: RunId,
+        owner: &str,
+        options: RunOptions,
+    ) -> (RunOptions, Settings) {
         let enrolled = enrolled(registry);
         let up = Some(self.capacity(registry)).filter(|up| !up.is_empty() && self.is_settled());
         let machines = Vec::from_iter(up.as_ref().unwrap_or(&enrolled).values().copied());
-        let Shape { nodes, workers } = match options.fit_to {
-            Some(job) => job.fit(&machines, fair_share(registry, owner, &machines), options.copies, options.workers),
+        let shape = match options.fit_to {
+            Some(job) => {
+                let own = Claim { owner, core_seconds: job.core_seconds as f64 };
+                let others = self.claims(registry).filter(|&(other, _)| other != id);
+                let shares = Shares::new(cores(&machines), others.map(|(_, claim)| claim).chain([own]));
+                job.fit(&machines, shares.of(job.core_seconds), options.copies, options.workers)
+            }
             None => Shape { nodes: options.nodes, workers: options.workers.unwrap_or(1) },
         };
-        let memory = memory_per_core(&Vec::from_iter(enrolled.into_values())).saturating_mul(workers.into());
-        let options = RunOptions { nodes, ..options };
-        let settings = options.settings(Size { cores: workers, memory });
-        (options, settings)
+        shaped(options, shape, memory_per_core(&Vec::from_iter(enrolled.into_values())))
+    }
+
+    /// The runs that are queued or under way, with their claims.
+    fn claims<'a>(&self, registry: &'a Registry) -> impl Iterator<Item = (RunId, Claim<'a>)> {
+        registry.runs.iter().filter(|(_, run)| run.ending().is_none()).map(|(&id, run)| {
+            let done = self.under_way(id).and_then(|active| active.view.fraction()).unwrap_or(0.0);
+            let all = run.spec.options.fit_to.map_or(0, |job| job.core_seconds);
+            (id, Claim { owner: &run.owner, core_seconds: all as f64 * (1.0 - done).max(0.0) })
+        })
+    }
+
+    /// The sizes that the runs which have never started would get now, where the cluster chooses them.
+    ///
+    /// A run that doesn't fit the free cores is shaped to them, once nothing has started for as long as that would cost
+    /// it. So it loses at most twice what it would by the better choice.
+    pub(super) fn sizes_now(
+        &self,
+        registry: &Registry,
+        standstill: Duration,
+    ) -> HashMap<RunId, (RunOptions, Settings)> {
+        let capacity = self.capacity(registry);
+        if capacity.is_empty() || !self.is_settled() {
+            return HashMap::new();
+        }
+        let free = Room::from_iter(capacity.iter().map(|(&id, size)| (id, size.minus(self.used_of(id)))));
+        let rooms = [&capacity, &free].map(|room| Vec::from_iter(room.values().copied()));
+        let shares = Shares::new(cores(&rooms[0]), self.claims(registry).map(|(_, claim)| claim));
+        let memory = memory_per_core(&Vec::from_iter(enrolled(registry).into_values()));
+        // Thousands of runs may wait, and few of them differ.
+        let mut shapes = HashMap::new();
+        let size = |(&id, run): (&RunId, &Run)| {
+            let (options, is_new) = (&run.spec.options, matches!(run.stage, Stage::Queued) && run.kept.is_none());
+            let job = options.fit_to.filter(|_| is_new)?;
+            let cores = job.wants(shares.of(job.core_seconds), memory);
+            let key = (cores, job.single_threaded, options.copies, options.workers, options.memory);
+            let [whole, left] = *shapes.entry(key).or_insert_with(|| {
+                let (job, demand) = (JobSize { cores, memory: 0, ..job }, schedule::demand(id, run));
+                let fits = |shape, room| resized(demand.clone(), &shaped(options.clone(), shape, memory)).place(room);
+                let [whole, left] = rooms.each_ref().map(|room| job.fit(room, cores, options.copies, options.workers));
+                let is_needed = fits(whole, &free).is_none();
+                [fits(whole, &capacity).map(|_| whole), fits(left, &free).filter(|_| is_needed).map(|_| left)]
+            });
+            let (whole, seconds) = (whole?, |shape: Shape| job.core_seconds as f64 / f64::from(shape.cores()));
+            let is_worth_it = |&left: &Shape| {
+                job.core_seconds > 0
+                    && left.cores() >= job.wants(0, memory)
+                    && seconds(left) - seconds(whole) <= standstill.as_secs_f64()
+            };
+            Some((id, shaped(options.clone(), left.filter(is_worth_it).unwrap_or(whole), memory)))
+        };
+        registry.runs.iter().filter_map(size).collect()
     }
 
     /// A size for the machines that are up, if the cluster chose the run's size and has shrunk too far for it since.
@@ -68,9 +128,9 @@ impl Live {
         if capacity.is_empty() || !self.is_settled() || demand.place(&capacity).is_some() {
             return None;
         }
-        let (options, settings) = self.settle(registry, &run.owner, run.spec.options.clone());
+        let size = self.settle(registry, id, &run.owner, run.spec.options.clone());
         // The user's --memory may leave room for fewer nodes than the cores do.
-        let demand = Demand { node_size: Size { cores: settings.workers, memory: settings.memory }, ..demand };
+        let (demand, (options, settings)) = (resized(demand, &size), size);
         let fits = |&nodes: &NodeId| Demand { nodes: nodes.into(), ..demand.clone() }.place(&capacity).is_some();
         let nodes = (options.nodes.min(COPIES as NodeId)..=options.nodes).rev().find(fits)?;
         Some((RunOptions { nodes, ..options }, settings))
@@ -101,9 +161,21 @@ impl Live {
     }
 }
 
-/// The cores of one modeler, if all who have a run queued or under way get the same.
-fn fair_share(registry: &Registry, owner: &str, machines: &[Size]) -> u32 {
-    let unfinished = registry.runs.values().filter(|run| !matches!(run.stage, Stage::Ended(_)));
-    let owners: HashSet<&str> = unfinished.map(|run| run.owner.as_str()).chain([owner]).collect();
-    machines.iter().map(|size| size.cores).fold(0, u32::saturating_add) / owners.len() as u32
+fn cores(machines: &[Size]) -> u32 {
+    machines.iter().map(|size| size.cores).fold(0, u32::saturating_add)
+}
+
+fn shaped(options: RunOptions, Shape { nodes, workers }: Shape, memory_per_core: u64) -> (RunOptions, Settings) {
+    let options = RunOptions { nodes, ..options };
+    let settings = options.settings(Size { cores: workers, memory: memory_per_core.saturating_mul(workers.into()) });
+    (options, settings)
+}
+
+/// What a run would ask for at another size.
+pub fn resized(demand: Demand, (options, settings): &(RunOptions, Settings)) -> Demand {
+    Demand {
+        nodes: options.nodes.into(),
+        node_size: Size { cores: settings.workers, memory: settings.memory },
+        ..demand
+    }
 }

@@ -111,7 +111,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     if queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
     }
-    let (options, settings) = live.settle(registry, owner, options);
+    let (options, settings) = live.settle(registry, 0, owner, options);
     let spec = Arc::new(Spec { options, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
     let run = Run {

@@ -11,6 +11,7 @@
 //!   for the next, so emptying the cluster once gets them all going.
 
 mod forecast;
+mod shares;
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -21,6 +22,7 @@ use ledgerline_coordinator::MachineId;
 
 pub use self::forecast::Pace;
 use self::forecast::{Forecast, Prospect};
+pub use self::shares::{Claim, Shares};
 use ledgerline_api::RunId;
 use ledgerline_api::options::Size;
 
@@ -175,9 +177,12 @@ impl Queue {
     /// The runs to start now.
     pub fn decide(&mut self, situation: &Situation) -> Vec<(RunId, Allotment)> {
         let Situation { capacity, waiting, .. } = situation;
-        self.head.take_if(|head| {
-            waiting.iter().all(|demand| demand.run != head.demand.run) || head.demand.place(capacity).is_none()
-        });
+        // A waiting run may have another size than at the last decision.
+        let current = |old: &Demand| waiting.iter().find(|demand| demand.run == old.run).cloned();
+        self.head = self.head.take().and_then(|head| Some(Head { demand: current(&head.demand)?, ..head }));
+        self.head.take_if(|head| head.demand.place(capacity).is_none());
+        self.reservation =
+            self.reservation.take().and_then(|it| Some(Reservation { demand: current(&it.demand)?, ..it }));
         self.forecast.update(situation);
         self.awaited = None;
         let mut round = Round::new(situation);

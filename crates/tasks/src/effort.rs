@@ -16,6 +16,8 @@ const SECONDS_A_CORE: f64 = 0.5;
 pub struct Effort {
     /// The most cores that it keeps usefully busy.
     pub cores: u32,
+    /// About how long one core would take.
+    pub core_seconds: u64,
     /// The bytes of its tiles.
     pub memory: u64,
 }
@@ -43,6 +45,6 @@ impl List {
             }
         }
         let memory = tiles.iter().map(|&(bytes, _)| u64::from(bytes)).sum();
-        Ok(Effort { cores: (work / span).ceil().max(1.0) as u32, memory })
+        Ok(Effort { cores: (work / span).ceil().max(1.0) as u32, core_seconds: work.ceil() as u64, memory })
     }
 }
