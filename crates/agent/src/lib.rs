@@ -3,7 +3,9 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod executable;
 mod output;
+mod parts;
 mod room;
 mod runs;
 mod scrub;

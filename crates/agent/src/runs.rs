@@ -7,19 +7,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_api::options::Size;
 use ledgerline_api::{Reply, Request, RunId};
-use ledgerline_blobs::{Blob, Disk};
+use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
 use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
+use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
-use ledgerline_registry::{Contents, Spec};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -28,10 +28,12 @@ use tokio::time::{Instant, sleep};
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::thin::Thinner;
-use super::{Agent, log};
+use super::{Agent, executable, log, parts};
 
 /// The pause before asking where a file is again.
 const REFETCH: Duration = Duration::from_millis(500);
+/// Most of a small file's time goes on round trips and syncs.
+const FETCHES_AT_ONCE: usize = 8;
 
 pub struct Runs {
     agent: Arc<Agent>,
@@ -71,6 +73,8 @@ struct Hosted {
     /// Whether the timer that releases held output is set.
     releasing_output: bool,
     thinner: Thinner,
+    /// The parts that can be read, and have yet to be adopted.
+    offers: HashMap<Blob, Offer>,
 }
 
 impl Runs {
@@ -139,7 +143,17 @@ impl Runs {
         let thinner = Thinner::new(hold, spec.options.config(&spec.settings).replay_budget);
         state.hosted.insert(
             run,
-            Hosted { nodes, spec, repairs, processes, workplace: None, output, releasing_output: false, thinner },
+            Hosted {
+                nodes,
+                spec,
+                repairs,
+                processes,
+                workplace: None,
+                output,
+                releasing_output: false,
+                thinner,
+                offers: HashMap::new(),
+            },
         );
     }
 
@@ -270,9 +284,13 @@ impl Runs {
     async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
         let (store, folder) = (&self.agent.store, |run, node| ledgerline_host::node_dir(&self.dir(run), node));
         match ask {
-            Ask::Hold(blob, sources) => store.fetch(blob, &sources).await.map(|()| Answer::Held),
-            Ask::Adopt(run, node, room) => self.adopt(folder(run, node).join(PART_FILE), room).await,
-            Ask::AdoptEarly(run, node, part) => self.adopt(early_part(&folder(run, node), part), 0).await,
+            Ask::Hold(blob, sources) => executable::fetch(store, blob, &sources).await.map(|()| Answer::Held),
+            Ask::Offer(run, node) => self.offer(run, folder(run, node).join(PART_FILE)).await,
+            Ask::OfferEarly(run, node, part) => self.offer(run, early_part(&folder(run, node), part)).await,
+            Ask::Adopt(run, blob, room) => {
+                let offer = self.state.lock().hosted.get_mut(&run).and_then(|hosted| hosted.offers.remove(&blob));
+                parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, room).await
+            }
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)
@@ -280,21 +298,11 @@ impl Runs {
         }
     }
 
-    /// Checks a part and holds it. The answer has up to `room` bytes of its tiles' names.
-    async fn adopt(&self, part: PathBuf, mut room: usize) -> io::Result<Answer> {
-        // The held copy is what is checked, since the hash vouches for those bytes from here on.
-        let blob = self.agent.store.adopt(part).await?;
-        let held = self.agent.store.path(blob);
-        let mut contents = Contents::default();
-        let check = move || {
-            let note = |name: String| {
-                room = room.saturating_sub(name.len() + 1);
-                contents.tiles += 1;
-                contents.names.extend((room > 0).then_some(name));
-            };
-            ledgerline_results::check_part(&held, note).map(|()| contents)
-        };
-        Ok(Answer::Adopted(blob, blocking(check).await?))
+    async fn offer(&self, run: RunId, part: PathBuf) -> io::Result<Answer> {
+        let offer = self.agent.store.offer(part).await?;
+        let blob = offer.blob();
+        self.state.lock().hosted.entry(run).and_modify(|hosted| drop(hosted.offers.insert(blob, offer)));
+        Ok(Answer::Offered(blob))
     }
 
     /// Fetches the run's files and lays them out, once a node waits for that.
@@ -308,14 +316,21 @@ impl Runs {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
         let runs = Arc::downgrade(self);
         let prepare = async move {
-            let mut sources = sources.into_iter();
-            for file in spec.package.files.iter().filter(|file| !file.shared && !repairs) {
-                let fetched = fetch(&agent, file.blob, sources.next().unwrap_or_default(), spec.options.stall_timeout);
-                fetched.await.map_err(|unready| unready.about(&file.path))?;
-                if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
-                    let _ = uplink.send(Up::Fetched(file.blob));
-                }
-            }
+            let shipped = spec.package.files.iter().filter(|file| !file.shared && !repairs);
+            let fetches =
+                shipped.zip(sources.into_iter().chain(std::iter::repeat(Vec::new()))).map(|(file, sources)| {
+                    let (agent, runs, patience) = (&agent, &runs, spec.options.stall_timeout);
+                    async move {
+                        fetch(agent, file.blob, sources, patience)
+                            .await
+                            .map_err(|unready| unready.about(&file.path))?;
+                        if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
+                            let _ = uplink.send(Up::Fetched(file.blob));
+                        }
+                        Ok::<_, Unready>(())
+                    }
+                });
+            stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE).try_collect::<()>().await?;
             blocking(move || {
                 create_durably(&dir).map_err(about(&dir))?;
                 claim(&dir, &logs, &spec).map_err(about(&dir))?;
@@ -371,7 +386,7 @@ fn claim(dir: &Path, logs: &Path, spec: &Spec) -> io::Result<()> {
 async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience: Duration) -> Result<(), Unready> {
     let (deadline, mut client) = (Instant::now() + patience, None);
     loop {
-        let Err(error) = agent.store.fetch(blob, &sources).await else { return Ok(()) };
+        let Err(error) = executable::fetch(&agent.store, blob, &sources).await else { return Ok(()) };
         if ledgerline_host::is_disk_trouble(&error) {
             return Err(error.into());
         }

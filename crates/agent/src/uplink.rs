@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::runs::Runs;
-use super::{Agent, Memory, log, room};
+use super::{Agent, Memory, executable, log, room};
 
 pub const MEMORY_FILE: &str = "cluster";
 /// How long a leader has to answer a hello.
@@ -143,8 +143,8 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         Down::Recall(run) => runs.recall(run).await,
         // This is done before the next message, which may ask for one of these files again.
         Down::Delete(blobs) => {
-            let store = agent.store.clone();
-            let deleted = blocking(move || blobs.into_iter().try_for_each(|blob| store.remove(blob))).await;
+            let (store, mut others) = (agent.store.clone(), blobs.into_iter().filter(|&blob| !executable::is(blob)));
+            let deleted = blocking(move || others.try_for_each(|blob| store.remove(blob))).await;
             let _ = deleted.inspect_err(|error| log(format_args!("can't delete a file: {error}")));
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),

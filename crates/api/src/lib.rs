@@ -178,6 +178,8 @@ pub struct RunView {
     pub results_lost: bool,
     /// A message that names its input files that are out of reach, if there are any.
     pub inputs_lost: Option<String>,
+    /// What the program of a complete run has reported as `notes`. A list of runs leaves these out.
+    pub notes: Vec<String>,
     /// Where it stands, or last stood.
     pub view: View,
 }
@@ -205,6 +207,7 @@ impl RunView {
             ("waiting", json!(self.waiting)),
             ("early_parts", json!(self.early_parts)),
             ("inputs_lost", json!(self.inputs_lost)),
+            ("notes", json!(self.notes)),
             ("resumable", json!(self.resumable)),
             ("submitted", json!(unix_seconds(self.submitted))),
             ("started", json!(self.started.map(unix_seconds))),
@@ -223,6 +226,7 @@ impl RunView {
     pub fn report(&self) -> Option<ledgerline_results::Report> {
         let mut report = ledgerline_host::drive::report(&self.view, self.nodes.into(), self.outcome.as_ref()?);
         report.total_seconds = self.ended?.duration_since(self.submitted).unwrap_or_default().as_secs_f64();
+        report.extra.extend((!self.notes.is_empty()).then(|| ("notes".into(), json!(self.notes))));
         Some(report)
     }
 }

@@ -10,7 +10,7 @@ use ledgerline_files::about;
 use ledgerline_wire::link::{Dialer, Link, Service, within};
 
 use crate::Blob;
-use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request, disk_timeout};
+use crate::protocol::{FRAME_LIMIT, Reply, Request, disk_timeout};
 use crate::stream::{self, Fault};
 
 /// The pause before asking again when every way to a blob was busy.
@@ -41,15 +41,17 @@ pub async fn put(dialer: &Dialer, address: SocketAddr, path: &Path, blob: Blob) 
 
 /// Hands `blob` to `consume` as it arrives, from the first of `sources` that has a good copy. Returns what `consume`
 /// made of that copy. It runs on a thread where it may block, and it may first be given part of a bad copy.
+/// A source that sends nothing for `patience` is given up.
 ///
 /// [`ErrorKind::NotFound`] means that every source answered that it has none.
 pub async fn read<T: Send + 'static>(
     dialer: &Dialer,
     sources: &[SocketAddr],
     blob: Blob,
+    patience: Duration,
     consume: impl FnOnce(&mut dyn Read) -> T + Clone + Send + 'static,
 ) -> io::Result<T> {
-    download(dialer, sources, blob, None, |link| stream::consume(link, blob, consume.clone())).await
+    download(dialer, sources, blob, None, patience, |link| stream::consume(link, blob, patience, consume.clone())).await
 }
 
 /// Calls `receive` with links on which `blob` is arriving, until a call succeeds or every source has failed.
@@ -58,6 +60,7 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
     sources: &[SocketAddr],
     blob: Blob,
     relay: Option<SocketAddr>,
+    patience: Duration,
     receive: impl Fn(Link) -> F,
 ) -> io::Result<T> {
     loop {
@@ -65,7 +68,7 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
         for &source in sources {
             let mut address = source;
             for _ in 0..REFERRALS_MAX {
-                let error = match ask(dialer, address, Request::Get { blob, relay }).await {
+                let error = match ask(dialer, address, Request::Get { blob, relay }, patience).await {
                     Ok((Reply::Go, link)) => match receive(link).await {
                         Ok(received) => return Ok(received),
                         Err(Fault::Disk(error)) => return Err(error),
@@ -95,9 +98,10 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
     }
 }
 
-async fn ask(dialer: &Dialer, address: SocketAddr, request: Request) -> io::Result<(Reply, Link)> {
-    let mut link = dialer.dial(address, Service::Blobs).await?;
-    let reply = link.call(&request, FRAME_LIMIT, IDLE_TIMEOUT).await.map_err(|error| from(address, error))?;
+async fn ask(dialer: &Dialer, address: SocketAddr, request: Request, patience: Duration) -> io::Result<(Reply, Link)> {
+    let dial = within(patience, async { Ok(dialer.dial(address, Service::Blobs).await) });
+    let mut link = dial.await.map_err(|error| from(address, error))??;
+    let reply = link.call(&request, FRAME_LIMIT, patience).await.map_err(|error| from(address, error))?;
     Ok((reply, link))
 }
 

@@ -18,7 +18,7 @@ use ledgerline_files::about;
 use serde::{Deserialize, Serialize};
 
 pub use client::{put, read};
-pub use store::Store;
+pub use store::{Offer, Store};
 pub use stream::Disk;
 
 /// The name of a file's contents.

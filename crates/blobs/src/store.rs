@@ -61,6 +61,26 @@ struct Shared {
     missed: Notify,
 }
 
+/// A file that is served for as long as this exists, but is not synced and does not count as held.
+pub struct Offer {
+    store: Store,
+    activity: Arc<Activity>,
+    draft: TempPath,
+    blob: Blob,
+}
+
+impl Offer {
+    /// The name of its contents.
+    pub fn blob(&self) -> Blob {
+        self.blob
+    }
+
+    /// Syncs it, after which it is held.
+    pub async fn keep(self) -> io::Result<Blob> {
+        self.store.publish(self.draft, self.blob).await.map(|()| self.blob)
+    }
+}
+
 /// A folder of blobs. Clones share it.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -122,15 +142,17 @@ impl Store {
 
     /// Copies a file in.
     pub async fn import(&self, path: impl AsRef<Path>) -> io::Result<Blob> {
-        self.take_in(path.as_ref(), false).await
+        self.take_in(path.as_ref(), false).await?.keep().await
     }
 
-    /// Takes a file in by a hard link, if it is on the same disk. The original may be deleted, but never rewritten.
-    pub async fn adopt(&self, path: impl AsRef<Path>) -> io::Result<Blob> {
-        self.take_in(path.as_ref(), true).await
+    /// Serves a file at once, by a hard link if it is on the same disk. The original may be deleted, but never rewritten.
+    pub async fn offer(&self, path: impl AsRef<Path>) -> io::Result<Offer> {
+        let offer = self.take_in(path.as_ref(), true).await?;
+        *offer.activity.arriving.lock() = Some((offer.draft.to_path_buf(), watch::channel(offer.blob.bytes).1));
+        Ok(offer)
     }
 
-    async fn take_in(&self, original: &Path, link: bool) -> io::Result<Blob> {
+    async fn take_in(&self, original: &Path, link: bool) -> io::Result<Offer> {
         let (store, source) = (self.clone(), original.to_owned());
         let work = move || {
             let linked =
@@ -144,7 +166,7 @@ impl Store {
                 }
             };
             let blob = Blob::of_file(&draft)?;
-            stream::publish(draft, &store.path(blob)).map(|()| blob)
+            Ok(Offer { activity: store.activity(blob), store, draft, blob })
         };
         blocking(work).await.map_err(about(original))
     }
@@ -161,7 +183,7 @@ impl Store {
         let mut sources: Vec<_> = sources.iter().copied().filter(|&source| source != self.0.address).collect();
         fastrand::shuffle(&mut sources);
         let relay = (blob.bytes >= RELAYED_BYTES_MIN).then_some(self.0.address);
-        client::download(&self.0.dialer, &sources, blob, relay, |mut link| async move {
+        client::download(&self.0.dialer, &sources, blob, relay, IDLE_TIMEOUT, |mut link| async move {
             let draft = stream::draft(&self.0.drafts, blob).map_err(Fault::Disk)?;
             let (written, progress) = watch::channel(0);
             *activity.arriving.lock() = Some((draft.path().to_owned(), progress));

@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use ledgerline_files::{about, begin_sync, sync, sync_parent};
 use ledgerline_wire::link::{Link, within};
@@ -115,7 +116,7 @@ pub(crate) async fn receive(
     let mut state = (draft, blake3::Hasher::new(), Vec::new());
     while state.1.count() < blob.bytes {
         state.2.resize(CHUNK_BYTES.min(blob.bytes - state.1.count()) as usize, 0);
-        read_chunk(link, &mut state.2).await.map_err(Fault::Peer)?;
+        read_chunk(link, &mut state.2, IDLE_TIMEOUT).await.map_err(Fault::Peer)?;
         state = blocking(move || {
             let (draft, hasher, chunk) = &mut state;
             hasher.update(chunk);
@@ -136,21 +137,27 @@ pub(crate) async fn receive(
     Ok(state.0.into_temp_path())
 }
 
-async fn read_chunk(link: &mut Link, chunk: &mut [u8]) -> io::Result<usize> {
-    within(IDLE_TIMEOUT, link.read_exact(chunk)).await.map_err(|error| match error.kind() {
-        ErrorKind::UnexpectedEof => io::Error::other("it stopped sending: its copy may be damaged"),
-        _ => error,
-    })
+/// It fails if nothing arrives for `patience`, and not merely because the link is slow.
+async fn read_chunk(link: &mut Link, mut chunk: &mut [u8], patience: Duration) -> io::Result<()> {
+    while !chunk.is_empty() {
+        match within(patience, link.read(chunk)).await {
+            Ok(bytes @ 1..) => chunk = &mut chunk[bytes..],
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
+            _ => return Err(io::Error::other("it stopped sending: its copy may be damaged")),
+        }
+    }
+    Ok(())
 }
 
 /// Runs `work` on the bytes that arrive on `link`. Its outcome counts only if they all turn out to be `blob`'s.
 pub(crate) async fn consume<T: Send + 'static>(
     link: Link,
     blob: Blob,
+    patience: Duration,
     work: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
 ) -> Result<T, Fault> {
     let (caller, _waiting) = oneshot::channel();
-    let mut arriving = Arriving { link, blob, hasher: blake3::Hasher::new(), failure: None, caller };
+    let mut arriving = Arriving { link, blob, patience, hasher: blake3::Hasher::new(), failure: None, caller };
     let consume = move || {
         let outcome = work(&mut arriving);
         // A failure is kept in `arriving`.
@@ -167,6 +174,7 @@ pub(crate) async fn consume<T: Send + 'static>(
 struct Arriving {
     link: Link,
     blob: Blob,
+    patience: Duration,
     hasher: blake3::Hasher,
     failure: Option<io::Error>,
     /// Closed once nobody waits for the outcome.
@@ -182,7 +190,7 @@ impl Read for Arriving {
                 tokio::select! {
                     biased;
                     () = self.caller.closed() => Err(ErrorKind::ConnectionAborted.into()),
-                    read = read_chunk(&mut self.link, chunk) => read,
+                    read = read_chunk(&mut self.link, chunk, self.patience) => read,
                 }
             };
             self.failure = Handle::current().block_on(read).err();

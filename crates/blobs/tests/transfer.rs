@@ -14,6 +14,8 @@ use ledgerline_wire::credentials::{Credentials, Role};
 use ledgerline_wire::link::{self, Dialer};
 use tokio::net::TcpListener;
 
+const PATIENCE: Duration = Duration::from_secs(300);
+
 struct World {
     dir: tempfile::TempDir,
     machine: Credentials,
@@ -84,7 +86,7 @@ async fn get(world: &World, sources: &[SocketAddr], blob: Blob) -> std::io::Resu
         let mut bytes = Vec::new();
         arriving.read_to_end(&mut bytes).map(|_| bytes)
     };
-    read(&world.modeler, sources, blob, all).await?
+    read(&world.modeler, sources, blob, PATIENCE, all).await?
 }
 
 #[tokio::test]
@@ -145,7 +147,44 @@ async fn with_no_good_copy_nothing_counts_as_read() {
     agent.store.import(&path).await.unwrap();
     agent.damage(blob, |bytes| bytes[0] ^= 1);
     assert!(get(&world, &[agent.address], blob).await.is_err());
-    assert!(read(&world.modeler, &[agent.address], blob, |_| "reads nothing").await.is_err());
+    assert!(read(&world.modeler, &[agent.address], blob, PATIENCE, |_| "reads nothing").await.is_err());
+}
+
+#[tokio::test]
+async fn a_source_that_falls_silent_is_passed_over() {
+    let world = World::new();
+    let good = world.agent().await;
+    let (path, blob) = world.file(1_000_000);
+    good.store.import(&path).await.unwrap();
+    // One never shakes hands. The other says that the bytes follow, and sends none.
+    let bind = || TcpListener::bind("127.0.0.1:0");
+    let (paused, stalling) = (bind().await.unwrap(), bind().await.unwrap());
+    let sources = [paused.local_addr().unwrap(), stalling.local_addr().unwrap(), good.address];
+    let stall = async |_, mut link: link::Link| {
+        link.send(&0u8).await?;
+        std::future::pending().await
+    };
+    let machine = world.machine.clone();
+    tokio::spawn(async move { link::serve(stalling, &machine, stall).await });
+    let count = |arriving: &mut dyn std::io::Read| std::io::copy(arriving, &mut std::io::sink());
+    let patience = Duration::from_secs(2);
+    let error = read(&world.modeler, &sources[..2], blob, patience, count).await.unwrap_err().to_string();
+    assert_eq!(error.matches("no answer within 2s").count(), 2, "{error}");
+    assert_eq!(read(&world.modeler, &sources[1..], blob, patience, count).await.unwrap().unwrap(), blob.bytes);
+}
+
+#[tokio::test]
+async fn an_offered_file_is_served_but_held_only_once_it_is_kept() {
+    let world = World::new();
+    let agent = world.agent().await;
+    let (path, blob) = world.file(1_000_000);
+    let offer = agent.store.offer(&path).await.unwrap();
+    assert!(get(&world, &[agent.address], blob).await.unwrap() == fs::read(&path).unwrap());
+    assert!(!agent.store.has(blob));
+    drop(offer);
+    assert_eq!(get(&world, &[agent.address], blob).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(agent.store.offer(&path).await.unwrap().keep().await.unwrap(), blob);
+    assert!(agent.store.verify(blob).await.unwrap());
 }
 
 #[tokio::test]
@@ -204,7 +243,8 @@ async fn the_list_has_what_was_taken_in_and_not_removed() {
     let world = World::new();
     let store = world.agent().await.store;
     let (path, _) = world.file(10);
-    let (wanted, unwanted) = (store.adopt(&path).await.unwrap(), store.import(world.file(20).0).await.unwrap());
+    let (wanted, unwanted) =
+        (store.offer(&path).await.unwrap().keep().await.unwrap(), store.import(world.file(20).0).await.unwrap());
     fs::remove_file(path).unwrap();
     assert_eq!(store.list().unwrap().len(), 2);
     store.remove(unwanted).unwrap();

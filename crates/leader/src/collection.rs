@@ -1,6 +1,6 @@
 //! Giving every node's part of a run's results its copies.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,21 +50,26 @@ impl Collection {
         let (names, turns) = (Contents::BYTES / parts.len().max(1), Semaphore::new(AT_ONCE));
         let delivered = Mutex::new(vec![None; parts.len()]);
         let (this, turns, delivered) = (&self, &turns, &delivered);
+        // Each machine copies its parts to the next, so that no link or disk gets more than its share.
+        let ring = &BTreeSet::from_iter(parts.iter().map(|&(machine, _)| machine));
         let collect = |(place, (machine, instance)): (usize, (MachineId, Instance))| async move {
-            let adopted = |blob| {
+            let next = ring.range(machine..).chain(ring).nth(1).copied().unwrap_or(machine);
+            let offered = |blob| {
                 let mut delivered = delivered.lock();
-                if delivered[place].replace(blob) != Some(blob) && delivered.iter().all(Option::is_some) {
+                if delivered[place].replace((blob, machine)) != Some((blob, machine))
+                    && delivered.iter().all(Option::is_some)
+                {
                     this.announce(delivered.iter().copied().collect());
                 }
             };
-            let adopt = || Ask::Adopt(this.run, instance.node, names);
-            this.copy(machine, adopt, turns, adopted).await.map_err(|error| (instance, error))
+            let offer = || Ask::Offer(this.run, instance.node);
+            this.copy([machine, next], offer, names, turns, offered).await.map_err(|error| (instance, error))
         };
         try_join_all(parts.into_iter().enumerate().map(collect)).await
     }
 
     /// Tells a waiting client which parts it can fetch while they are being copied, or that they no longer stand.
-    pub fn announce(&self, parts: Option<Vec<Blob>>) {
+    pub fn announce(&self, parts: Option<Vec<(Blob, MachineId)>>) {
         let is_news = parts.is_some();
         self.leader.live.lock().runs.entry(self.run).and_modify(|active| active.delivered = parts);
         if is_news {
@@ -72,25 +77,32 @@ impl Collection {
         }
     }
 
-    /// Every machine takes in its own parts at once, but the copies take `turns`.
+    /// Every machine takes in its own parts at once, but the copies take `turns`. The first goes to `next`, if it can.
     pub async fn copy(
         &self,
-        machine: MachineId,
-        adopt: impl Fn() -> Ask,
+        [machine, next]: [MachineId; 2],
+        offer: impl Fn() -> Ask,
+        names: usize,
         turns: &Semaphore,
-        adopted: impl Fn(Blob),
+        offered: impl Fn(Blob),
     ) -> Result<(Pinned, Contents), String> {
         let (leader, mut failing_since) = (&self.leader, None);
         loop {
             let session = leader.live.lock().session(machine).cloned();
-            let asked = session.as_ref().map(|it| it.ask(adopt()));
-            if let Some(Answer::Adopted(blob, contents)) = OptionFuture::from(asked).await.flatten().transpose()? {
+            let ask =
+                async |ask| OptionFuture::from(session.as_ref().map(|it| it.ask(ask))).await.flatten().transpose();
+            let mut answer = ask(offer()).await?;
+            if let Some(Answer::Offered(blob)) = answer {
+                offered(blob);
+                answer = ask(Ask::Adopt(self.run, blob, names)).await?;
+            }
+            if let Some(Answer::Adopted(blob, contents)) = answer {
                 self.adopted.lock().insert(blob);
                 leader.live.lock().files.set(machine, blob, true);
-                adopted(blob);
                 let _turn = turns.acquire().await;
                 let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
-                match leader.replicate(blob, self.copies, &[]).await {
+                let next = leader.live.lock().session(next).map(|session| session.profile.address);
+                match leader.replicate(blob, self.copies, next.as_slice()).await {
                     Ok(pinned) => return Ok((pinned, contents)),
                     Err(Uncopied::Short(why)) if has_company => {
                         if failing_since.get_or_insert_with(Instant::now).elapsed() > self.patience {

@@ -46,7 +46,8 @@ impl EarlyParts {
         let (leader, run, collection, turns) =
             (self.leader.clone(), self.run, self.collection.clone(), self.turns.clone());
         self.tasks.spawn(async move {
-            let answer = match collection.copy(machine, || Ask::AdoptEarly(run, node, part), &turns, drop).await {
+            let offer = || Ask::OfferEarly(run, node, part);
+            let answer = match collection.copy([machine; 2], offer, 0, &turns, drop).await {
                 Ok((pinned, _)) => match leader.register_part(run, pinned).await {
                     true => Ok(()),
                     false => return part,

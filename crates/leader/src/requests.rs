@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
-use ledgerline_coordinator::{Outcome, View};
+use ledgerline_coordinator::{MachineId, Outcome, View};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_registry::session::{Answer, Ask, Down, Keep};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
@@ -146,13 +146,17 @@ impl Leader {
             if view.results_lost {
                 return Ok(Reply::Run(view.into()));
             }
-            let locate = |parts: &[_]| Vec::from_iter(parts.iter().map(|&part| (part, live.sources(part))));
             if let Some(parts) = live.delivered(id, run) {
-                return Ok(Reply::Results(view.into(), locate(parts)));
+                let locate = |&(part, machine): &_| {
+                    let own = live.session(machine).map(|session| session.profile.address);
+                    let others = live.sources(part).into_iter().filter(|&other| Some(other) != own);
+                    (part, own.into_iter().chain(others).collect())
+                };
+                return Ok(Reply::Results(view.into(), parts.iter().map(locate).collect()));
             }
             let complete = run.ending().filter(|ending| ending.outcome == Outcome::Complete);
             let ending = complete.ok_or_else(|| format!("run {id} has no results: it is {}", view.state()))?;
-            let parts = locate(&ending.parts);
+            let parts = Vec::from_iter(ending.parts.iter().map(|&part| (part, live.sources(part))));
             Ok(match parts.iter().position(|(_, sources)| sources.is_empty()) {
                 Some(node) => Reply::Later(format!("no machine that is up holds node {node}'s part of the results")),
                 None => Reply::Results(view.into(), parts),
@@ -274,6 +278,7 @@ impl Live {
             early_parts: run.early_parts.len(),
             results_lost: false,
             inputs_lost: None,
+            notes: ending.filter(|_| whole).and_then(|it| Some(it.contents.first()?.notes.clone())).unwrap_or_default(),
             view,
         };
         self.show_losses(registry, run, &mut shown);
@@ -284,7 +289,7 @@ impl Live {
     }
 
     /// The parts of a run that waits only for their copies.
-    fn delivered(&self, id: RunId, run: &Run) -> Option<&[ledgerline_blobs::Blob]> {
+    fn delivered(&self, id: RunId, run: &Run) -> Option<&[(ledgerline_blobs::Blob, MachineId)]> {
         self.runs.get(&id).filter(|_| run.ending().is_none())?.delivered.as_deref()
     }
 }

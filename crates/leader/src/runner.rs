@@ -46,8 +46,8 @@ pub struct Active {
     pub repairs: bool,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
     pub made_way: bool,
-    /// Its nodes' parts, once they are all stored on their own machines, until one must be made again.
-    pub delivered: Option<Vec<Blob>>,
+    /// Its nodes' parts, once they can all be read on their own machines, until one must be made again.
+    pub delivered: Option<Vec<(Blob, MachineId)>>,
     inputs: mpsc::UnboundedSender<Input>,
 }
 

@@ -43,11 +43,11 @@ impl EarlyParts {
     }
 }
 
-/// The node has synced the file. A repeated request finds it moved.
+/// A repeated request finds the file moved.
 fn keep(from: &Path, disks: &Path, part: u64) -> io::Result<()> {
     let (folder, to) = (disks.join(EARLY_FOLDER), early_part(disks, part));
     create_durably(&folder)?;
-    fs::rename(from, &to).or_else(|error| if to.exists() { Ok(()) } else { Err(error) })?;
+    sync(from).and_then(|()| fs::rename(from, &to)).or_else(|error| if to.exists() { Ok(()) } else { Err(error) })?;
     sync(&folder)
 }
 

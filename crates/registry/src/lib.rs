@@ -176,18 +176,23 @@ pub struct Ending {
     pub contents: Vec<Contents>,
 }
 
-/// The tiles in one part of a run's results.
+/// The tiles and notes in one part of a run's results.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// How many.
     pub tiles: usize,
     /// The names of the first of them.
     pub names: Vec<String>,
+    /// What the program has reported as `notes`.
+    #[serde(default)]
+    pub notes: Vec<String>,
 }
 
 impl Contents {
     /// The most that the registry keeps of one run's names.
     pub const BYTES: usize = 64 << 10;
+    /// The same for its notes.
+    pub const NOTE_BYTES: usize = 16 << 10;
 }
 
 impl Ending {

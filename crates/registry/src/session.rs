@@ -136,11 +136,13 @@ pub struct Opening {
 pub enum Ask {
     /// Have this file whole and synced, fetching it from these machines if need be.
     Hold(Blob, Vec<SocketAddr>),
-    /// Check this node's part of the results, and hold it. The number is how many bytes of tile names the answer may
+    /// Let clients read this node's part of the results, which is not yet synced or checked.
+    Offer(RunId, NodeId),
+    /// The same for its early part of this number.
+    OfferEarly(RunId, NodeId, u64),
+    /// Check this part that the run has on offer, and hold it. The number is how many bytes of tile names the answer may
     /// have.
-    Adopt(RunId, NodeId, usize),
-    /// Check this node's early part of this number, and hold it.
-    AdoptEarly(RunId, NodeId, u64),
+    Adopt(RunId, Blob, usize),
     /// The end of this node's log.
     Log(RunId, NodeId),
 }
@@ -150,6 +152,8 @@ pub enum Ask {
 pub enum Answer {
     /// The file is whole and synced.
     Held,
+    /// The part can be read as this file.
+    Offered(Blob),
     /// The part is now this file, and has these tiles.
     Adopted(Blob, Contents),
     /// The end of the log.

@@ -16,7 +16,7 @@ use twox_hash::XxHash3_64;
 
 use crate::error::At;
 use crate::names::check_piece_name;
-use crate::staged::{StagedFiles, WRITE_BEHIND_BYTES};
+use crate::staged::StagedFiles;
 use crate::{Checksum, Error, RELEASE, Result, check_field_name};
 
 /// Its last byte is the format's version. There is no version 3, of which one flipped bit would make an earlier one.
@@ -97,8 +97,6 @@ pub struct PartWriter {
 struct Output {
     file: BufWriter<File>,
     entries: u64,
-    /// Since the disk was last told to begin on the file.
-    unsynced_bytes: usize,
 }
 
 impl PartWriter {
@@ -107,7 +105,7 @@ impl PartWriter {
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
         let mut file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
         file.write_all(MAGIC).at(path)?;
-        let output = Mutex::new(Output { file, entries: 0, unsynced_bytes: 0 });
+        let output = Mutex::new(Output { file, entries: 0 });
         let writer = Self { path: path.into(), staging: staging.map(StagedFiles::new), output };
         writer.append(&PartEntry::Begin { node }, &[])?;
         writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
@@ -153,16 +151,10 @@ impl PartWriter {
         self.append(&PartEntry::Field { key: key.into(), json: value.to_string() }, &[])
     }
 
-    /// Ends the part and syncs it. A staged part is not synced: it is worth nothing without the process that holds
-    /// the staging folder, and that process syncs what it publishes.
+    /// Ends the part. Whoever takes it in syncs what they keep, so that it can be read without waiting for the disk.
     pub fn finish(&self) -> Result<()> {
         self.append(&PartEntry::End, &[])?;
-        let file = &mut self.output.lock().file;
-        file.flush().at(&self.path)?;
-        if self.staging.is_none() {
-            file.get_ref().sync_data().at(&self.path)?;
-        }
-        Ok(())
+        self.output.lock().file.flush().at(&self.path)
     }
 
     fn append(&self, entry: &PartEntry, payload: &[u8]) -> Result<()> {
@@ -174,24 +166,20 @@ impl PartWriter {
         let header = FRAMING.header(output.entries, &[&body]);
         output.entries += 1;
         let slices = [&header[..], &body, payload];
-        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)?;
-        output.unsynced_bytes += payload.len();
-        if output.unsynced_bytes >= WRITE_BEHIND_BYTES {
-            output.unsynced_bytes = 0;
-            ledgerline_files::begin_sync(output.file.get_ref());
-        }
-        Ok(())
+        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)
     }
 }
 
-/// Reads the part at `path` to its end, checks all its checksums, and gives each tile's name to `each_tile`.
-pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<()> {
-    let mut reader = PartReader::new(path, File::open(path).at(path)?)?;
+/// Reads the part at `path` to its end, checks all its checksums, and gives each tile's name to `each_tile`. Returns
+/// the texts in its field `notes`.
+pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<Vec<String>> {
+    let (mut reader, mut notes) = (PartReader::new(path, File::open(path).at(path)?)?, Vec::new());
     loop {
         match reader.next()? {
             PartEntry::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
             PartEntry::Tile { name, .. } => each_tile(name),
-            PartEntry::End => return Ok(()),
+            PartEntry::Field { key, json } if key == "notes" => notes = serde_json::from_str(&json).unwrap_or_default(),
+            PartEntry::End => return Ok(notes),
             _ => {}
         }
     }

@@ -16,7 +16,7 @@ use crate::error::At;
 /// An array's rows are a piece each, and opening the file for each would cost more than writing it.
 const OPEN_FILES_MAX: usize = 16;
 /// How much of a file is written before the disk is told to begin on it, so that the last sync has little left to do.
-pub(crate) const WRITE_BEHIND_BYTES: usize = 8 << 20;
+const WRITE_BEHIND_BYTES: usize = 8 << 20;
 /// Shorter pieces share most of their pages with others, so the disk would write those pages several times.
 const LONG_PIECE_BYTES: usize = 32 << 10;
 

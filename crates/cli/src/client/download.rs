@@ -1,5 +1,6 @@
 //! Streams a run's parts from the machines that hold them into the output folder's files.
 
+use std::collections::HashSet;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -18,6 +19,9 @@ use crate::connect::{call, unexpected};
 /// One stream is often slower than the client's link, and neighbouring parts are on different machines.
 const DOWNLOADS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);
+/// How long a machine may send nothing before another copy is tried. It doubles whenever all copies of a part fail.
+pub(super) const FIRST_SILENCE: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 
 /// An output folder, and what has arrived in its staging folder.
 pub(super) struct Download {
@@ -25,20 +29,34 @@ pub(super) struct Download {
     intake: Arc<Intake>,
     /// Each node's part, and what it holds once it has arrived.
     parts: Vec<(Blob, Option<Part>)>,
+    early_parts: HashSet<Blob>,
     last_arrival: Instant,
+    silence: Duration,
 }
 
 impl Download {
     pub fn new(folder: Folder) -> Self {
-        Self { intake: folder.intake().into(), folder, parts: Vec::new(), last_arrival: Instant::now() }
+        Self {
+            intake: folder.intake().into(),
+            folder,
+            parts: Vec::new(),
+            early_parts: HashSet::new(),
+            last_arrival: Instant::now(),
+            silence: FIRST_SILENCE,
+        }
     }
 
-    /// Gets what it can of a run whose parts are still being given their copies. [`Download::finish`] gets the rest.
-    pub async fn begin(&mut self, client: &mut Client, id: RunId) -> Result<()> {
-        if let Ok(Reply::Results(_, held)) = client.call(&Request::Results(id)).await {
-            self.get_missing(client, &held).await?;
+    /// Gets what it can of a run that has not ended. [`Download::finish`] gets the rest, and reports the errors: a part
+    /// that is damaged now will have been made again by then.
+    pub async fn begin(&mut self, client: &mut Client, run: &RunView) {
+        if run.early_parts > self.early_parts.len() {
+            let _ = super::early::get_missing(client, run.id, &self.intake, &mut self.early_parts, self.silence).await;
         }
-        Ok(())
+        if run.is_delivered
+            && let Ok(Reply::Results(_, held)) = client.call(&Request::Results(run.id)).await
+        {
+            let _ = self.get_missing(client, &held).await;
+        }
     }
 
     /// Gets a complete run's parts and publishes them. After a failure it asks afresh who holds them, until none has
@@ -68,7 +86,7 @@ impl Download {
             tokio::time::sleep(RETRY).await;
         };
         if early_parts > 0 {
-            super::early::get_all(client, id, &self.intake, patience).await?;
+            super::early::get_all(client, id, &self.intake, &mut self.early_parts, patience).await?;
         }
         let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
         // The program's own fields, such as its notes, come with the parts.
@@ -84,17 +102,23 @@ impl Download {
     async fn get_missing(&mut self, client: &Client, held: &[(Blob, Vec<SocketAddr>)]) -> Result<Option<io::Error>> {
         if !self.parts.iter().map(|(blob, _)| blob).eq(held.iter().map(|(blob, _)| blob)) {
             // A part that was made again after a loss may have other pieces, such as a shorter timeline.
-            self.folder.clear_staging()?;
-            self.intake = self.folder.intake().into();
-            self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
+            if !std::mem::take(&mut self.parts).is_empty() {
+                self.early_parts.clear();
+                self.intake = self.folder.intake().into();
+                self.folder.clear_staging()?;
+            }
             let (bytes, free) =
                 (held.iter().map(|(blob, _)| blob.bytes).sum::<u64>(), Disk::of(self.folder.staging())?.free);
             ensure!(bytes <= free, "can't write the results: no room for {bytes} bytes: {free} are free");
+            self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
         }
+        let silence = self.silence;
         let get = |node: usize| {
             let (intake, name) = (self.intake.clone(), PathBuf::from(format!("node {node}'s part of the results")));
             let take_in = move |bytes: &mut dyn Read| intake.read(&name, bytes);
-            async move { (node, ledgerline_blobs::read(client.dialer(), &held[node].1, held[node].0, take_in).await) }
+            async move {
+                (node, ledgerline_blobs::read(client.dialer(), &held[node].1, held[node].0, silence, take_in).await)
+            }
         };
         let (mut gets, mut trouble) = (stream::iter(self.missing()).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
         while let Some((node, result)) = gets.next().await {
@@ -103,7 +127,7 @@ impl Download {
                     self.parts[node].1 = Some(part.context("can't write the results")?);
                     self.last_arrival = Instant::now();
                 }
-                Err(error) => trouble = Some(error),
+                Err(error) => (trouble, self.silence) = (Some(error), LONGEST_SILENCE.min(2 * silence)),
             }
         }
         Ok(trouble)

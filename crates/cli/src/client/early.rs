@@ -13,17 +13,25 @@ use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_results::{Folder, Intake};
 
+use super::download::{FIRST_SILENCE, LONGEST_SILENCE};
 use crate::connect::{call, unexpected};
 
 const DOWNLOADS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// Gets all of a complete run's early parts, unless none has arrived for `patience`.
-pub(super) async fn get_all(client: &mut Client, id: RunId, intake: &Arc<Intake>, patience: Duration) -> Result<()> {
-    let (mut arrived, mut last_arrival) = (HashSet::new(), Instant::now());
+pub(super) async fn get_all(
+    client: &mut Client,
+    id: RunId,
+    intake: &Arc<Intake>,
+    arrived: &mut HashSet<Blob>,
+    patience: Duration,
+) -> Result<()> {
+    let (mut silence, mut last_arrival) = (FIRST_SILENCE, Instant::now());
     loop {
         let before = arrived.len();
-        let Some(trouble) = get_missing(client, id, intake, &mut arrived).await? else { return Ok(()) };
+        let Some(trouble) = get_missing(client, id, intake, arrived, silence).await? else { return Ok(()) };
+        silence = LONGEST_SILENCE.min(2 * silence);
         if arrived.len() > before {
             last_arrival = Instant::now();
         } else if last_arrival.elapsed() > patience {
@@ -41,18 +49,19 @@ pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) 
     let show = async {
         folder.clear_staging()?;
         let intake = Arc::new(folder.intake());
-        let trouble = get_missing(client, id, &intake, &mut HashSet::new()).await?;
+        let trouble = get_missing(client, id, &intake, &mut HashSet::new(), FIRST_SILENCE).await?;
         anyhow::Ok((tokio::task::block_in_place(|| folder.show_ready(&intake))?, trouble))
     };
     folder.describe_ready(show.await)
 }
 
 /// Tries once for each part that has not arrived. If some still have not, it returns the last reason.
-async fn get_missing(
+pub(super) async fn get_missing(
     client: &mut Client,
     id: RunId,
     intake: &Arc<Intake>,
     arrived: &mut HashSet<Blob>,
+    silence: Duration,
 ) -> Result<Option<io::Error>> {
     let mut held = match call(client, &Request::EarlyParts(id)).await? {
         Reply::EarlyParts(held) => held,
@@ -63,7 +72,7 @@ async fn get_missing(
     let get = |(part, sources): (Blob, Vec<_>)| {
         let intake = intake.clone();
         let take_in = move |bytes: &mut dyn Read| intake.read_early(Path::new("an early part of the results"), bytes);
-        async move { (part, ledgerline_blobs::read(dialer, &sources, part, take_in).await) }
+        async move { (part, ledgerline_blobs::read(dialer, &sources, part, silence, take_in).await) }
     };
     let (mut gets, mut trouble) = (stream::iter(held).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
     while let Some((part, result)) = gets.next().await {

@@ -80,8 +80,8 @@ async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Downlo
             return Ok(run);
         } else if run.started.is_some() {
             progress.view(&run.view);
-            if let Some(download) = download.as_mut().filter(|_| run.is_delivered) {
-                download.begin(client, id).await?;
+            if let Some(download) = &mut download {
+                download.begin(client, &run).await;
             }
         } else if let Some(why) = run.waiting.filter(|why| waiting.as_ref() != Some(why)) {
             progress.log(&format!("queued: {}", printable(&why)));

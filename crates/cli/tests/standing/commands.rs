@@ -180,14 +180,14 @@ fn inputs_are_shipped_and_shared_ones_are_pinned() {
 }
 
 #[test]
-fn a_scenario_given_by_absolute_path_brings_its_files() {
+fn a_scenario_given_by_absolute_path_brings_its_files_and_its_notes_are_shown() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 2");
     fs::create_dir_all(scene.path("work/basin")).unwrap();
     let terrain = "ncols 3\nnrows 2\nxllcorner 0\nyllcorner 0\ncellsize 10\n3 2 1\n4 3 2\n";
     fs::write(scene.path("work/dem.asc"), terrain).unwrap();
     let scenario =
-        "terrain = \"../dem.asc\"\nduration_s = 60\nmanning = 0.05\nedges = \"free\"\nrain_mm_h = [[0, 50]]\n";
+        "terrain = \"../dem.asc\"\nduration_s = 600\nmanning = 0.05\nedges = \"free\"\nrain_mm_h = [[0, 50]]\n";
     fs::write(scene.path("work/basin/flood.toml"), scenario).unwrap();
     let flood = format!("flood {}", scene.path("work/basin/flood.toml").display());
     let reference = scene.run("--sequential", &flood).complete();
@@ -196,6 +196,9 @@ fn a_scenario_given_by_absolute_path_brings_its_files() {
     fs::remove_dir_all(scene.path("work")).unwrap();
     cluster.ask("ben", "cancel 1").says(0, &[]);
     assert_eq!(cluster.ask("ana", "wait 2 --out out").complete().values(), reference.values());
+    let notes = &reference.report["notes"];
+    cluster.ask("ana", "wait 2").says(0, &[&format!("note: {}", notes[0].as_str().unwrap())]);
+    assert_eq!(cluster.json("ana", "wait 2 --json")["notes"], *notes);
 }
 
 #[tokio::test]
@@ -233,6 +236,27 @@ async fn fetch_passes_over_a_damaged_copy_and_a_lost_leader_and_never_gives_dama
     assert!(cluster.ask("ana", "fetch 1 --out out").says(3, &["node 0", "are lost"]).tiles.is_none());
 }
 
+fn submission(files: Vec<Input>, folder: &str) -> Request {
+    let (args, env, python, provenance) = Default::default();
+    let package = Package { files, args, folder: folder.into(), env, python, provenance };
+    let (token, name) = ("token".into(), "name".into());
+    Request::Submit(Submission { token, name, options: default_options(), package, sources: Vec::new() }.into())
+}
+
+#[tokio::test]
+async fn the_agents_own_executable_is_not_asked_for() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let mut client = client(&scene, &cluster);
+    let program = PathBuf::from(env!("CARGO_BIN_EXE_ledgerline"));
+    fs::write(scene.path("input"), "data").unwrap();
+    let input = |path: PathBuf| Input { blob: Blob::of_file(&path).unwrap(), path, shared: false };
+    let files = Vec::from([program, scene.path("input")].map(input));
+    let lacking = files[1].blob;
+    let reply = client.call(&submission(files, "/a")).await;
+    assert!(matches!(&reply, Ok(Reply::Lacking(blobs)) if *blobs == [lacking]), "{reply:?}");
+}
+
 #[tokio::test]
 async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
     let scene = Scene::new();
@@ -241,21 +265,7 @@ async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
     let blob = Blob::of_file(&scene.path("cluster/env")).unwrap();
     for (path, folder) in [("/a/../../b", "/a"), ("../b", "/a"), ("b", "/a"), ("/", "/a"), ("/a/b", "/a/../..")] {
         let files = vec![Input { path: PathBuf::from(path), blob, shared: false }];
-        let submission = Submission {
-            token: "token".into(),
-            name: "name".into(),
-            options: default_options(),
-            package: Package {
-                files,
-                args: Vec::new(),
-                folder: folder.into(),
-                env: Vec::new(),
-                python: None,
-                provenance: Default::default(),
-            },
-            sources: Vec::new(),
-        };
-        let refusal = client.call(&Request::Submit(submission.into())).await.unwrap_err();
+        let refusal = client.call(&submission(files, folder)).await.unwrap_err();
         assert!(refusal.to_string().contains("a run's file") || refusal.to_string().contains("a folder"), "{refusal}");
     }
     for junk in [vec![0xff; 3], vec![0; REQUEST_BYTES + 1]] {

@@ -101,15 +101,17 @@ fn runs_queue_for_memory_and_one_that_crashes_harms_no_other() {
 }
 
 #[test]
-fn a_removed_run_leaves_nothing_on_any_disk() {
+fn a_removed_run_leaves_nothing_on_any_disk_but_the_agents_own_executable() {
     let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
     let cluster = StandIn::up(&scene, "--machines 4");
     cluster.ask("ana", &format!("submit --nodes 4 --out out {}", scene.tasks(&list))).exact(&list);
     let entries = |folder| cluster.machines.iter().flat_map(move |it| fs::read_dir(it.dir.join(folder))).flatten();
     assert_eq!(entries("files/v1").count(), 2 * 4 + 4 * 2, "two inputs on every machine, and two copies of each part");
     cluster.ask("ana", "rm 1").says(0, &[]);
+    let own = ledgerline_blobs::Blob::of_file(env!("CARGO_BIN_EXE_ledgerline").as_ref()).unwrap().to_string();
     wait_for("the disks to empty", || {
-        ["runs", "logs", "files/v1"].into_iter().flat_map(entries).next().is_none().then_some(())
+        let mut left = ["runs", "logs", "files/v1"].into_iter().flat_map(entries);
+        left.all(|entry| entry.is_ok_and(|entry| entry.file_name() == *own)).then_some(())
     });
 }
 
