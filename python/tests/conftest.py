@@ -107,7 +107,9 @@ def scene(tmp_path, monkeypatch):
 
 @pytest.fixture(scope="session")
 def built():
-    """The folder with the Rust examples and the C library."""
+    """The folder with the Rust examples and the C library. `LEDGERLINE_BUILD` names one that is built already."""
+    if folder := os.environ.get("LEDGERLINE_BUILD"):
+        return ROOT / folder
     cargo = ["cargo", "build", "--locked", "--quiet", "-p", "ledgerline-examples", "-p", "ledgerline-c"]
     subprocess.run(cargo, cwd=ROOT, check=True)
     return ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
