@@ -103,7 +103,7 @@ def test_a_voter_from_an_old_image_does_not_outvote_the_silent_ones_that_remembe
 def small_disks(cluster: StandIn, net: Network) -> None:
     for machine in cluster.all:
         cluster.disk(machine).mkdir(parents=True)
-        net.shell(f"mount -t tmpfs tmpfs '{cluster.disk(machine)}'")
+        net.shell(f"mount -t tmpfs -o mode=755 tmpfs '{cluster.disk(machine)}'")
 
 
 def fill(cluster: StandIn, net: Network, machine: int) -> None:
