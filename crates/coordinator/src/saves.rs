@@ -124,6 +124,10 @@ impl Saves {
     }
 
     pub fn announce_if_due(&mut self, run: &mut Run) {
+        // The results need the same disks and links, and are usually much smaller than the save.
+        if let Some(Round { number, .. }) = self.round.take_if(|_| run.all_computed() && !run.is_resharding()) {
+            run.broadcast(Order::Abandoned { after: number - 1, before: number + 1 });
+        }
         if !run.nodes.all_running() || run.all_computed() || !run.has_begun() {
             return;
         }

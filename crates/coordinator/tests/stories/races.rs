@@ -7,6 +7,25 @@ use ledgerline_core::control::{Mark, Order, Report};
 
 use crate::stage::Stage;
 
+#[test]
+fn a_save_that_the_last_task_overtakes_is_abandoned_and_the_one_before_stays() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let committed = stage.announced().unwrap().number;
+    stage.work(9);
+    stage.wait(20);
+    let begun = stage.announced().unwrap().number;
+    assert!(begun > committed);
+    stage.actions.clear();
+    (0..2).for_each(|node| stage.say(node, Report::Computed));
+    let abandoned = stage.actions.iter().filter_map(|action| match *action {
+        Action::Broadcast(_, Order::Abandoned { after, before }) => Some((after, before)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(abandoned), [(committed, begun + 1)]);
+    assert_eq!(stage.view().tasks_saved, 10);
+}
+
 /// The disk that stays carries what has been found so far. The store's tests show how two damaged folders add up.
 #[test]
 fn the_search_for_a_damaged_save_moves_only_one_of_its_disks_at_a_time() {
