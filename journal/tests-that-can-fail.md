@@ -46,7 +46,7 @@ The simulator checks that these shifts keep results and saves right. It does not
 Two tests of namespaces returned at once. Two rounds of random faults quietly left out the network's faults, and CI had no `nft`, so its storms never lost a packet.
 All now show as skipped, which CI refuses.
 
-Running the skipped tests showed that nine tests of full disks hung. Agents had begun to refuse a shared folder, and a tmpfs is mounted open to all.
+Running the skipped tests showed that nine tests of full disks hung, and so did four in the fault suite. Agents had begun to refuse a shared folder, and a tmpfs is mounted open to all.
 
 ## What 0.2.0 stored
 
@@ -55,3 +55,17 @@ called the result wrong. The code had named one release as having another solver
 
 A run of `tasks` or `flood` ships the whole command, 36 MB, so the cluster's fixture runs a script in its place. The real case was tried once by hand: 0.2.0's
 executable, in a running, a queued and a cancelled run, completed all three under today's agents.
+
+## The check's time
+
+The workspace was compiled with five sets of features, the Python package was installed twice, and four stages ran in turn. Now one build serves all tests, the package and
+the lints compile beside it in folders of their own, and then the three suites run at once. Compiling and testing don't overlap, so that no compiler competes with a time-out.
+The package still takes a build of its own, since Cargo chooses features by the packages that are asked for.
+
+On a busy machine, the Python stage took 179 s with four workers, beside the fault suite. The whole check was not timed.
+
+## A test that fails now and then
+
+The test of slow disks failed in 2 of 10 runs, all on a busy machine and beside other tests: an agent took its disk for hung. In five runs that passed, samples of the
+agent's probe showed two waits that it does not count as progress. One is the device's flush, which took up to 10 samples in a run, 2 s apart, and once 19. The limit is 20 s.
+The other is the probe's `write`, behind the file system's journal. No failure was sampled, so which of them causes it is not known. Neither the test nor the agent has been changed.
