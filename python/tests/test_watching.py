@@ -212,3 +212,16 @@ def test_the_page_shows_a_scripts_figures_as_text_and_a_floods_map(cluster, page
         (red, _, blue, _), land = (page.evaluate(colour, pixel) for pixel in ([0, 32], [0, 0]))
         assert blue > red and land == [0xDA, 0xD6, 0xB0, 255]
     scene.command("cancel", 2)
+
+
+def test_the_page_and_ps_show_an_ensembles_progress_and_its_wettest_member(cluster, page):
+    members = '[[member]]\nname = "high"\n[[member]]\nname = "low"\ninflow = [{ x = 5, y = 1280, m3_s = 50 }]\n'
+    (cluster.scene.folder / "both.toml").write_text(ENDLESS_RIVER + members)
+    cluster.scene.command("submit", "--nodes", 2, "flood", "both.toml")
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        expect(page.locator("#caption")).to_contain_text(re.compile(r"Depth at \d+:\d\d:\d\d in high"))
+        expect(page.locator("#figures")).to_contain_text(re.compile(r"slowest member[1-9]\d*:\d\d:\d\d of 100:00:00"))
+        expect(page.locator("#figures")).to_contain_text(re.compile(r"stored[\d.]+ million m³.*gauge inlet\d+\.\d\d m"))
+    assert re.search(r"wettest member\W+high", cluster.scene.command("ps", 1))
+    cluster.scene.command("cancel", 1)
