@@ -52,6 +52,8 @@ pub struct Solve {
     surveys: VecDeque<Pending>,
     /// How many of them may wait until the next batch has been added.
     late: usize,
+    /// Whether the newest batch's end is to become the restart point.
+    is_restart_point: bool,
     recorder: Recorder,
     keeper: Keeper,
 }
@@ -83,7 +85,7 @@ impl Opening {
         basin.follow(flow, &first);
         let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
         keeper.record(flow, &basin, &clock)?;
-        Ok(Solve { model, basin, clock, surveys: VecDeque::new(), late: 0, recorder, keeper })
+        Ok(Solve { model, basin, clock, surveys: VecDeque::new(), late: 0, is_restart_point: false, recorder, keeper })
     }
 }
 
@@ -110,7 +112,7 @@ impl Solve {
 
     /// Adds the next batch and its survey, unless the flood has ended. No survey may be [due](Self::due).
     pub fn add_batch(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
-        let Self { model, basin, clock, surveys, late, recorder, keeper } = self;
+        let Self { model, basin, clock, surveys, late, is_restart_point, recorder, keeper } = self;
         let Some(batch) = clock.plan() else { return Ok(None) };
         basin.advance(flow, batch);
         let survey = basin.survey(flow);
@@ -118,7 +120,8 @@ impl Solve {
         // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
         // or a restart point is made only of water that is known to be sound.
         let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
-        *late = usize::from(!is_final && !clock.wants_restart_point());
+        *is_restart_point = clock.wants_restart_point();
+        *late = usize::from(!is_final && !*is_restart_point);
         self.close_batch(flow).map(|()| Some(survey))
     }
 
@@ -135,7 +138,9 @@ impl Solve {
             surveys.clear();
             basin.restore(flow);
             clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
-            move_restart_point(flow, clock, basin);
+            if clock.wants_restart_point_after_breaking() {
+                move_restart_point(flow, clock, basin);
+            }
             return Ok(Verdict::Broken);
         }
         basin.follow(flow, survey);
@@ -147,7 +152,9 @@ impl Solve {
         if self.due().is_none() {
             self.recorder.record(flow, &self.basin, self.time_s())?;
             self.keeper.record(flow, &self.basin, &self.clock)?;
-            move_restart_point(flow, &mut self.clock, &mut self.basin);
+            if self.is_restart_point {
+                move_restart_point(flow, &mut self.clock, &mut self.basin);
+            }
         }
         Ok(())
     }
@@ -172,8 +179,6 @@ impl Solve {
 }
 
 fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {
-    if clock.wants_restart_point() {
-        basin.keep(flow);
-        clock.move_restart_point();
-    }
+    basin.keep(flow);
+    clock.move_restart_point();
 }

@@ -22,6 +22,8 @@ pub struct Tally {
     pub rain_m3_s: f64,
     /// The speed of the fastest wave or flood in any cell, at any step.
     pub signal_m_s: f64,
+    /// The greatest depth at the batch's end.
+    pub deepest_m: f64,
     /// The walls that water has reached, of those that the scenario has free, as of the last time that it was measured.
     pub walls: u64,
     /// The ways out that it has reached, likewise.
@@ -72,6 +74,7 @@ impl Tally {
         self.infiltration_m3 += other.infiltration_m3;
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
+        self.deepest_m = self.deepest_m.max(other.deepest_m);
         self.walls |= other.walls;
         self.left
             .as_flattened_mut()

@@ -19,7 +19,7 @@ use bytemuck::{Pod, Zeroable};
 use ledgerline_flood_io::{Readings, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Memory;
+use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::{DEPTH, U, V, records, soil};
 use culverts::Transit;
 pub use keeper::Keeper;
@@ -49,18 +49,25 @@ fn soil_map(scenario: &Scenario) -> Option<(String, usize)> {
 
 /// All that is not kept by cell or by block. In its file, the scheme's version comes before it.
 #[derive(Serialize, Deserialize)]
-struct Summary {
+struct Summary<Clock = Memory> {
     /// That of the run's model, so that each state has another summary.
     fingerprint: u64,
     arrival_depth_m: f64,
     /// The hash of the forcing from the fork to the end.
     forcing: u64,
     /// The clock at each moment.
-    clocks: [Memory; 2],
+    clocks: [Clock; 2],
     /// The water in the culverts at each moment.
     transit: [Vec<Transit>; 2],
     /// The tables of readings, each with its file's name.
     tables: Vec<(String, Readings)>,
+}
+
+impl From<Summary<MemoryOfScheme2>> for Summary {
+    fn from(old: Summary<MemoryOfScheme2>) -> Self {
+        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables } = old;
+        Self { fingerprint, arrival_depth_m, forcing, clocks: clocks.map(Memory::from), transit, tables }
+    }
 }
 
 /// A block that was awake, and its share of the volume ledger.

@@ -9,7 +9,7 @@ use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 use super::culverts::{self, KeptCulverts};
 use super::regraded::Regraded;
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
-use crate::clock::Memory;
+use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
 use crate::{SCHEME, ground, survey};
@@ -44,12 +44,17 @@ impl Resumed {
         let damaged = |file: &str| state.damaged(file);
         let bytes = state.bytes(SUMMARY)?;
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
-        if scheme != SCHEME {
-            let fix = "Run it again, or give its depth.tif as `initial_depth`";
-            return Err(state.error(format_args!("another version of the solver kept it. {fix}")).into());
-        }
-        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables } =
-            postcard::from_bytes(bytes).map_err(|_| damaged(SUMMARY))?;
+        let summary = match scheme {
+            SCHEME => postcard::from_bytes(bytes),
+            // Its water and its records are kept as this scheme keeps them.
+            2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::from),
+            _ => {
+                let fix = "Run it again, or give its depth.tif as `initial_depth`";
+                return Err(state.error(format_args!("another version of the solver kept it. {fix}")).into());
+            }
+        };
+        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables }: Summary =
+            summary.map_err(|_| damaged(SUMMARY))?;
         if arrival_depth_m != scenario.arrival_depth_m {
             let what = format!("its arrival times are for `arrival_depth_m = {arrival_depth_m}`. Give the same");
             return Err(state.error(what).into());

@@ -56,19 +56,78 @@ fn a_batch_that_broke_the_courant_limit_is_redone() {
     assert!(rmse(readings.map(|(one, other)| one - other).collect::<Vec<_>>().into_iter()) < 0.02);
 }
 
+fn share_redone(run: &Run) -> f64 {
+    run.number("report.json", "steps_redone") / run.number("report.json", "steps")
+}
+
+fn has_a_copy(run: &Run) -> bool {
+    String::from_utf8(run.bytes("tiles.jsonl")).unwrap().contains("kept water")
+}
+
+/// A channel that falls over a cliff, at some distance from an inflow.
+fn cliff(at_m: f64, duration_s: f64, m3_s: &[(f64, f64)]) -> Scenario {
+    let turned = Turned::each((at_m / 5.0) as usize + 40, 4, 5.0)[0];
+    let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - if x > at_m { 60.0 } else { 0.0 });
+    scenario.inflows = vec![turned.across(0.0, m3_s)];
+    scenario
+}
+
+fn surge(at_s: f64) -> [(f64, f64); 4] {
+    [(at_s, 0.0), (at_s, 60.0), (at_s + 60.0, 60.0), (at_s + 60.0, 0.0)]
+}
+
 #[test]
-fn later_surprises_go_back_to_a_restart_point_and_not_to_the_start() {
-    // Three surges, each larger than the last, fall over a cliff after long calms.
-    let turned = Turned::each(200, 4, 5.0)[0];
-    let mut scenario = turned.scenario(6000.0, 0.02, |x, _| -0.01 * x - if x > 800.0 { 60.0 } else { 0.0 });
-    let surge = |at_s: f64| [(at_s, 0.0), (at_s, 60.0), (at_s + 60.0, 60.0), (at_s + 60.0, 0.0)];
-    scenario.inflows = vec![turned.across(0.0, &[0.0, 2500.0, 5000.0].map(surge).concat())];
-    let run = Run::of(&scenario);
-    let (steps, redone) = (run.number("report.json", "steps"), run.number("report.json", "steps_redone"));
-    scenario.duration_s = 2400.0;
-    let at_first = Run::of(&scenario).number("report.json", "steps_redone");
-    assert!(0.0 < at_first && at_first < redone && redone < 0.4 * steps, "{at_first}, then {redone} of {steps}");
+fn surges_after_long_calms_redo_little() {
+    // Between surges, the last film to fall off the cliff breaks a batch too, without warning.
+    for (surges_s, most) in [(&[5000.0][..], 0.05), (&[0.0, 2500.0, 5000.0], 0.25)] {
+        let run = Run::of(&cliff(800.0, 6000.0, &Vec::from_iter(surges_s.iter().copied().flat_map(surge))));
+        assert!(0.0 < share_redone(&run) && share_redone(&run) < most, "{} for {surges_s:?}", share_redone(&run));
+        run.assert_balanced();
+    }
+}
+
+#[test]
+fn a_steady_river_that_reaches_a_cliff_late_does_not_go_back_to_the_start() {
+    let run = Run::of(&cliff(5000.0, 1800.0, &[(0.0, 60.0)]));
+    assert!(0.0 < share_redone(&run) && share_redone(&run) < 0.3, "{}", share_redone(&run));
     run.assert_balanced();
+}
+
+#[test]
+fn an_early_redo_makes_no_copy() {
+    // One cloudburst, which falls on the cliff's edge.
+    let mut scenario = cliff(100.0, 200_000.0, &[(0.0, 0.0)]);
+    (scenario.inflows, scenario.rain) = (Vec::new(), vec![rain(0.0, 50_000.0), rain(20.0, 0.0)]);
+    let run = Run::of(&scenario);
+    assert!(share_redone(&run) > 0.0 && !has_a_copy(&run), "{}", share_redone(&run));
+}
+
+fn generated(seed: u64, cell_m: f64, manning: f64, rain: &[Rain]) -> Scenario {
+    let mut scenario = Scenario::new(Raster::basin(seed, 192, 192, cell_m), 300.0 * cell_m);
+    (scenario.manning, scenario.rain) = (Field::Uniform(manning), rain.to_vec());
+    scenario
+}
+
+#[test]
+fn an_ordinary_storm_wastes_few_steps() {
+    let mut scenario = generated(1, 10.0, 0.05, &[rain(0.0, 90.0), rain(1200.0, 0.0)]);
+    let run = Run::of(&scenario);
+    assert_eq!(share_redone(&run), 0.0);
+    // Its steps are hardly more than a third of those at a third of the Courant number, which needs no margin.
+    scenario.solver.alpha = Some(0.3);
+    assert!(run.number("report.json", "steps") < 1.1 / 3.0 * Run::of(&scenario).number("report.json", "steps"));
+}
+
+#[test]
+fn storms_that_start_late_or_jump_or_fall_on_smooth_ground_redo_little() {
+    for (seed, (cell_m, manning)) in (2..).zip([(30.0, 0.05), (10.0, 0.015), (20.0, 0.02), (5.0, 0.03)]) {
+        let late_s = 120.0 * cell_m;
+        for rain in [vec![rain(0.0, 130.0)], vec![rain(late_s, 130.0)], vec![rain(0.0, 5.0), rain(late_s, 150.0)]] {
+            let run = Run::of(&generated(seed, cell_m, manning, &rain));
+            assert!(share_redone(&run) < 0.02, "{} at n = {manning}", share_redone(&run));
+            assert!(run.number("report.json", "courant") <= 1.0);
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,282 @@
+//! Choosing the time step, and checking it afterwards.
+//!
+//! Steps come in batches that share one Δt. A batch is planned while the one before it is still being computed, so
+//! the newest survey of the water is a whole batch old, and Δt allows for what the flow can have become since. Batches
+//! are short while that is hard to tell. If one passes the Courant limit all the same, the run goes back to its restart
+//! point, repeats the sound batches, and goes on with shorter steps.
+//!
+//! A plan depends neither on how early a survey was read, nor on the restart point, nor on a stop that is more than two
+//! batches away. So runs of different lengths take the same steps until one nears its end.
+
+mod memory;
+mod outlook;
+mod restarts;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline::{Arg, Error, Result};
+use ledgerline_flood_io::{Cell, Scenario};
+use serde::{Deserialize, Serialize};
+
+use crate::Model;
+use crate::solve::Figures;
+use crate::survey::Survey;
+use crate::tally::Fault;
+pub use memory::{Memory, MemoryOfScheme2};
+use outlook::{LEAST_SIGNAL_M_S, Outlook, Sight, Storm};
+use restarts::{Progress, Restarts};
+
+/// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
+const MOST_SIGNAL_M_S: f64 = 2000.0;
+/// After a broken batch, the signal to allow for is within these multiples of the one that it allowed. What its survey
+/// says may be the nonsense that followed the first broken step.
+const AFTER_BREAKING: Range<f64> = 1.2..1.5;
+/// A whole batch is this many of the shortest, which is one task of the usual length or more.
+const SHORT_BATCHES: usize = 4;
+/// The steps of this many batches before a stop are made equal, so that none of them is very short.
+const BATCHES_EVENED: usize = 2;
+
+/// Equal steps from one time to another.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Batch {
+    /// When the first step starts.
+    pub start_s: f64,
+    /// When the last step ends.
+    pub end_s: f64,
+    /// How many steps.
+    pub steps: usize,
+}
+
+impl Batch {
+    /// The length of each step.
+    pub fn dt_s(&self) -> f64 {
+        (self.end_s - self.start_s) / self.steps as f64
+    }
+
+    /// When a step starts, which is exactly when the one before it ends.
+    pub fn time_s(&self, step: usize) -> f64 {
+        if step == self.steps { self.end_s } else { self.start_s + step as f64 * self.dt_s() }
+    }
+
+    /// Its steps in runs of at most `most`.
+    pub fn parts(&self, most: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let steps = self.steps;
+        (0..steps).step_by(most).map(move |first| first..steps.min(first + most))
+    }
+
+    /// The number of the spell of rain that holds through it.
+    pub fn spell(&self, scenario: &Scenario) -> Option<usize> {
+        scenario.rain.partition_point(|spell| spell.from_s <= self.start_s).checked_sub(1)
+    }
+}
+
+impl Arg for Batch {
+    fn fold(&self, hash: u64) -> u64 {
+        (self.start_s, self.end_s, self.steps).fold(hash)
+    }
+}
+
+/// What a survey says of its batch.
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    /// It kept to the Courant limit.
+    Sound,
+    /// It did not. The clock has gone back to its start, and forgotten any later batch.
+    Broken,
+}
+
+/// Plans the batches of a run.
+pub struct Clock {
+    model: Arc<Model>,
+    memory: Memory,
+    /// The times on which a batch has to end: snapshots, changes of rain, and the end.
+    stops: Vec<f64>,
+    /// The sound batches since the restart point.
+    sound: Vec<Batch>,
+    /// The later ones, each with the storm that it was planned for.
+    unjudged: VecDeque<(Batch, Storm)>,
+    restarts: Restarts,
+    /// The steps of all sound batches.
+    steps: usize,
+    /// Those of them that lead to the restart point.
+    steps_secured: usize,
+    steps_redone: usize,
+    /// The greatest Courant number of a sound batch.
+    courant: f64,
+}
+
+impl Clock {
+    /// A clock at the start, given the survey of that time.
+    pub fn new(model: &Arc<Model>, survey: &Survey) -> Self {
+        let scenario = &model.scenario;
+        let mut stops = vec![scenario.duration_s];
+        stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
+        stops.retain(|&time_s| time_s <= scenario.duration_s);
+        stops.sort_by(f64::total_cmp);
+        let fresh = Memory { outlook: Outlook::of_release(survey.tally.signal_m_s), ..Memory::default() };
+        Self {
+            model: Arc::clone(model),
+            memory: model.resumed.as_ref().map_or(fresh, |resumed| resumed.clock.clone()),
+            stops,
+            sound: Vec::new(),
+            unjudged: VecDeque::new(),
+            restarts: Restarts::new(scenario),
+            steps: 0,
+            steps_secured: 0,
+            steps_redone: 0,
+            courant: 0.0,
+        }
+    }
+
+    /// What another run needs to plan as this one would.
+    pub fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
+    /// Whether the next batch might differ from that of a longer run.
+    pub fn may_feel_the_end(&self) -> bool {
+        let Model { scenario, settings, .. } = &*self.model;
+        let longest_s = self.for_signal(LEAST_SIGNAL_M_S);
+        scenario.duration_s - self.memory.now_s <= (BATCHES_EVENED * settings.steps_per_batch + 1) as f64 * longest_s
+    }
+
+    /// The next batch, or `None` at the end.
+    pub fn plan(&mut self) -> Option<Batch> {
+        let now_s = self.memory.now_s;
+        let stop_s = *self.stops.get(self.stops.partition_point(|&stop_s| stop_s <= now_s))?;
+        if self.memory.unseen.as_ref().is_some_and(|sight| sight.during_s.end < now_s) {
+            self.memory.learn(self.model.cell_m());
+        }
+        self.memory.storm = self.memory.storm.at(&self.model.scenario, now_s);
+        let most = self.most_steps();
+        let (left_s, dt_s) = (stop_s - now_s, self.longest_step(most, stop_s));
+        // A flow that needs the shortest step is about to fail. One step shows where, before the nonsense spreads.
+        let most =
+            if dt_s < self.model.settings.max_dt_s && dt_s == self.for_signal(MOST_SIGNAL_M_S) { 1 } else { most };
+        // Rounding must not add a step where the time left is a whole number of them.
+        let to_stop = (left_s / dt_s - 1e-6).ceil().max(1.0);
+        let (steps, end_s) = if to_stop <= most as f64 {
+            (to_stop as usize, stop_s)
+        } else if to_stop <= (BATCHES_EVENED * most) as f64 {
+            (most, now_s + left_s / to_stop * most as f64)
+        } else {
+            (most, now_s + dt_s * most as f64)
+        };
+        let batch = Batch { start_s: std::mem::replace(&mut self.memory.now_s, end_s), end_s, steps };
+        self.unjudged.push_back((batch, self.memory.storm));
+        Some(batch)
+    }
+
+    /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
+    pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
+        let ((batch, storm), signal_m_s) = (self.unjudged[0], survey.tally.signal_m_s);
+        self.memory.learn(self.model.cell_m());
+        let limit_m_s = self.model.cell_m() / batch.dt_s();
+        if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
+            let Range { start, end } = AFTER_BREAKING;
+            self.memory.outlook.remember(signal_m_s.clamp(start * limit_m_s, end * limit_m_s));
+            self.steps_redone += self.progress().at_stake;
+            self.unjudged.clear();
+            (self.memory.now_s, self.memory.storm) = (batch.start_s, storm);
+            self.restarts.alarm(self.progress());
+            return Ok(Verdict::Broken);
+        }
+        if signal_m_s > limit_m_s || survey.tally.fault().is_some() {
+            return Err(self.unstable(survey.tally.fault(), batch.end_s));
+        }
+        self.unjudged.pop_front();
+        self.sound.push(batch);
+        self.steps += batch.steps;
+        self.courant = self.courant.max(signal_m_s / limit_m_s);
+        self.memory.unseen = Some(Sight::new(batch, &survey.tally));
+        Ok(Verdict::Sound)
+    }
+
+    /// The sound batches since the restart point.
+    pub fn since_restart_point(&self) -> &[Batch] {
+        &self.sound
+    }
+
+    /// Whether the restart point should move up to the clock's time, once all the batches have been found sound.
+    pub fn wants_restart_point(&mut self) -> bool {
+        let (Memory { now_s, outlook, storm, .. }, progress) = (&self.memory, self.progress());
+        let next_s = self.ahead(self.model.settings.steps_per_batch);
+        if outlook.may_leap(&self.model, *storm, next_s.clone()) || self.restarts.has_shock(next_s) {
+            self.restarts.alarm(progress);
+        }
+        self.restarts.is_due(progress, *now_s, outlook.is_building(*storm, *now_s))
+    }
+
+    /// Whether it should move up to the start of a batch that broke, which is likely to break again.
+    pub fn wants_restart_point_after_breaking(&self) -> bool {
+        !self.sound.is_empty() && self.restarts.is_alarmed(self.progress())
+    }
+
+    /// Notes that it has moved.
+    pub fn move_restart_point(&mut self) {
+        self.sound.clear();
+        self.steps_secured = self.steps;
+    }
+
+    /// The figures that it knows.
+    pub fn figures(&self) -> Figures {
+        Figures { steps: self.steps, steps_redone: self.steps_redone, courant: self.courant, ..Figures::default() }
+    }
+
+    fn progress(&self) -> Progress {
+        let taken = self.steps + self.unjudged.iter().map(|(batch, _)| batch.steps).sum::<usize>();
+        let left_s = self.model.scenario.duration_s - self.memory.now_s;
+        let left = (left_s / self.for_signal(self.memory.outlook.lately_m_s())) as usize;
+        Progress { taken, at_stake: taken - self.steps_secured, left, redone: self.steps_redone }
+    }
+
+    fn for_signal(&self, m_s: f64) -> f64 {
+        let settings = &self.model.settings;
+        (settings.alpha * self.model.cell_m() / m_s.min(MOST_SIGNAL_M_S)).min(settings.max_dt_s)
+    }
+
+    /// The longest that the next few steps can last.
+    fn ahead(&self, steps: usize) -> Range<f64> {
+        let Memory { now_s, outlook, .. } = &self.memory;
+        *now_s..now_s + steps as f64 * self.for_signal(outlook.lately_m_s())
+    }
+
+    /// The steps of the next batch, unless it reaches a stop.
+    fn most_steps(&self) -> usize {
+        let (whole, mut steps) = (self.model.settings.steps_per_batch, self.model.settings.steps_per_batch);
+        while steps > whole / SHORT_BATCHES && self.memory.outlook.is_too_long(self.memory.storm, self.ahead(steps)) {
+            steps /= 2;
+        }
+        steps
+    }
+
+    /// The longest Δt that suits the signal expected by the batch's end.
+    fn longest_step(&self, steps: usize, stop_s: f64) -> f64 {
+        let Memory { now_s, outlook, storm, .. } = &self.memory;
+        let mut dt_s = self.for_signal(outlook.lately_m_s());
+        // A shorter step also brings the batch's end nearer, and so lowers the signal to expect.
+        loop {
+            let during_s = *now_s..stop_s.min(now_s + dt_s * steps as f64);
+            let allowed_s = self.for_signal(outlook.signal_m_s(&self.model, *storm, during_s));
+            if dt_s <= allowed_s {
+                return dt_s;
+            }
+            dt_s = allowed_s.max(0.8 * dt_s);
+        }
+    }
+
+    fn unstable(&self, fault: Option<Fault>, time_s: f64) -> Error {
+        let there = fault.map_or(String::new(), |Fault { row, col, depth_m, speed_m_s, .. }| {
+            let (x, y) = self.model.scenario.terrain.grid().centre(Cell { row: row as usize, col: col as usize });
+            format!(
+                " at row {row}, column {col} (x = {x:.1}, y = {y:.1}), where it reached a depth of {depth_m:.1} m and a \
+                 speed of {speed_m_s:.1} m/s"
+            )
+        });
+        Error::msg(format!(
+            "the flow turned unstable by {time_s:.1} s{there}. Check the terrain, inflows and levels, and their units"
+        ))
+    }
+}

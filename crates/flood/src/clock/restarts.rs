@@ -1,0 +1,105 @@
+//! When the restart point moves up.
+//!
+//! At first it is the start, which takes no memory. A later one is a copy of the state, which has to be held from then
+//! on, and saved once each time that it moves. So it moves often only while a broken batch is likely, and otherwise
+//! just often enough to bound what one can cost. No result depends on it. See journal/flood-restart-points.md.
+
+use std::ops::Range;
+
+use ledgerline_flood_io::{Field, Initial, Scenario};
+
+/// The share of a run's steps that may be at stake before there is a copy.
+const BEFORE_A_COPY: f64 = 1.0 / 2.0;
+/// The share once there is one.
+const WHILE_CALM: f64 = 1.0 / 4.0;
+/// The share after an alarm.
+const WHILE_ALARMED: f64 = 1.0 / 64.0;
+/// The share that an alarm lasts for.
+const ALARM: f64 = 1.0 / 5.0;
+/// There is no alarm until this share of the steps has been taken or redone, since going back to the start is still cheap.
+const EARLY: f64 = 1.0 / 32.0;
+/// A copy costs as much as a few steps, so it is not made for fewer than these.
+const FEWEST_STEPS: usize = 64;
+/// Rain that is this many times the heaviest so far is a shock.
+const DOWNPOUR: f64 = 2.0;
+
+/// Where a run is, in steps.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    /// Those since the start, but for any that were redone.
+    pub taken: usize,
+    /// Those since the restart point.
+    pub at_stake: usize,
+    /// Those to come, at the present Δt.
+    pub left: usize,
+    /// Those that were redone.
+    pub redone: usize,
+}
+
+impl Progress {
+    fn share(self, share: f64) -> usize {
+        ((self.taken + self.left) as f64 * share) as usize
+    }
+}
+
+/// Decides when.
+pub struct Restarts {
+    /// When breaches and downpours begin, in order.
+    shocks_s: Vec<f64>,
+    /// When the rain is over, if it is all the water that there is.
+    spent_s: f64,
+    /// The step at which the last alarm ends.
+    alarmed_until: usize,
+}
+
+impl Restarts {
+    /// For a run of a scenario.
+    pub fn new(scenario: &Scenario) -> Self {
+        let breaches = scenario.weirs.iter().flat_map(|weir| &weir.breach);
+        let mut shocks_s = Vec::from_iter(breaches.map(|breach| breach.during_s.start));
+        let mut heaviest_m_s = 0.0;
+        for spell in &scenario.rain {
+            let Field::Uniform(m_s) = spell.m_s else { continue };
+            shocks_s.extend((m_s > DOWNPOUR * heaviest_m_s).then_some(spell.from_s));
+            heaviest_m_s = m_s.max(heaviest_m_s);
+        }
+        shocks_s.sort_by(f64::total_cmp);
+        let is_only_rain =
+            scenario.inflows.is_empty() && scenario.levels.is_empty() && matches!(scenario.initial, Initial::Dry);
+        let last = scenario.rain.last().filter(|spell| is_only_rain && matches!(spell.m_s, Field::Uniform(0.0)));
+        Self { shocks_s, spent_s: last.map_or(f64::INFINITY, |spell| spell.from_s), alarmed_until: 0 }
+    }
+
+    /// Whether a breach or a downpour begins in a period.
+    pub fn has_shock(&self, period_s: Range<f64>) -> bool {
+        let next = self.shocks_s.partition_point(|&time_s| time_s < period_s.start);
+        self.shocks_s.get(next).is_some_and(|&time_s| time_s <= period_s.end)
+    }
+
+    /// Notes that a batch has broken, or that one soon may.
+    pub fn alarm(&mut self, progress: Progress) {
+        if progress.taken + progress.redone > progress.share(EARLY) {
+            self.alarmed_until = self.alarmed_until.max(progress.taken + progress.share(ALARM));
+        }
+    }
+
+    /// Whether an alarm is on.
+    pub fn is_alarmed(&self, progress: Progress) -> bool {
+        progress.taken < self.alarmed_until
+    }
+
+    /// Whether the restart point should move up to a time. Once a storm is over and has stopped building, nothing is
+    /// left to drive a surge.
+    pub fn is_due(&self, progress: Progress, time_s: f64, is_building: bool) -> bool {
+        let share = if self.is_alarmed(progress) {
+            WHILE_ALARMED
+        } else if (time_s >= self.spent_s && !is_building) || 4 * progress.left < progress.at_stake {
+            return false;
+        } else if progress.at_stake == progress.taken {
+            BEFORE_A_COPY
+        } else {
+            WHILE_CALM
+        };
+        progress.left > 0 && progress.at_stake >= progress.share(share).max(FEWEST_STEPS)
+    }
+}
