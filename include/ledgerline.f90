@@ -189,6 +189,16 @@ module ledgerline
       character(kind=c_char), intent(in) :: dtype(*), file(*)
     end subroutine
 
+    subroutine ll_begin_export_now(flow) bind(c)
+      import
+      type(c_ptr), value :: flow
+    end subroutine
+
+    subroutine ll_end_export_now(flow) bind(c)
+      import
+      type(c_ptr), value :: flow
+    end subroutine
+
     subroutine ll_write_file(flow, file, content, bytes) bind(c)
       import
       type(c_ptr), value :: flow

@@ -216,12 +216,19 @@ ll_tile ll_combine(struct ll_flow *flow, const struct ll_reduction *reduction, c
 ll_tile ll_combine_doubles(struct ll_flow *flow, const struct ll_reduction *reduction, uint32_t op);
 
 // Puts the value that the tile has when the list ends at byte `offset` of the result file `file`. Export a
-// tile before its first task or after its last; for a value in between, copy it to another tile.
+// tile before its first task or after its last; for a value in between, see `ll_begin_export_now`.
 void ll_export(struct ll_flow *flow, ll_tile tile, const char *file, uint64_t offset);
 
 // Makes the value that the whole array has when the list ends the result file `file`, in NumPy's format. `dtype` is
 // NumPy's code for an item, such as "f8" for a double, "f4" for a float or "i4" for an int32_t.
 void ll_export_npy(struct ll_flow *flow, const struct ll_array *array, const char *dtype, const char *file);
+
+// Until `ll_end_export_now`, exports and files take their present values, and leave the nodes as the run goes on. They
+// stay in no node's memory and in no save, and `ledgerline fetch` gets them before the run is complete.
+void ll_begin_export_now(struct ll_flow *flow);
+
+// The files written since `ll_begin_export_now` are whole, and nothing more may be written to them.
+void ll_end_export_now(struct ll_flow *flow);
 
 // Writes a small result file that the program itself has made, the same on every node.
 void ll_write_file(struct ll_flow *flow, const char *file, const void *content, size_t bytes);

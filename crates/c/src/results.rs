@@ -10,7 +10,7 @@ use crate::convert::{attempt, items, text};
 use crate::{ll_flow, ll_tile};
 
 /// Puts the value that the tile has when the list ends at byte `offset` of the result file `file`. Export a
-/// tile before its first task or after its last; for a value in between, copy it to another tile.
+/// tile before its first task or after its last; for a value in between, see `ll_begin_export_now`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_export(flow: *mut ll_flow, tile: ll_tile, file: *const c_char, offset: u64) {
     unsafe { attempt(flow, |flow| flow.export_raw(tile, text(file)?, offset)) };
@@ -32,6 +32,21 @@ pub unsafe extern "C" fn ll_export_npy(
         flow.export_npy_raw(array.raw(), &format!("'<{dtype}'"), file)
     };
     unsafe { attempt(flow, export) };
+}
+
+/// Until `ll_end_export_now`, exports and files take their present values, and leave the nodes as the run goes on. They
+/// stay in no node's memory and in no save, and `ledgerline fetch` gets them before the run is complete.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_begin_export_now(flow: *mut ll_flow) {
+    if let Some(flow) = unsafe { flow.as_mut() } {
+        flow.flow.begin_export_now();
+    }
+}
+
+/// The files written since `ll_begin_export_now` are whole, and nothing more may be written to them.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ll_end_export_now(flow: *mut ll_flow) {
+    unsafe { attempt(flow, Flow::end_export_now) };
 }
 
 /// Writes a small result file that the program itself has made, the same on every node.

@@ -32,11 +32,8 @@ impl Recorder {
     /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
     pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
         if self.is_due(time_s) {
-            write_maps(
-                flow,
-                &self.model.scenario.terrain,
-                &[water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s)],
-            )?;
+            let maps = [water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s)];
+            write_maps_now(flow, &self.model, &maps)?;
         }
         Ok(())
     }
@@ -72,6 +69,11 @@ impl Recorder {
             Map { unit: "s", ..patchy("arrival_s.tif", records::ARRIVAL) },
         ])
     }
+}
+
+/// Writes maps that leave the nodes as the run goes on, with all that it took to make them.
+pub fn write_maps_now(flow: &mut Flow, model: &Model, maps: &[Map]) -> Result<()> {
+    flow.with_scratch_tiles(|flow| flow.export_now(|flow| write_maps(flow, &model.scenario.terrain, maps)))
 }
 
 /// A map in metres of one layer of the water.

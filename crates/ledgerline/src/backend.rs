@@ -1,6 +1,7 @@
 //! What a [`Flow`](crate::Flow) hands the calls that concern this process to.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use ledgerline_core::TileId;
 use ledgerline_core::control::Values;
@@ -8,6 +9,7 @@ use ledgerline_core::walk::{Group, Step, Walk};
 pub use ledgerline_node_io::WaitWrapper;
 
 use crate::exports::Exports;
+use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
 use crate::{Error, Result, Screen};
 
@@ -76,6 +78,11 @@ pub(crate) trait Backend: Send {
     /// A folder for large temporary files, if it has one.
     fn disk(&self) -> Option<&Path> {
         None
+    }
+
+    /// Where the tasks of [`Flow::export_now`](crate::Flow::export_now) write, if they write at all. It is asked once.
+    fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
+        Ok(None)
     }
 
     /// Ends the list, and delivers the results.

@@ -1,6 +1,6 @@
 //! The results that a program asks for, and the writing of this process's part of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::arg::fold_bytes;
+use crate::flow::early::EarlyFile;
 use crate::spool::Spool;
 use crate::{Arg, Result};
 
@@ -45,6 +46,28 @@ impl Rows {
         (end <= size)
             .then(|| if stride == bytes && file_stride == bytes { Self::whole(start, end - start) } else { self })
     }
+
+    /// The rows of a declared tile that an export to `file` takes: by default, all of it.
+    pub(crate) fn of(walk: &Walk, tile: TileId, rows: Option<Self>, file: &str) -> Result<Self> {
+        ensure!(tile < walk.tiles(), "tile {tile} can't be exported to {file}: it has not been declared");
+        let size = walk.bytes(tile);
+        let rows = rows.unwrap_or(Self::whole(0, size)).within(size);
+        rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))
+    }
+
+    /// A hash of their export.
+    pub(crate) fn fingerprint(self, tile: TileId, file: &str, offset: u64) -> u64 {
+        (tile, file, offset, self.start, self.count, self.bytes, self.stride, self.file_stride).fold(0)
+    }
+
+    /// Puts these rows of a tile's `value` in `file`, the first at `offset`.
+    pub(crate) fn deliver(self, value: &[u8], part: &PartWriter, file: &str, offset: u64) -> Result<()> {
+        for row in 0..self.count {
+            let bytes = &value[self.start + row * self.stride..][..self.bytes];
+            part.piece(file, offset.saturating_add(row.saturating_mul(self.file_stride) as u64), bytes)?;
+        }
+        Ok(())
+    }
 }
 
 /// The results that this process is to write: the exports of the tiles that it declared and, on node 0, what all nodes know.
@@ -58,17 +81,26 @@ pub(crate) struct Exports {
     files: Vec<(Arc<str>, u64, Range<u64>)>,
     contents: Arc<Mutex<Spool>>,
     fields: Vec<(String, Value)>,
+    /// The files of the [`Flow::export_now`](crate::Flow::export_now) that is being made.
+    pub now: Option<BTreeMap<Arc<str>, EarlyFile>>,
+    /// Those of earlier ones, and how many bytes each was given.
+    pub whole: BTreeMap<Arc<str>, u64>,
 }
 
 impl Exports {
     pub fn of(node: NodeId, disk: Option<&Path>) -> Self {
-        let (names, tiles, files, fields) = Default::default();
-        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields }
+        let (names, tiles, files, fields, now, whole) = Default::default();
+        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields, now, whole }
     }
 
     /// Checks a file's name the first time that it is used.
-    fn name(&mut self, file: &str) -> Result<Arc<str>> {
+    pub fn name(&mut self, file: &str) -> Result<Arc<str>> {
         if let Some(known) = self.names.get(file) {
+            ensure!(
+                self.now.as_ref().map_or(!self.whole.contains_key(file), |now| now.contains_key(file)),
+                "the result file {file:?} is written both in an `export_now` and outside it. Such a file is whole \
+                 when that call ends, so give each one a new name"
+            );
             return Ok(known.clone());
         }
         check_file_name(file)?;
@@ -85,12 +117,8 @@ impl Exports {
 
     pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         let name = self.name(file)?;
-        ensure!(tile < walk.tiles(), "tile {tile} can't be exported to {file}: it has not been declared");
-        let size = walk.bytes(tile);
-        let rows = rows.unwrap_or(Rows::whole(0, size)).within(size);
-        let rows =
-            rows.with_context(|| format!("tile {tile} can't be exported to {file}: the rows are not inside it"))?;
-        walk.note((tile, file, offset, rows.start, rows.count, rows.bytes, rows.stride, rows.file_stride).fold(0));
+        let rows = Rows::of(walk, tile, rows, file)?;
+        walk.note(rows.fingerprint(tile, file, offset));
         if walk.delivers(tile) {
             self.tiles.entry(tile).or_default().push((name, offset, rows));
         }
@@ -100,7 +128,9 @@ impl Exports {
     pub fn write(&mut self, walk: &mut Walk, file: &str, offset: u64, bytes: Vec<u8>) -> Result<()> {
         let name = self.name(file)?;
         walk.note(fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0));
-        if self.node == 0 {
+        if let Some(now) = &mut self.now {
+            now.entry(name).or_default().write(offset, bytes);
+        } else if self.node == 0 {
             let place =
                 self.contents.lock().append(&bytes).with_context(|| format!("can't keep the bytes of {file}"))?;
             self.files.push((name, offset, place));
@@ -128,10 +158,7 @@ impl Exports {
     pub fn deliver_tile(&self, part: &PartWriter, name: Name, label: &str, value: &Buffer, dump: bool) -> Result<()> {
         part.tile(name.tile, label, name.version, value.stamp(), value.digest())?;
         for (file, offset, rows) in self.tiles.get(&name.tile).into_iter().flatten() {
-            for row in 0..rows.count {
-                let bytes = &value.bytes()[rows.start + row * rows.stride..][..rows.bytes];
-                part.piece(file, offset.saturating_add(row.saturating_mul(rows.file_stride) as u64), bytes)?;
-            }
+            rows.deliver(value.bytes(), part, file, *offset)?;
         }
         if dump {
             part.piece(&dump_file(name.tile), 0, value.bytes())?;

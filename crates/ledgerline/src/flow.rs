@@ -1,7 +1,9 @@
 //! The list that a program writes.
 
 pub(crate) mod compared;
+pub(crate) mod early;
 mod foreign;
+mod scratch;
 mod snapshots;
 
 use anyhow::anyhow;
@@ -29,6 +31,8 @@ pub struct Flow {
     pub(crate) calls: foreign::Calls,
     pub(crate) compared: compared::Compared,
     pub(crate) snapshots: snapshots::Snapshots,
+    pub(crate) early: early::Early,
+    pub(crate) scratch: scratch::Scratch,
     pub(crate) totals: Totals,
     pub(crate) node: NodeId,
     nodes: usize,
@@ -62,6 +66,8 @@ impl Flow {
             calls: Default::default(),
             compared: Default::default(),
             snapshots: Default::default(),
+            early: Default::default(),
+            scratch: Default::default(),
             totals: Totals::default(),
             node,
             nodes: nodes.into(),
@@ -74,6 +80,7 @@ impl Flow {
     /// serves the others until the run ends.
     pub fn close(mut self, outcome: Result<()>) -> Result<()> {
         let finished = self.error.take().map_or(outcome, Err).and_then(|()| self.snapshots.check(&self.walk));
+        let finished = finished.and_then(|()| self.early.check());
         if finished.is_ok() {
             self.compare_report();
         }
@@ -163,7 +170,7 @@ impl Flow {
 
     /// Puts the tile's final value at byte `offset` of the result file `file`. Its owner writes it when the list
     /// has ended. Exports to one file must not overlap. Export a tile before its first task or after its last; for a
-    /// value in between, take a [`Flow::snapshot`].
+    /// value in between, see [`Flow::export_now`].
     pub fn export<T: Pod>(&mut self, tile: Tile<T>, file: &str, offset: u64) {
         let exported = self.export_raw(tile.id(), file, offset);
         self.keep(exported);

@@ -30,6 +30,7 @@ mod moves;
 mod node;
 pub mod npy;
 mod only_flow;
+mod outbox;
 mod patches;
 mod placement;
 pub mod plan;

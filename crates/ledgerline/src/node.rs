@@ -6,30 +6,38 @@ use std::sync::Arc;
 use ledgerline_core::TileId;
 use ledgerline_core::control::{PART_FILE, Values};
 use ledgerline_core::walk::{Step, Walk};
-use ledgerline_node_io::{Program, WaitWrapper};
+use ledgerline_node_io::{Courier, Program, WaitWrapper};
 use ledgerline_results::{PartWriter, READS_FILE, trace_share};
 
 use crate::backend::{Backend, Shape};
 use crate::error::is_bad_input;
 use crate::exports::Exports;
+use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
+use crate::outbox::Outbox;
 use crate::{Error, Flow, Result, Screen};
 
 /// Joins the run whose agent started this process, if one did.
 pub(crate) fn join() -> Option<Flow> {
-    let (walk, program) = ledgerline_node_io::join()?;
+    let (walk, program, courier) = ledgerline_node_io::join()?;
     let (node, nodes) = (program.launch().node, walk.layout().nodes());
-    Some(Flow::with(walk, node, nodes, Box::new(OnNode(program))))
+    Some(Flow::with(walk, node, nodes, Box::new(OnNode { program, courier, outbox: None })))
 }
 
-struct OnNode(Program);
+struct OnNode {
+    program: Program,
+    courier: Courier,
+    /// Opened by the first early export.
+    outbox: Option<Arc<Outbox>>,
+}
 
 impl OnNode {
     fn deliver(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
-        let launch = self.0.launch();
+        let launch = self.program.launch();
+        self.outbox.iter().for_each(|outbox| _ = outbox.hurry());
         let part = Arc::new(PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?);
         let (for_workers, their_part) = (exports.clone(), part.clone());
-        self.0.collect(walk, move |name, label, value| {
+        self.program.collect(walk, move |name, label, value| {
             let delivered = for_workers.deliver_tile(&their_part, name, label, value, launch.settings.dump);
             delivered.map_err(|error| format!("{error:#}"))
         });
@@ -38,17 +46,21 @@ impl OnNode {
         }
         exports.deliver_rest(&part)?;
         if launch.node == 0 {
+            // The results can't then be put together without an early part that has been lost.
+            exports.whole.iter().try_for_each(|(file, &bytes)| part.whole(file, bytes))?;
             let mut offset = 0;
-            for piece in self.0.read_log() {
+            for piece in self.program.read_log() {
                 let piece = piece?;
                 part.piece(READS_FILE, offset, piece.bytes())?;
                 offset += piece.bytes().len() as u64;
             }
         }
-        if let Some(trace) = self.0.trace() {
+        if let Some(trace) = self.program.trace() {
             part.piece(&trace_share(launch.node), 0, trace.as_bytes())?;
         }
-        Ok(part.finish()?)
+        part.finish()?;
+        self.outbox.iter().for_each(|outbox| outbox.wait_until_safe());
+        Ok(())
     }
 }
 
@@ -59,61 +71,65 @@ impl Backend for OnNode {
         shape: Shape,
         local: &mut dyn FnMut() -> (String, Option<Kernel>),
     ) -> Result<TileId> {
-        Ok(self.0.declare(walk, (shape.bytes, shape.group, shape.fingerprint), local)?)
+        Ok(self.program.declare(walk, (shape.bytes, shape.group, shape.fingerprint), local)?)
     }
 
     fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()> {
-        Ok(self.0.task(walk, step, kernel)?)
+        Ok(self.program.task(walk, step, kernel)?)
     }
 
     fn begin_call(&mut self) {
-        self.0.begin_call();
+        self.program.begin_call();
     }
 
     fn end_call(&mut self) {
-        self.0.end_call();
+        self.program.end_call();
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
-        Ok(self.0.read(walk, tile)?)
+        Ok(self.program.read(walk, tile)?)
     }
 
     fn stop(&mut self, walk: &mut Walk, what: &dyn Fn() -> String) -> Result<()> {
-        Ok(self.0.stop(walk, what)?)
+        Ok(self.program.stop(walk, what)?)
     }
 
     fn compare(&mut self, values: &Values) {
-        self.0.compare(values.clone());
+        self.program.compare(values.clone());
     }
 
     fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {
-        self.0.wrap_waits(wrapper)
+        self.program.wrap_waits(wrapper)
     }
 
     fn progress(&mut self, share: f64) {
-        self.0.progress(share);
+        self.program.progress(share);
     }
 
     fn screen(&self) -> Screen {
-        Screen(Some(self.0.gauges()))
+        Screen(Some(self.program.gauges()))
     }
 
     fn memory(&self) -> u64 {
-        self.0.launch().settings.memory
+        self.program.launch().settings.memory
     }
 
     fn disk(&self) -> Option<&Path> {
-        Some(&self.0.launch().dir)
+        Some(&self.program.launch().dir)
+    }
+
+    fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
+        Ok(Some(self.outbox.insert(Outbox::open(self.courier)).clone()))
     }
 
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
-        self.0.end(walk)?;
+        self.program.end(walk)?;
         let delivered = self.deliver(walk, exports);
-        self.0.delivered(delivered.map_err(|error| format!("{error:#}")));
+        self.program.delivered(delivered.map_err(|error| format!("{error:#}")));
         Ok(())
     }
 
     fn fail(&mut self, _walk: &Walk, error: &Error) {
-        self.0.fail(format!("{error:#}"), is_bad_input(error));
+        self.program.fail(format!("{error:#}"), is_bad_input(error));
     }
 }

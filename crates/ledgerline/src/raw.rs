@@ -72,6 +72,7 @@ impl Flow {
     /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.
     pub fn read_raw(&mut self, tile: TileId) -> Result<Vec<u8>> {
         self.check()?;
+        self.scratch.check(tile)?;
         let value = self.backend.read(&mut self.walk, tile).map_err(|error| misuse(error, || "a read".into()))?;
         if self.walk.at_stop() {
             let tasks = self.walk.tasks();
@@ -107,7 +108,10 @@ impl Flow {
         let foreign = self.calls.current;
         let passed = match skipped {
             Ok(true) => Ok(()),
-            Ok(false) => self.backend.task(&mut self.walk, step, &mut || kernel().of(foreign)),
+            Ok(false) => self
+                .scratch
+                .check_all(step.accesses)
+                .and_then(|()| self.backend.task(&mut self.walk, step, &mut || kernel().of(foreign))),
             Err(error) => Err(error.into()),
         };
         passed.map_err(|error| misuse(error, || format!("task {number} ({name})")))?;

@@ -17,6 +17,7 @@ use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
 
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
+use crate::flow::early::EarlyParts;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
 use crate::spool::Spool;
 use crate::{Error, Result};
@@ -36,11 +37,15 @@ pub const ELAPSED_ENV: &str = "LEDGERLINE_ELAPSED";
 /// Where a sequential run writes its files if [`OUT_ENV`] is not set.
 pub const DEFAULT_OUT: &str = "ledgerline-out";
 
+const PART: &str = ".ledgerline-part";
+
 pub(crate) struct Sequential {
     out: Option<PathBuf>,
     /// Whether files go to [`DEFAULT_OUT`] when there is no `out`.
     keep_files: bool,
-    folder: Option<Folder>,
+    folder: Option<Arc<Folder>>,
+    /// The run's one part, once something has been written to it.
+    part: Option<Arc<PartWriter>>,
     dump: bool,
     names: Vec<String>,
     values: Values,
@@ -65,6 +70,7 @@ impl Sequential {
             out: out.map(Path::to_owned),
             keep_files: false,
             folder: None,
+            part: None,
             dump: false,
             names: Vec::new(),
             values: Values::Computed { tiles: Vec::new(), runner: Runner::new(DEFAULT_AUDIT) },
@@ -98,10 +104,22 @@ impl Sequential {
     pub fn claim(&mut self) -> Result<()> {
         if self.folder.is_none() {
             let folder = self.out.as_deref().map(ledgerline_results::prepare).transpose()?;
-            self.folder =
-                if matches!(self.values, Values::Dry { .. }) { folder.map(Folder::throwaway) } else { folder };
+            let is_dry = matches!(self.values, Values::Dry { .. });
+            self.folder = folder.map(|folder| if is_dry { folder.throwaway() } else { folder }.into());
         }
         Ok(())
+    }
+
+    /// The output folder and the part in it, unless the run leaves nothing.
+    fn staged(&mut self, has_files: bool) -> Result<Option<Staged>> {
+        if self.keep_files && has_files {
+            self.out.get_or_insert_with(|| DEFAULT_OUT.into());
+        }
+        self.claim()?;
+        let Some(folder) = self.folder.clone() else { return Ok(None) };
+        let create = || PartWriter::create(&folder.staging().join(PART), 0, Some(folder.staging())).map(Arc::new);
+        let part = self.part.take().map_or_else(create, Ok)?;
+        Ok(Some(Staged { folder, part: self.part.insert(part).clone() }))
     }
 
     fn summary(&self, walk: &Walk) -> Report {
@@ -117,6 +135,22 @@ impl Sequential {
             run_seconds: self.first_task.map_or(0.0, |began| began.elapsed().as_secs_f64()),
             ..Report::default()
         }
+    }
+}
+
+struct Staged {
+    folder: Arc<Folder>,
+    part: Arc<PartWriter>,
+}
+
+impl EarlyParts for Staged {
+    fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()> {
+        write(&self.part)
+    }
+
+    /// Every earlier task has run, so the files have all their bytes.
+    fn closed(&self, files: &[&str]) -> Result<()> {
+        Ok(self.folder.show(files)?)
     }
 }
 
@@ -164,7 +198,10 @@ impl Backend for Sequential {
             Values::Computed { tiles, runner } => {
                 let operand = |&Access { tile, mode }: &Access| match mode {
                     Mode::Read => Operand::Read(value(tiles, walk, tile).clone()),
-                    _ => Operand::Reuse(mode, value(tiles, walk, tile).clone()),
+                    _ => match value(tiles, walk, tile) {
+                        old if old.bytes().len() == walk.bytes(tile) => Operand::Reuse(mode, old.clone()),
+                        old => Operand::Fresh { mode, bytes: walk.bytes(tile), stamp: old.stamp() },
+                    },
                 };
                 let job = Job {
                     writer: Writer::Task(walk.tasks()),
@@ -186,7 +223,7 @@ impl Backend for Sequential {
             Values::Computed { tiles, .. } => {
                 let (value, mut record) = (value(tiles, walk, tile), Vec::new());
                 log_read(&mut record, value);
-                let log = self.reads.get_or_insert_with(|| Spool::new(self.folder.as_ref().map(Folder::staging)));
+                let log = self.reads.get_or_insert_with(|| Spool::new(self.folder.as_deref().map(Folder::staging)));
                 log.append(&record).context("can't keep the log of reads")?;
                 Ok(value.bytes().to_vec())
             }
@@ -203,18 +240,17 @@ impl Backend for Sequential {
     }
 
     fn disk(&self) -> Option<&Path> {
-        self.folder.as_ref().map(Folder::staging)
+        self.folder.as_deref().map(Folder::staging)
+    }
+
+    fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
+        Ok(self.staged(true)?.map(|staged| Arc::new(staged) as _))
     }
 
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let summary = self.summary(walk);
-        if self.keep_files && exports.has_files() {
-            self.out.get_or_insert_with(|| DEFAULT_OUT.into());
-        }
-        self.claim()?;
-        let Some(folder) = &self.folder else { return Ok(()) };
-        let path = folder.staging().join(".ledgerline-part");
-        let part = PartWriter::create(&path, 0, Some(folder.staging()))?;
+        let Some(Staged { folder, part }) = self.staged(exports.has_files())? else { return Ok(()) };
+        let path = folder.staging().join(PART);
         for (tile, label) in (0..).zip(&self.names) {
             let name = walk.current(tile);
             match &mut self.values {

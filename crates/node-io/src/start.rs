@@ -16,6 +16,7 @@ use ledgerline_wire::frame;
 use parking_lot::{Condvar, Mutex};
 
 use crate::control::{Agent, ORDER_LIMIT, exit};
+use crate::courier::Courier;
 use crate::process::{Process, SMALL_STACK, State};
 use crate::sharing::Arena;
 use crate::{Program, crash, disk, pump, trace, worker};
@@ -26,7 +27,7 @@ const SAVES_FOLDER: &str = "saves";
 const LENT_ONE_IN: u64 = 4;
 
 /// Joins the run whose agent started this process, if one did.
-pub fn join() -> Option<(Walk, Program)> {
+pub fn join() -> Option<(Walk, Program, Courier)> {
     std::env::var_os(NODE_ENV)?;
     static ONCE: Once = Once::new();
     let mut sockets = None;
@@ -43,7 +44,7 @@ pub fn join() -> Option<(Walk, Program)> {
 
 /// Starts a node's threads, and returns once its agent has said where its walk begins. The process ends when the agent
 /// closes `control`, or the node fails.
-pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Walk, Program) {
+pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Walk, Program, Courier) {
     let agent: &'static Agent = Box::leak(Box::new(Agent::new(control).unwrap_or_else(|error| {
         eprintln!("error: the node can't start: {error}");
         exit(1)
@@ -59,7 +60,7 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
     for index in 0..process.wake_workers.len() as u32 {
         process.spawn("worker", worker::STACK, move || process.work(index));
     }
-    (walk, Program::new(process, walker))
+    (walk, Program::new(process, walker), Courier(process))
 }
 
 /// Takes over a descriptor from the agent, and keeps it from the program's own children.

@@ -26,6 +26,10 @@ impl Snapshots {
         earliest.map_or(Ok(()), |tile| self.check_tile(walk, tile))
     }
 
+    pub fn is_exported(&self, tile: TileId) -> bool {
+        self.exported.contains_key(&tile)
+    }
+
     fn note(&mut self, walk: &Walk, tile: TileId, file: &str) -> Result<()> {
         if self.files.last().is_none_or(|last| last != file) {
             self.files.push(file.to_owned());
@@ -39,7 +43,7 @@ impl Snapshots {
         ensure!(
             then == now,
             "tile {tile} is exported to {}, and task {now} writes it afterwards. An export takes the value that a tile \
-             has when the list ends, so put it after the last task. For an earlier value, take a snapshot",
+             has when the list ends, so put it after the last task. For an earlier value, use `export_now` or take a snapshot",
             self.files[file]
         );
         Ok(())
@@ -47,7 +51,8 @@ impl Snapshots {
 }
 
 impl Flow {
-    /// Has the exports that `export` makes take their tiles' present values. Each tile is copied to a new one beside it.
+    /// Has the exports that `export` makes take their tiles' present values. Each tile is copied to a new one beside it,
+    /// which stays until the list ends. For whole files, [`Flow::export_now`] keeps no copy.
     pub fn snapshot<V>(&mut self, export: impl FnOnce(&mut Self) -> V) -> V {
         let outer = self.snapshots.copies.replace(HashMap::default());
         let outcome = export(self);
@@ -56,6 +61,10 @@ impl Flow {
     }
 
     pub(crate) fn export_tile(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
+        self.scratch.check(tile)?;
+        if self.exports.now.is_some() {
+            return self.export_tile_now(tile, rows, file, offset);
+        }
         let tile = if self.snapshots.copies.is_some() { self.copy_of(tile, file)? } else { tile };
         self.exports.export(&mut self.walk, tile, rows, file, offset)?;
         self.snapshots.note(&self.walk, tile, file)

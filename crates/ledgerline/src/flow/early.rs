@@ -1,0 +1,170 @@
+//! Exports of a value at one point of the list.
+//!
+//! Each is a task that reads the tile and writes the bytes to an early part, so no copy of them is ever a tile. Its
+//! output is a receipt, which only gives it a home. Whoever redoes the task writes the same piece again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, ensure};
+use foldhash::{HashMap, HashSet};
+use ledgerline_results::PartWriter;
+
+use crate::raw::{Access, Kernel, Mode, Rows, Shape, TileId, View};
+use crate::{Arg, Flow, Group, Result};
+
+const NAME: &str = "export now";
+
+/// Where a process puts what its tasks export.
+pub(crate) trait EarlyParts: Send + Sync {
+    /// Has `write` add to a part.
+    fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()>;
+
+    /// The task that closes these files has run.
+    fn closed(&self, _files: &[&str]) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// What the program has put in one file.
+#[derive(Clone, Default)]
+pub(crate) struct EarlyFile {
+    /// Each export's offset, and its rows' count, size and stride. The very same one may be given twice.
+    places: HashSet<(u64, usize, usize, usize)>,
+    /// The program's own bytes, by offset.
+    own: Vec<(u64, Vec<u8>)>,
+}
+
+impl EarlyFile {
+    pub fn write(&mut self, offset: u64, bytes: Vec<u8>) {
+        self.cover(offset, Rows::whole(0, bytes.len()));
+        self.own.push((offset, bytes));
+    }
+
+    fn cover(&mut self, offset: u64, rows: Rows) {
+        self.places.insert((offset, rows.count, rows.bytes, if rows.count > 1 { rows.file_stride } else { 0 }));
+    }
+
+    fn bytes(&self) -> u64 {
+        self.places.iter().map(|&(_, count, bytes, _)| count as u64 * bytes as u64).sum()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Early {
+    /// How many calls of `export_now` have begun and not ended.
+    depth: usize,
+    /// The backend's answer, once it has been asked.
+    parts: Option<Option<Arc<dyn EarlyParts>>>,
+    /// By group.
+    receipts: HashMap<u64, TileId>,
+    /// The group of the last tile that was exported.
+    last_group: Option<Group>,
+}
+
+impl Early {
+    /// Call it when the list ends.
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.depth == 0, "an `export_now` has begun and not ended");
+        Ok(())
+    }
+
+    pub fn is_receipt(&self, tile: TileId, group: Group) -> bool {
+        self.receipts.get(&group.id()) == Some(&tile)
+    }
+}
+
+impl Flow {
+    /// Has the exports and files that `export` makes take their present values, and leave the nodes as the run goes on.
+    ///
+    /// They stay in no node's memory and in no save, and `ledgerline fetch` gets them before the run is complete. Each
+    /// file is whole when the call ends, so nothing outside it may write to one. It doesn't stop the walk.
+    ///
+    /// ```
+    /// # fn main() -> std::process::ExitCode { let mut flow = ledgerline::Flow::sequential(None);
+    /// let level = flow.tile::<f64>("level", 100, 0);
+    /// for hour in 1..=24 {
+    ///     flow.task("rise", level.update(), |level| level.iter_mut().for_each(|level| *level += 0.1));
+    ///     flow.export_now(|flow| flow.export(level, &format!("level-{hour}.bin"), 0));
+    /// }
+    /// # flow.close(Ok(())).unwrap(); 0.into() }
+    /// ```
+    pub fn export_now<V>(&mut self, export: impl FnOnce(&mut Self) -> V) -> V {
+        self.begin_export_now();
+        let outcome = export(self);
+        self.attempt(Self::end_export_now);
+        outcome
+    }
+
+    /// The start of [`Flow::export_now`], for languages without closures.
+    pub fn begin_export_now(&mut self) {
+        self.early.depth += 1;
+        self.exports.now.get_or_insert_default();
+    }
+
+    /// Its end.
+    pub fn end_export_now(&mut self) -> Result<()> {
+        self.early.depth = self.early.depth.checked_sub(1).context("an `export_now` ends that has not begun")?;
+        let files = self.exports.now.take_if(|_| self.early.depth == 0).unwrap_or_default();
+        if files.is_empty() {
+            return Ok(());
+        }
+        let sizes = BTreeMap::from_iter(files.iter().map(|(name, file)| (name.clone(), file.bytes())));
+        self.exports.whole.extend(sizes.clone());
+        let group = self.early.last_group.unwrap_or(0.into());
+        self.export_task(0, None, group, move |parts, _| {
+            parts.write(&|part| {
+                for (name, file) in &files {
+                    file.own.iter().try_for_each(|(offset, bytes)| part.piece(name, *offset, bytes))?;
+                    part.whole(name, sizes[name])?;
+                }
+                Ok(())
+            })?;
+            parts.closed(&Vec::from_iter(files.keys().map(|name| &**name)))
+        })
+    }
+
+    pub(super) fn export_tile_now(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
+        let (name, rows) = (self.exports.name(file)?, Rows::of(&self.walk, tile, rows, file)?);
+        self.exports.now.get_or_insert_default().entry(name.clone()).or_default().cover(offset, rows);
+        let group = *self.early.last_group.insert(self.group_raw(tile)?);
+        self.export_task(rows.fingerprint(tile, file, offset), Some(tile), group, move |parts, value| {
+            parts.write(&|part| rows.deliver(value, part, &name, offset))
+        })
+    }
+
+    /// Adds a task at the home of `group` that gives `write` the bytes of `input`.
+    fn export_task(
+        &mut self,
+        fingerprint: u64,
+        input: Option<TileId>,
+        group: Group,
+        write: impl Fn(&dyn EarlyParts, &[u8]) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let parts = self.early.parts.take().map_or_else(|| self.backend.early_parts(), Ok)?;
+        let parts = self.early.parts.insert(parts).clone();
+        let receipt = Access { tile: self.receipt(group)?, mode: Mode::Update };
+        let accesses = Vec::from_iter(input.map(|tile| Access { tile, mode: Mode::Read }).into_iter().chain([receipt]));
+        self.task_raw(NAME, NAME.fold(fingerprint), &accesses, || {
+            // An audit runs the kernel twice.
+            let is_written = AtomicBool::new(false);
+            Kernel::new(NAME, move |views: &mut [View]| match &parts {
+                Some(parts) if !is_written.swap(true, Ordering::Relaxed) => {
+                    write(&**parts, views[0].bytes()).map_err(|error| format!("{error:#}"))
+                }
+                _ => Ok(()),
+            })
+        })
+    }
+
+    fn receipt(&mut self, group: Group) -> Result<TileId> {
+        if let Some(&receipt) = self.early.receipts.get(&group.id()) {
+            return Ok(receipt);
+        }
+        let shape = Shape { bytes: 1, group, fingerprint: NAME.fold(0) };
+        let receipt = self.declare_raw(shape, || (format!("exports of group {}", group.id()), None))?;
+        self.early.receipts.insert(group.id(), receipt);
+        Ok(receipt)
+    }
+}

@@ -1,0 +1,45 @@
+//! Tiles that are needed only for a stretch of the list.
+
+use anyhow::ensure;
+
+use crate::raw::{Access, Kernel, Mode, TileId};
+use crate::{Arg, Flow, Result};
+
+const NAME: &str = "discard";
+
+/// The tiles that have been discarded, ascending.
+#[derive(Default)]
+pub(crate) struct Scratch(Vec<TileId>);
+
+impl Scratch {
+    #[inline]
+    pub fn check(&self, tile: TileId) -> Result<()> {
+        ensure!(self.0.binary_search(&tile).is_err(), "tile {tile} is used after the end of its `with_scratch_tiles`");
+        Ok(())
+    }
+
+    #[inline]
+    pub fn check_all(&self, accesses: &[Access]) -> Result<()> {
+        if self.0.is_empty() { Ok(()) } else { accesses.iter().try_for_each(|access| self.check(access.tile)) }
+    }
+}
+
+impl Flow {
+    /// Discards the tiles that `work` declares, once its tasks have run: they leave memory and the saves, and may not
+    /// be used again. Their final value is one zero byte. Those that are exported at the list's end stay.
+    pub fn with_scratch_tiles<V>(&mut self, work: impl FnOnce(&mut Self) -> V) -> V {
+        let first = self.walk.tiles();
+        let outcome = work(self);
+        self.attempt(|flow| (first..flow.walk.tiles()).try_for_each(|tile| flow.discard(tile)));
+        outcome
+    }
+
+    fn discard(&mut self, tile: TileId) -> Result<()> {
+        let stays = self.snapshots.is_exported(tile) || self.early.is_receipt(tile, self.group_raw(tile)?);
+        let (false, Err(place)) = (stays, self.scratch.0.binary_search(&tile)) else { return Ok(()) };
+        self.walk.shrink(tile);
+        self.task_raw(NAME, NAME.fold(0), &[Access { tile, mode: Mode::Write }], || Kernel::new(NAME, |_| Ok(())))?;
+        self.scratch.0.insert(place, tile);
+        Ok(())
+    }
+}
