@@ -327,7 +327,7 @@ fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
         let tile =
             flow.tile_with(&format!("probe {},{}", block.row, block.col), 1, group, move |tally: &mut [Tally]| {
                 let mut water = vec![0.0; block.tile_len()];
-                stock::pour(&model, &block, &mut water).map(|()| kernel::locate(&model, &block, &water, &mut tally[0]))
+                stock::pour(&model, &block, &mut water).map(|()| kernel::locate(&block, &water, &mut tally[0]))
             });
         (tile, group)
     };

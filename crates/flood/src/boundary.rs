@@ -40,6 +40,18 @@ impl<T> ByRow<T> {
         self.starts.get(row + 1).map_or(&[], |&end| &self.items[self.starts[row]..end])
     }
 
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    /// Whether there are any in some rows.
+    #[inline(always)]
+    pub fn any_in(&self, rows: &std::ops::Range<usize>) -> bool {
+        let start = |row: usize| self.starts.get(row).copied().unwrap_or(self.items.len());
+        start(rows.start) < start(rows.end)
+    }
+
     /// All of them, each with its row.
     pub fn all(&self) -> impl Iterator<Item = (usize, &T)> {
         (0..self.starts.len()).flat_map(|row| self.row(row).iter().map(move |item| (row, item)))
@@ -156,7 +168,7 @@ impl Boundary {
     fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
         let window = ground::window(block);
         let outline = outline(block, ground);
-        if outline.is_empty() || self.inflows.items.is_empty() && !edges::has_free(&model.scenario) {
+        if outline.is_empty() || self.inflows.is_empty() && !edges::has_free(&model.scenario) {
             return Ok(());
         }
         let (mut judge, mut openings, mut closed) = (Judge::new(model, window)?, Vec::new(), Vec::new());

@@ -1,4 +1,4 @@
-//! What never changes in a block: its bed, its roughness, its soil and the outline of its terrain.
+//! What never changes in a block: its bed, its roughness and its soil.
 //!
 //! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
 
@@ -12,15 +12,7 @@ use ledgerline_flood_io::{Field, Scenario, Window};
 pub const OUTSIDE: f32 = 1e30;
 const SOIL_LAYERS: usize = 3;
 
-/// Where the terrain is in one row of a tile.
-#[repr(C)]
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-struct Outline {
-    start: u32,
-    end: u32,
-}
-
-/// A block's ground tile: the beds, then n² and the soil if they vary, then each row's outline. Rows and columns are the tile's.
+/// A block's ground tile: the beds, then n² and the soil if they vary. Rows and columns are the tile's.
 #[derive(Clone, Copy)]
 pub struct Ground<'a> {
     /// The beds, in rows of the block's stride.
@@ -29,7 +21,6 @@ pub struct Ground<'a> {
     pub n2: &'a [f32],
     /// The soil's three parameters, likewise, one after another. Empty if its rate is uniform.
     soil: &'a [f32],
-    outlines: &'a [Outline],
 }
 
 /// The cells that a block's tiles cover, halo and padding included.
@@ -71,11 +62,6 @@ impl<'a> Ground<'a> {
     pub fn tile_len(scenario: &Scenario, block: &Block) -> usize {
         let layers = if matches!(scenario.manning, Field::Uniform(_)) { 1 } else { 2 };
         (layers + if scenario.soil.is_some() { SOIL_LAYERS } else { 0 }) * window(block).cells()
-            + Self::outlines_len(block)
-    }
-
-    fn outlines_len(block: &Block) -> usize {
-        window(block).rows * size_of::<Outline>() / size_of::<f32>()
     }
 
     /// Without a soil, a tile has at most two layers.
@@ -93,8 +79,7 @@ impl<'a> Ground<'a> {
     /// Fills a block's tile from the rasters.
     pub fn read(scenario: &Scenario, block: &Block, tile: &mut [f32]) -> Result<()> {
         let window = window(block);
-        let (layers, outlines) = tile.split_at_mut(tile.len() - Self::outlines_len(block));
-        let (layers, soil) = layers.split_at_mut(layers.len() - Self::soil_len(block, layers));
+        let (layers, soil) = tile.split_at_mut(tile.len() - Self::soil_len(block, tile));
         let (bed, n2) = layers.split_at_mut(window.cells());
         for (bed, height) in bed.iter_mut().zip(heights(scenario, block)?) {
             *bed = if height.is_nan() { OUTSIDE } else { height as f32 };
@@ -111,25 +96,13 @@ impl<'a> Ground<'a> {
                 *parameter = if bed < OUTSIDE { value as f32 } else { 0.0 };
             }
         }
-        for (row, outline) in bed.chunks(block.stride).zip(bytemuck::cast_slice_mut::<_, Outline>(outlines)) {
-            let inside = |&bed: &f32| bed < OUTSIDE;
-            if let (Some(first), Some(last)) = (row.iter().position(inside), row.iter().rposition(inside)) {
-                *outline = Outline { start: first as u32, end: last as u32 + 1 };
-            }
-        }
         Ok(())
     }
 
     /// Views a block's tile.
     pub fn of(block: &Block, tile: &'a [f32]) -> Self {
-        let (layers, outlines) = tile.split_at(tile.len() - Self::outlines_len(block));
-        let (layers, soil) = layers.split_at(layers.len() - Self::soil_len(block, layers));
+        let (layers, soil) = tile.split_at(tile.len() - Self::soil_len(block, tile));
         let (bed, n2) = layers.split_at(window(block).cells());
-        Self { bed, n2, soil, outlines: bytemuck::cast_slice(outlines) }
-    }
-
-    /// The columns from a row's first cell of terrain to its last.
-    pub fn terrain(&self, row: usize) -> Range<usize> {
-        self.outlines[row].start as usize..self.outlines[row].end as usize
+        Self { bed, n2, soil }
     }
 }

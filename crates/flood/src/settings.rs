@@ -6,15 +6,15 @@ use ledgerline::grid::Layout;
 use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Grid, Placement, Scenario};
 
-use crate::kernel::{CHUNK, LAYERS, soil};
+use crate::kernel::{CHUNK, CYCLE, LAYERS, soil};
 
-/// Seven steps reach 8 cells, so the halos of a row add up to one vector.
-const STEPS_PER_TASK: usize = 7;
+/// A task takes whole cycles of steps. One reaches 8 cells, so the halos that a row computes add up to one vector.
+const STEPS_PER_TASK: usize = CYCLE;
 /// A grid with this many cells is likely to run on several machines, where each task waits for a trip between them.
 const LARGE_CELLS: usize = 16_000_000;
 /// So it takes half as many tasks, whose halos add up to two vectors.
-const STEPS_PER_LARGE_TASK: usize = 15;
-const MOST_STEPS_PER_TASK: usize = 63;
+const STEPS_PER_LARGE_TASK: usize = 2 * CYCLE;
+const MOST_STEPS_PER_TASK: usize = 64;
 /// The default α. Past it a step leaves no room for the flow to quicken before the next one is chosen.
 const MOST_ALPHA: f64 = 0.9;
 /// A survey has a byte for each block, and must be small enough to read.
@@ -29,7 +29,7 @@ pub const MOST_READINGS: usize = MOST_READ_BYTES / size_of::<f32>();
 pub struct Settings {
     /// How the grid is cut.
     pub layout: Layout,
-    /// Steps that a task takes while its rows are in the cache.
+    /// Steps that a task takes while its rows are in the cache: whole cycles.
     pub steps_per_task: usize,
     /// Steps that share one Δt.
     pub steps_per_batch: usize,
@@ -55,6 +55,7 @@ impl Settings {
             return Err(bad_input(format!("a gauge takes at most {MOST_READINGS} readings; raise output_every_s")));
         }
 
+        let steps_per_task = steps_per_task.next_multiple_of(CYCLE);
         let rains = scenario.has_rain();
         let halo = steps_per_task + 1;
         let (rows, cols) = given

@@ -7,9 +7,8 @@ use bytemuck::{Pod, Zeroable};
 use ledgerline::grid::Block;
 use serde::{Deserialize, Serialize};
 
-use super::vector::Line;
-use super::wavefront::Work;
-use super::{DEPTH, FILM_M, Tiles, sections};
+use super::sheet::Sheet;
+use super::{FILM_M, Work, sections};
 use crate::boundary::ByRow;
 use crate::culverts::chains::Chain;
 use crate::culverts::{self, law};
@@ -171,7 +170,7 @@ impl<'a> Barrels<'a> {
 
     /// Adds what a row's mouths give and take in a step to the depths that it gains.
     #[inline(never)]
-    pub fn pour(&mut self, row: usize, added: &mut Line) {
+    pub fn pour(&mut self, row: usize, added: &mut [f32]) {
         for site in self.work.boundary.culverts.mouths.row(row) {
             let ((link, inward), mouth) = (site.inward(), &mut self.parts[site.slot]);
             let given_m3 = mouth.moved_m3(self.dt_s);
@@ -184,12 +183,17 @@ impl<'a> Barrels<'a> {
     /// Takes the nodes of the row below through a step, once the depths there have been, and then the row's links,
     /// unless it is the row before the step's first.
     #[inline(never)]
-    pub fn step(&mut self, step: usize, row: usize, has_links: bool, tiles: &mut Tiles<'_>) {
-        let (bed, water, readings) =
-            (tiles.ground.bed, &*tiles.water, tiles.discharges.as_deref_mut().unwrap_or_default());
+    pub fn step(
+        &mut self,
+        step: usize,
+        row: usize,
+        has_links: bool,
+        (sheet, bed): (&Sheet<'_>, &[f32]),
+        readings: &mut [i64],
+    ) {
         let (block, sites) = (&self.work.block, &self.work.boundary.culverts);
         for mouths in sites.mouths.row(row + 1).chunk_by(|one, next| one.col == next.col) {
-            let depth_m = water[(row + 1) * block.pitch() + DEPTH * block.stride + mouths[0].col];
+            let depth_m = sheet.depth(row + 1, mouths[0].col);
             self.share(mouths, bed[(row + 1) * block.stride + mouths[0].col].into(), depth_m.into());
         }
         sites.nodes.row(row + 1).iter().for_each(|site| self.fill(site));

@@ -2,32 +2,32 @@
 
 use ledgerline::grid::Block;
 
-use super::DEPTH;
-use super::wavefront::Work;
+use super::{DEPTH, Work};
 use crate::Model;
 
 /// The depths at a block's gauges before a task's first step, and after each.
 pub struct Traces<'a> {
     work: &'a Work<'a>,
-    /// Gauge by gauge. A row that the task skips is dry.
+    /// Gauge by gauge. A depth changes evenly between the steps that update it.
     depths: Vec<Vec<f32>>,
 }
 
 impl<'a> Traces<'a> {
     /// Starts them from the water before the task.
     pub fn new(work: &'a Work<'a>, water: &[f32]) -> Self {
-        let depths = vec![vec![0.0; work.steps.len() + 1]; work.boundary.gauges.all().count()];
+        let depths = vec![Vec::new(); work.boundary.gauges.all().count()];
         let mut traces = Self { work, depths };
         traces.copy(water, 0);
         traces
     }
 
-    /// Notes a row's depths after one of the task's steps.
-    #[inline(always)]
-    pub fn note(&mut self, step: usize, row: usize, depths: &[f32]) {
-        for gauge in self.work.boundary.gauges.row(row) {
-            self.depths[gauge.place][step + 1] = depths[gauge.col];
-        }
+    /// Notes a gauge's depth once some of the task's steps have been taken.
+    pub fn note(&mut self, place: usize, taken: usize, depth: f32) {
+        let depths = &mut self.depths[place];
+        depths.truncate(taken);
+        let (last, skipped) = (depths.last().copied().unwrap_or(depth), taken - depths.len());
+        depths.extend((1..=skipped).map(|step| last + (depth - last) * (step as f32 / (skipped + 1) as f32)));
+        depths.push(depth);
     }
 
     /// Writes the readings that fall within the task's steps. `readings` has all the times of one gauge after another.
@@ -51,7 +51,7 @@ impl<'a> Traces<'a> {
     fn copy(&mut self, water: &[f32], taken: usize) {
         let block: &Block = &self.work.block;
         for (row, gauge) in self.work.boundary.gauges.all() {
-            self.depths[gauge.place][taken] = water[row * block.pitch() + DEPTH * block.stride + gauge.col];
+            self.note(gauge.place, taken, water[row * block.pitch() + DEPTH * block.stride + gauge.col]);
         }
     }
 }

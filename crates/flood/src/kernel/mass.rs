@@ -1,172 +1,145 @@
-//! The mass balance, the records, and the speed that limits the time step.
-
-use std::ops::Range;
+//! The mass balance, and the records of depth.
 
 use fearless_simd::prelude::*;
+use ledgerline_flood_io::SoilLaw;
 
-use super::flows::Flows;
-use super::records::Row;
-use super::vector::{Line, larger, load, smaller, store, vectors};
-use super::{Constants, U, V};
-use crate::GRAVITY;
-use crate::ground::OUTSIDE;
+use super::records::{self, ARRIVAL, CARRY};
+use super::schedule::{Schedule, Spot, Timer};
+use super::sheet::{Shape, Sheet, TIMER};
+use super::soil::{self, SOAKED};
+use super::vector::{CHUNK, all, apart, larger, load, mask, smaller, store, vectors};
+use super::{Constants, DEPTH};
+use crate::ground::{Ground, OUTSIDE};
 
-/// Speeds are recorded only in water this deep: in a film they are an artefact of the depth at which faces shut.
-const SPEED_DEPTH_M: f32 = 0.01;
-
-/// Part of a row that is to be brought up to date.
-pub struct Cells<'a> {
-    /// The flows of the row above and of this one.
-    pub flows: [&'a Flows; 2],
-    /// Beds.
-    pub bed: &'a [f32],
-    /// The depth that rain and sources add.
-    pub added: &'a [f32],
-    /// Depths.
-    pub depth: &'a mut [f32],
-}
-
-/// What a row of the block's own needs beyond that.
-pub struct Recording<'a> {
-    /// When the step ends.
+/// What one step of the mass balance needs of a task.
+pub struct Balance<'a, 's> {
+    /// The water.
+    pub sheet: &'a mut Sheet<'s>,
+    /// Its ground.
+    pub ground: Ground<'a>,
+    /// The soil's law, unless its rate is uniform.
+    pub soil: Option<SoilLaw>,
+    /// Rain in metres a second, unless it is uniform.
+    pub rain: Option<&'a [f32]>,
+    /// If there are sources: a cell, and the depth that they add to each from that one on.
+    pub poured: Option<(usize, &'a [f32])>,
+    /// The records.
+    pub records: &'a mut [f32],
+    /// What has soaked away, by the place of its column in a chunk.
+    pub soaked_m: &'a mut [f64; CHUNK],
+    /// How many of the task's steps end with this one.
+    pub taken: f32,
+    /// When it ends.
     pub time_s: f32,
-    /// The cells' records.
-    pub records: Row<'a>,
-    /// 1 in the block's own columns, and 0 in its halo.
-    pub own: &'a [f32],
-    /// Receives what soaks away, if anything can.
-    pub soaked: &'a mut [f32],
-    /// The fastest signal so far in each column.
-    pub signal: &'a mut [f32],
 }
 
-/// The values at the west, east, north and south faces of some cells.
-#[inline(always)]
-fn sides<'a>(east: &'a Line, north: &'a Line, south: &'a Line, cols: &Range<usize>) -> [&'a [f32]; 4] {
-    [east.shifted(cols, -1), east.part(cols), north.part(cols), south.part(cols)]
-}
+impl Balance<'_, '_> {
+    /// Brings the depths that are due up to the step's end. Their fluxes have not changed since they last were, and
+    /// within the Courant limit no cell gives more than 60% of its water. Returns how many are the block's own.
+    pub fn update<S: Simd>(self, simd: S, constants: &Constants, spots: &[Spot]) -> u64 {
+        if self.soil.is_none() && self.rain.is_none() && self.poured.is_none() && constants.soak == 0.0 {
+            apart!(simd, self.update_with::<S, true>(simd, *constants, spots))
+        } else {
+            apart!(simd, self.update_with::<S, false>(simd, *constants, spots))
+        }
+    }
 
-#[inline(always)]
-fn load_all<S: Simd>(simd: S, rows: [&[f32]; 4], at: usize) -> [S::f32s; 4] {
-    [load(simd, rows[0], at), load(simd, rows[1], at), load(simd, rows[2], at), load(simd, rows[3], at)]
-}
-
-/// The fluxes through the west, east, north and south faces of some cells.
-#[inline(always)]
-pub fn fluxes<'a>([above, here]: [&'a Flows; 2], cols: &Range<usize>) -> [&'a [f32]; 4] {
-    sides(&here.faces[U].flux, &above.faces[V].flux, &here.faces[V].flux, cols)
-}
-
-/// The depth that a cell gains from its four fluxes, with the same rounding as in [`update`].
-#[inline(always)]
-pub fn net_flux(flows: [&Flows; 2], col: usize) -> f32 {
-    let [west, east, north, south] = fluxes(flows, &(col..col + 1));
-    (west[0] - east[0]) + (north[0] - south[0])
-}
-
-/// Takes some depths through a step. Within the Courant limit no cell gives more than 60% of its water.
-#[inline(always)]
-pub fn update<S: Simd>(
-    simd: S,
-    constants: Constants,
-    cells: Cells<'_>,
-    mut recording: Option<Recording<'_>>,
-    cols: &Range<usize>,
-) {
-    let [above, here] = cells.flows;
-    let fluxes = fluxes(cells.flows, cols);
-    let velocities = sides(&here.faces[U].velocity, &above.faces[V].velocity, &here.faces[V].velocity, cols);
-    let zero = S::f32s::splat(simd, 0.0);
-    for at in vectors::<S>(cols.len()) {
-        let fluxes @ [west, east, north, south] = load_all(simd, fluxes, at);
-        let change = ((west - east) + (north - south)) + load(simd, cells.added, at);
-        let mut change = load(simd, cells.bed, at).simd_lt(OUTSIDE).select(change, zero);
-        let old = load(simd, cells.depth, at);
-        if constants.soak > 0.0 {
-            let taken = larger::<S>(old + change, zero).min(constants.soak);
-            change -= taken;
-            if let Some(recording) = &mut recording {
-                store::<S>(taken, recording.soaked, at);
+    #[inline(always)]
+    fn update_with<S: Simd, const IS_PLAIN: bool>(self, simd: S, constants: Constants, spots: &[Spot]) -> u64 {
+        let Balance { sheet, ground, soil, rain, poured, records, soaked_m, taken, time_s } = self;
+        let (rain, poured) = if IS_PLAIN { (None, None) } else { (rain, poured) };
+        let (shape, (water, flux), zero) = (Shape::of(simd, &sheet.block), sheet.arrays(), all(simd, 0.0));
+        let (stride, mut count) = (shape.stride, 0);
+        for spot in spots {
+            let (cell, at, due) = (spot.place.cell as usize, spot.place.water as usize, mask(simd, spot.due));
+            let (near, old) = (shape.around(flux, at), shape.around(water, at).get(DEPTH, 0, 0));
+            let timer = Timer::<S>(near.get(TIMER, 0, 0));
+            let steps = due.select(all(simd, taken) - timer.taken(), zero);
+            let rain = match rain {
+                Some(rates) => load(simd, rates, cell) * constants.dt,
+                None => all(simd, constants.rain),
+            };
+            let mut change = (near.net() + rain) * steps;
+            if let Some((first, poured)) = poured {
+                change += load(simd, poured, cell - first);
+            }
+            change = (due & load(simd, ground.bed, cell).simd_lt(OUTSIDE)).select(change, zero);
+            let (own, dt) = (mask(simd, spot.own), steps * constants.dt);
+            if !IS_PLAIN && (soil.is_some() || constants.soak > 0.0) {
+                let there = larger::<S>(old + change, zero);
+                let soaked = match soil {
+                    Some(law) => soil::soak(simd, law, ground.soil(cell), dt, there, &mut water[at..], SOAKED * stride),
+                    None => smaller::<S>(there, steps * constants.soak),
+                };
+                change -= soaked;
+                let (sums, soaked) = (&mut soaked_m[cell % CHUNK..][..S::f32s::LEN], own.select(soaked, zero));
+                for (sum, &soaked) in sums.iter_mut().zip(soaked.as_slice()) {
+                    *sum += f64::from(soaked);
+                }
+            }
+            let new = larger::<S>(old + change, zero);
+            store::<S>(new, shape.layers(water, at), DEPTH * stride);
+            store::<S>(timer.with_taken(due, taken).0, shape.layers(flux, at), TIMER * stride);
+            if spot.own != 0 {
+                count += u64::from((spot.due & spot.own).count_ones());
+                let records =
+                    &mut records[spot.record as usize..spot.record as usize + ARRIVAL * stride + S::f32s::LEN];
+                let carried = load(simd, records, CARRY * stride);
+                store::<S>(own.select(carried + (change - (new - old)), carried), records, CARRY * stride);
+                note_depth(simd, constants, (records, stride), [old, own.select(new, zero)], dt, time_s);
             }
         }
-        let new = larger::<S>(old + change, zero);
-        store::<S>(new, cells.depth, at);
-        let Some(recording) = &mut recording else { continue };
-
-        let own = load(simd, recording.own, at).simd_gt(0.0);
-        let signal = signal(simd, load_all(simd, velocities, at), larger::<S>(old, new));
-        store::<S>(larger::<S>(load(simd, recording.signal, at), signal), recording.signal, at);
-        let Row { carry, speed2, hazard2, .. } = &mut recording.records;
-        let carried = load(simd, carry, at);
-        store::<S>(own.select(carried + (change - (new - old)), carried), carry, at);
-        let per_speed = old * constants.spread;
-        let now2 = (own & old.simd_ge(SPEED_DEPTH_M)).select(outflow2(simd, fluxes) / (per_speed * per_speed), zero);
-        store::<S>(larger::<S>(load(simd, speed2, at), now2), speed2, at);
-        store::<S>(larger::<S>(load(simd, hazard2, at), now2 * (old * old)), hazard2, at);
-        note_depth(simd, constants, &mut recording.records, [old, own.select(new, zero)], recording.time_s, at);
+        count
     }
 }
 
-/// Gives wet cells the water that rounding has kept from them, so that drizzle on a deep lake adds up.
+/// Gives a row's wet cells the water that rounding has kept from them, so that drizzle on a deep lake adds up. Returns
+/// their greatest depths.
 ///
 /// This happens between batches and not at each step, so no block needs its neighbours' carries.
 #[inline(always)]
 pub fn settle<S: Simd>(
     simd: S,
     constants: Constants,
-    depth: &mut [f32],
-    mut records: Row<'_>,
-    own: &[f32],
+    (sheet, schedule): (&mut Sheet<'_>, &Schedule),
+    (row, tile): (usize, &mut [f32]),
     time_s: f32,
-) {
-    let zero = S::f32s::splat(simd, 0.0);
-    for at in vectors::<S>(depth.len()) {
-        let (old, carry) = (load(simd, depth, at), load(simd, records.carry, at));
-        let new = old.simd_gt(0.0).select(larger::<S>(old + carry, zero), old);
-        store::<S>(new, depth, at);
-        store::<S>(carry - (new - old), records.carry, at);
-        let own = load(simd, own, at).simd_gt(0.0);
-        note_depth(simd, Constants { dt: 0.0, ..constants }, &mut records, [old, own.select(new, zero)], time_s, at);
+) -> S::f32s {
+    let (block, zero) = (sheet.block, all(simd, 0.0));
+    let (first, mut deepest) = (sheet.at(DEPTH, row, 0), zero);
+    for col in vectors::<S>(block.stride) {
+        let (own, old) = (mask(simd, schedule.own::<S>(col)), load(simd, sheet.water, first + col));
+        if !(own & old.simd_ne(0.0)).any_true() {
+            continue;
+        }
+        let records = &mut tile[records::at(&block, 0, row, col)..][..ARRIVAL * block.stride + S::f32s::LEN];
+        let carry = load(simd, records, CARRY * block.stride);
+        let new = (own & old.simd_gt(0.0)).select(larger::<S>(old + carry, zero), old);
+        store::<S>(new, sheet.water, first + col);
+        store::<S>(own.select(carry - (new - old), carry), records, CARRY * block.stride);
+        note_depth(simd, constants, (records, block.stride), [old, own.select(new, zero)], zero, time_s);
+        deepest = larger::<S>(deepest, own.select(new, zero));
     }
+    deepest
 }
 
-/// The speed of the fastest thing in a cell: a wave on the moving water, or a flood on a steep slope, which travels at
-/// 5/3 of its water's speed. Waves cross two axes, which doubles g·h.
-#[inline(always)]
-fn signal<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4], depth: S::f32s) -> S::f32s {
-    let zero = S::f32s::splat(simd, 0.0);
-    let leaving =
-        (larger::<S>(east, zero) - smaller::<S>(west, zero)) + (larger::<S>(south, zero) - smaller::<S>(north, zero));
-    larger::<S>(leaving + (depth * (2.0 * GRAVITY) as f32).sqrt(), leaving * (5.0 / 3.0))
-}
-
-/// The squared length of the vector sum of the fluxes that leave a cell.
-///
-/// Inflows don't count: over the depth of a cell that they have just wetted, they would give Δx / Δt whatever the flow.
-#[inline(always)]
-fn outflow2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4]) -> S::f32s {
-    let zero = S::f32s::splat(simd, 0.0);
-    let x = larger::<S>(east, zero) + smaller::<S>(west, zero);
-    let y = larger::<S>(south, zero) + smaller::<S>(north, zero);
-    x.mul_add_precise(x, y * y)
-}
-
+/// Records a change of depth that took `dt`, and ended at a time.
 #[inline(always)]
 fn note_depth<S: Simd>(
     simd: S,
     constants: Constants,
-    records: &mut Row<'_>,
+    (records, stride): (&mut [f32], usize),
     [old, new]: [S::f32s; 2],
+    dt: S::f32s,
     time_s: f32,
-    at: usize,
 ) {
-    let peak = load(simd, records.depth, at);
+    let peak = load(simd, records, records::DEPTH * stride);
     // Arrivals are rare, and their lines need not be fetched until one happens.
     let arrives = new.simd_ge(constants.arrival_depth) & peak.simd_lt(constants.arrival_depth);
     if arrives.any_true() {
-        let past = smaller::<S>(((new - constants.arrival_depth) / (new - old)).abs(), S::f32s::splat(simd, 1.0));
-        let arrival_s = larger::<S>(past.mul_add_precise(-constants.dt, time_s), S::f32s::splat(simd, 0.0));
-        store::<S>(arrives.select(arrival_s, load(simd, records.arrival, at)), records.arrival, at);
+        let past = smaller::<S>(((new - constants.arrival_depth) / (new - old)).abs(), all(simd, 1.0));
+        let arrival_s = larger::<S>(past.mul_add_precise(-dt, time_s), all(simd, 0.0));
+        store::<S>(arrives.select(arrival_s, load(simd, records, ARRIVAL * stride)), records, ARRIVAL * stride);
     }
-    store::<S>(larger::<S>(peak, new), records.depth, at);
+    store::<S>(larger::<S>(peak, new), records, records::DEPTH * stride);
 }

@@ -2,25 +2,28 @@
 //!
 //! A step reaches one cell, and a cell's east and south faces need the depth beyond them. So with a halo of k + 1 a
 //! block can take k steps alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its
-//! own by the last step.
+//! own by the last step. Slow cells take several steps at once: see `schedule`.
 
 pub mod culverts;
-mod flows;
+mod effort;
+mod faces;
 mod gauges;
 mod mass;
 mod momentum;
+mod pace;
 pub mod records;
+mod schedule;
 pub mod sections;
+mod sheet;
 pub mod soil;
 mod sources;
-mod spans;
 mod vector;
 mod wavefront;
 pub mod weirs;
 
 use std::ops::Range;
 
-use fearless_simd::{Simd, dispatch};
+use fearless_simd::dispatch;
 use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Field;
@@ -30,9 +33,13 @@ use crate::clock::Batch;
 use crate::ground::{self, Ground};
 use crate::tally::{Fault, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model};
+pub use effort::locate;
 use gauges::Traces;
+use pace::Pace;
+pub use schedule::CYCLE;
+use sheet::{Room, Sheet};
 pub use vector::CHUNK;
-use wavefront::{Wavefront, Work};
+use wavefront::Wavefront;
 
 /// The water tile's layer of velocities through east faces, positive eastward.
 pub const U: usize = 0;
@@ -53,7 +60,7 @@ pub fn reach(steps: usize) -> [usize; LAYERS] {
 }
 
 /// What is the same for every cell during one step.
-#[derive(Debug, Clone, Copy)]
+#[derive(Clone, Copy)]
 struct Constants {
     /// g·Δt / Δx.
     gravity: f32,
@@ -68,10 +75,18 @@ struct Constants {
     soak: f32,
     /// The depth at which the flood counts as having arrived.
     arrival_depth: f32,
+    /// The depth of a step's rain, if it is uniform.
+    rain: f32,
+    /// Manning's n squared, if it is uniform.
+    n2: f32,
+    pace: Pace,
+    /// The speed that would drain a metre of level through a film in half a step.
+    film: f32,
 }
 
 impl Constants {
-    fn new(model: &Model, dt_s: f64) -> Self {
+    fn new(model: &Model, work: &Work<'_>, rains: bool) -> Self {
+        let dt_s = work.batch.dt_s();
         Self {
             gravity: (GRAVITY * dt_s / model.cell_m()) as f32,
             friction: (GRAVITY * dt_s) as f32,
@@ -80,8 +95,23 @@ impl Constants {
             dt: dt_s as f32,
             soak: if model.scenario.soil.is_some() { 0.0 } else { (model.scenario.infiltration_m_s * dt_s) as f32 },
             arrival_depth: model.scenario.arrival_depth_m as f32,
+            rain: (work.uniform_rain_m_s * dt_s) as f32,
+            film: (2.0 * model.cell_m() / dt_s) as f32 / FILM_M,
+            n2: model.uniform_n2(),
+            pace: Pace::new(model, dt_s, rains),
         }
     }
+}
+
+/// What a task is to do.
+pub struct Work<'a> {
+    block: Block,
+    boundary: &'a Boundary,
+    batch: Batch,
+    /// Which of its steps.
+    steps: Range<usize>,
+    /// The rate of rain, unless it comes from rasters.
+    uniform_rain_m_s: f64,
 }
 
 /// One block's tiles.
@@ -104,22 +134,10 @@ pub struct Tiles<'a> {
     pub tally: &'a mut Tally,
 }
 
-/// Takes a block through some of a batch's steps.
-pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
+/// Takes a block through some of a batch's steps. They start with a cycle, and end with one or with the batch.
+pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
+    assert!(steps.start.is_multiple_of(CYCLE), "a task starts with a cycle of steps");
     let boundary = model.boundary(block, tiles.ground)?;
-    dispatch!(model.level, simd => advance_with(simd, model, (block, boundary), tiles, batch, steps));
-    Ok(())
-}
-
-#[inline(always)]
-fn advance_with<S: Simd>(
-    simd: S,
-    model: &Model,
-    (block, boundary): (&Block, &Boundary),
-    mut tiles: Tiles<'_>,
-    batch: Batch,
-    steps: Range<usize>,
-) {
     let (uniform_rain_m_s, rain_m3_s) = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s)
     {
         Some(Field::Uniform(m_s)) => (*m_s, m_s * tiles.tally.area_m2),
@@ -127,58 +145,40 @@ fn advance_with<S: Simd>(
     };
     // After a step back to before the first spell, the tile still has a later one's rates.
     tiles.rain = tiles.rain.filter(|_| batch.spell(&model.scenario).is_some());
-    let mut wet = Vec::with_capacity(ground::window(block).rows);
-    for (row, water) in tiles.water.chunks(block.pitch()).enumerate() {
-        let rained_on = |rain: &[f32]| rain[row * block.stride..][..block.stride].iter().any(|&rate| rate > 0.0);
-        let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(rained_on);
-        wet.push(if rains { tiles.ground.terrain(row) } else { spans::wet(simd, block, water) });
-    }
-    boundary.fed.all().for_each(|(row, &(col, _))| wet[row] = spans::hull(wet[row].clone(), col..col + 1));
-    let spans = spans::spread(block, &wet, steps.len() + 1);
-
     tiles.tally.rain_m3 += rain_m3_s * (batch.time_s(steps.end) - batch.time_s(steps.start));
     if steps.start == 0 {
         tiles.tally.signal_m_s = 0.0;
     }
-    count_work(block, &spans, steps.len(), tiles.tally);
-    let work = Work { block: *block, boundary, spans: &spans, batch, steps, uniform_rain_m_s };
-    let mut traces = Traces::new(&work, tiles.water);
+    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s };
+    let water = std::mem::take(&mut tiles.water);
+    let mut traces = Traces::new(&work, water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, &work, discharges);
     }
-    if spans.iter().any(|span| !span.is_empty()) || !boundary.culverts.is_empty() {
-        Wavefront::new(simd, model, &work, &mut tiles).run(|step, row, depths| traces.note(step, row, depths));
+    if rains(&work, &tiles) || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(water) {
+        let mut room = Room::new(block);
+        let sheet = Sheet { block: *block, water: &mut *water, flux: room.values() };
+        dispatch!(model.level, simd => Wavefront::new(simd, model, &work, sheet, (&mut tiles, &mut traces)).run());
+    } else {
+        effort::Count::default().report(block, work.steps.len(), tiles.tally);
     }
     if let Some(readings) = &mut tiles.readings {
-        traces.finish(model, tiles.water, readings);
+        traces.finish(model, water, readings);
     }
     // Water past either limit has a signal past this one.
     if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {
         tiles.tally.fault =
             Some(worst_cell(block, tiles.records, batch.end_s)).filter(|cell| cell.excess() > 1.0).unwrap_or_default();
     }
+    Ok(())
 }
 
-/// Notes how many cells some steps compute, and the rectangle that the block's own among them lie in.
-fn count_work(block: &Block, spans: &[Range<usize>], steps: usize, tally: &mut Tally) {
-    tally.load = spans.iter().map(Range::len).sum::<usize>() as f64 / (spans.len() * block.stride) as f64;
-    let (mut rows, mut cols) = (0..0, 0..0);
-    for (row, span) in spans[block.halo..][..block.rows].iter().enumerate() {
-        let own = spans::overlap(span, &ground::own_cols(block));
-        if !own.is_empty() {
-            tally.cell_updates += (own.len() * steps) as u64;
-            (rows, cols) =
-                (spans::hull(rows, row..row + 1), spans::hull(cols, own.start - block.halo..own.end - block.halo));
-        }
-    }
-    tally.wet = [block.row + rows.start, block.col + cols.start, rows.len(), cols.len()].map(|cells| cells as i64);
+fn rains(work: &Work<'_>, tiles: &Tiles<'_>) -> bool {
+    work.uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(|rain| !is_dry(rain))
 }
 
-/// Notes where the water is in a tile that has taken no step yet.
-pub fn locate(model: &Model, block: &Block, water: &[f32], tally: &mut Tally) {
-    let wet: Vec<_> =
-        water.chunks(block.pitch()).map(|row| dispatch!(model.level, simd => spans::wet(simd, block, row))).collect();
-    count_work(block, &wet, 0, tally);
+fn is_dry(values: &[f32]) -> bool {
+    values.chunks(256).all(|values| values.iter().fold(0, |bits, value| bits | value.to_bits()) == 0)
 }
 
 /// The cell whose records are furthest past the limits.

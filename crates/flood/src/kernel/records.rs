@@ -17,13 +17,11 @@ pub const HAZARD2: usize = 3;
 /// The line that holds the arrival times, which are infinite until the flood comes.
 pub const ARRIVAL: usize = 4;
 
-/// Part of each line of one row.
+/// Part of some lines of one row.
 #[allow(missing_docs, reason = "they are the lines above")]
 pub struct Row<'a> {
     pub depth: &'a mut [f32],
     pub speed2: &'a mut [f32],
-    pub carry: &'a mut [f32],
-    pub hazard2: &'a mut [f32],
     pub arrival: &'a mut [f32],
 }
 
@@ -53,18 +51,9 @@ pub fn clear(block: &Block, tile: &mut [f32]) {
 }
 
 /// Some columns of one row, both counted as in the water tile.
-#[inline(always)]
 pub fn row<'a>(block: &Block, tile: &'a mut [f32], row: usize, cols: &Range<usize>) -> Row<'a> {
     let (depth, rest) = tile[at(block, DEPTH, row, cols.start)..].split_at_mut(block.stride);
     let (speed2, rest) = rest.split_at_mut(block.stride);
-    let (carry, rest) = rest.split_at_mut(block.stride);
-    let (hazard2, arrival) = rest.split_at_mut(block.stride);
-    let len = cols.len();
-    Row {
-        depth: &mut depth[..len],
-        speed2: &mut speed2[..len],
-        carry: &mut carry[..len],
-        hazard2: &mut hazard2[..len],
-        arrival: &mut arrival[..len],
-    }
+    let (arrival, len) = (&mut rest[(ARRIVAL - CARRY) * block.stride..], cols.len());
+    Row { depth: &mut depth[..len], speed2: &mut speed2[..len], arrival: &mut arrival[..len] }
 }

@@ -9,9 +9,8 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Face, Scenario};
 
-use super::flows::Flows;
-use super::wavefront::Work;
-use super::{U, V};
+use super::sheet::Sheet;
+use super::{U, V, Work};
 use crate::Model;
 use crate::boundary::ByRow;
 use crate::culverts::chains::Chain;
@@ -86,11 +85,11 @@ pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
 }
 
 /// Adds what a step moves through a row's faces to the readings that fall within that step.
-pub fn add(model: &Model, work: &Work<'_>, step: usize, row: usize, flows: [&Flows; 2], readings: &mut [i64]) {
+pub fn add(model: &Model, work: &Work<'_>, step: usize, row: usize, sheet: &Sheet<'_>, readings: &mut [i64]) {
     let m3_s_a_metre = model.cell_m2() / work.batch.dt_s();
     for time in due(model, work, step..step + 1) {
         for face in work.boundary.sections.row(row) {
-            let flux = flows[usize::from(!face.is_north)].faces[face.layer].flux[face.col];
+            let flux = sheet.flux[sheet.at(face.layer, row - usize::from(face.is_north), face.col)];
             let m3_s = f64::from(if face.is_rightward { flux } else { -flux }) * m3_s_a_metre;
             count(&mut readings[face.place * model.gauge_times_s.len() + time], m3_s);
         }

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::flows::Flows;
-use super::mass;
-use super::vector::Line;
-use super::wavefront::Work;
+use super::sheet::Sheet;
+use super::{DEPTH, Work};
 use crate::Model;
 use crate::edges::Spread;
 use crate::ground;
@@ -33,7 +31,7 @@ impl<'a> Sources<'a> {
     }
 
     /// Adds a step's inflows to the depths that a row gains.
-    pub fn pour(&self, step: usize, row: usize, added: &mut Line, tally: &mut Tally) {
+    pub fn pour(&self, step: usize, row: usize, added: &mut [f32], tally: &mut Tally) {
         let Work { block, boundary, batch, .. } = self.work;
         for source in boundary.inflows.row(row) {
             let all_m3 =
@@ -46,22 +44,24 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Gives a row's cells on a level boundary their depth at the step's end, and a gain that cancels their fluxes.
+    /// Gives a row's cells on a level boundary their depth at the step's end, and a gain that cancels their fluxes and
+    /// the `rain` of a column.
     pub fn hold(
         &self,
         step: usize,
         row: usize,
-        (flows, bed): ([&Flows; 2], &[f32]),
-        (depth, added): (&mut [f32], &mut Line),
+        (bed, rain): (&[f32], impl Fn(usize) -> f32),
+        (sheet, added): (&mut Sheet<'_>, &mut [f32]),
         tally: &mut Tally,
     ) {
         let Work { block, boundary, batch, .. } = self.work;
         for held in boundary.levels.row(row) {
             let (level, col) = (&self.model.scenario.levels[held.level], held.col);
             let imposed = (level.level_m.at(batch.time_s(step + 1)) - f64::from(bed[col])).max(0.0) as f32;
-            let net_flux = mass::net_flux(flows, col);
-            let unheld = f64::from(depth[col]) + f64::from(net_flux) + f64::from(added[col]);
-            (depth[col], added[col]) = (imposed, -net_flux);
+            let gain = sheet.net_flux(row, col) + rain(col);
+            let unheld = f64::from(sheet.depth(row, col)) + f64::from(gain) + f64::from(added[col]);
+            let at = sheet.at(DEPTH, row, col);
+            (sheet.water[at], added[col]) = (imposed, -gain);
             if ground::owns(block, row, col) {
                 let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
                 tally.inflow_m3 += added_m3.max(0.0);

@@ -9,16 +9,18 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Breach, Face};
 
-use super::flows::Flows;
-use super::{DEPTH, FILM_M, U, V};
+use super::sheet::Sheet;
+use super::{FILM_M, U, V};
 use crate::boundary::ByRow;
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::{GRAVITY, Model};
 
 /// A face of a block's tile that is part of a weir, or of a bank that a breach cuts.
 pub struct Crest {
-    col: usize,
-    layer: usize,
+    /// Its column.
+    pub col: usize,
+    /// The layer of its velocity.
+    pub layer: usize,
     /// The beds before and after it.
     bed_m: [f64; 2],
     crest_m: f64,
@@ -93,52 +95,20 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
     crests.into_iter().chain(banks.into_values()).collect()
 }
 
-/// What a row's crests need to know of a step.
-#[derive(Clone, Copy)]
-pub struct Step<'a> {
-    /// The block.
-    pub block: &'a Block,
-    /// Its water, with the depths at the step's end.
-    pub water: &'a [f32],
-    /// The flows above, in and below the row, before the step.
-    pub flows: [&'a Flows; 3],
-    /// When the step ends.
-    pub time_s: f64,
-    /// Δt / Δx.
-    pub spread: f32,
-}
-
-/// For each crest among a row's east or south faces: its column, and the squares of the greatest fluxes backward and
-/// forward.
-#[inline(always)]
-pub fn limits<'a>(
-    crests: &'a [Crest],
-    layer: usize,
-    row: usize,
-    step: Step<'a>,
-) -> impl Iterator<Item = (usize, [f32; 2])> + 'a {
-    crests.iter().filter(move |crest| crest.layer == layer).map(move |crest| (crest.col, crest.limit(row, step)))
-}
-
 impl Crest {
-    fn limit(
-        &self,
-        row: usize,
-        Step { block, water, flows: [above, here, below], time_s, spread }: Step<'_>,
-    ) -> [f32; 2] {
+    /// The squares of the greatest fluxes backward and forward, after some `steps` that end at a time. The `sheet` has
+    /// the depths of that time, and the flows from before. `spread` is Δt / Δx.
+    pub fn limit(&self, sheet: &Sheet<'_>, row: usize, time_s: f64, spread: f32, steps: f32) -> [f32; 2] {
         let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
         if self.parts.iter().all(|(_, falls)| is_cleared(falls)) {
             return [f32::INFINITY; 2];
         }
-        let at = row * block.pitch() + DEPTH * block.stride + self.col;
-        let depth_m = [water[at], water[at + if self.layer == U { 1 } else { block.pitch() }]];
+        let after = if self.layer == U { (row, self.col + 1) } else { (row + 1, self.col) };
+        let depth_m = [sheet.depth(row, self.col), sheet.depth(after.0, after.1)];
         let level_m = [0, 1].map(|side| self.bed_m[side] + f64::from(depth_m[side]));
-        let cols = self.col..self.col + 1;
-        let towards_m_s = match self.layer {
-            U => [here.faces[U].velocity.shifted(&cols, -1)[0], -here.faces[U].velocity.shifted(&cols, 1)[0]],
-            _ => [above.faces[V].velocity[self.col], -below.faces[V].velocity[self.col]],
-        };
-        let forward_m2_s = f64::from(here.faces[self.layer].flux[self.col] / spread);
+        let [behind, ahead] = sheet.in_line(self.layer, row, self.col);
+        let towards_m_s = [behind, -ahead];
+        let forward_m2_s = f64::from(sheet.flux[sheet.at(self.layer, row, self.col)] / spread);
         let parts = self.parts.iter().map(|(share, falls)| {
             (*share, falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s)).fold(self.crest_m, f64::min))
         });
@@ -149,7 +119,7 @@ impl Crest {
                 energy_m: level_m[from] + speed_m_s * speed_m_s / (2.0 * GRAVITY),
                 tail_m: level_m[1 - from],
                 last_m2_s: [forward_m2_s, -forward_m2_s][from],
-                yield_m_s: GRAVITY * (level_m[from] - self.ground_m()) * f64::from(spread),
+                yield_m_s: GRAVITY * (level_m[from] - self.ground_m()) * f64::from(spread * steps),
             };
             let flux = approach.discharge_m2_s(parts.clone()) as f32 * spread;
             flux * flux

@@ -103,7 +103,7 @@ fn every_cut_gives_the_same_maps() {
         let whole = Run::of(&scenario);
         whole.assert_balanced();
         assert!(whole.m3("outflow") > 0.0);
-        for (block, steps) in [(Some(16), 7), (Some(16), 1), (Some(37), 4), (Some(32), 15), (None, 7)] {
+        for (block, steps) in [(Some(16), 8), (Some(19), 1), (Some(37), 24), (Some(32), 15), (None, 8)] {
             (scenario.solver.block, scenario.solver.steps_per_task) = (block, Some(steps));
             let cut = Run::of(&scenario);
             assert_same(&whole, &cut, &[], &format!("blocks of {block:?} and {steps} steps a task"));
@@ -118,13 +118,14 @@ fn skipping_dry_cells_changes_nothing_but_the_work() {
     let pond = |cell: Cell| if cell.row.abs_diff(100) < 9 && cell.col.abs_diff(190) < 9 { 1.0 } else { 0.0 };
     scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pond));
     let skipping = Run::of(&scenario);
-    // A rate that is zero as a 32-bit float adds no water, and has every cell computed.
+    // A rate that is zero as a 32-bit float adds no water, and keeps every cell awake.
     scenario.rain = vec![rain(0.0, 1e-60)];
     let computing = Run::of(&scenario);
     assert_same(&skipping, &computing, &[], "no cell skipped");
     assert_eq!(skipping.m3("initial"), 17.0 * 17.0 * 100.0);
     let all = computing.number("report.json", "steps") * 330.0 * 250.0;
-    assert_eq!(computing.number("report.json", "cell_updates"), all);
-    assert!(skipping.number("report.json", "cell_updates") < 0.2 * all);
+    let updates = [&computing, &skipping].map(|run| run.number("report.json", "cell_updates"));
+    assert!(updates[0] >= all / 8.0, "a cell that is awake is updated in every cycle");
+    assert!(updates[1] < 0.1 * all && updates[1] < 0.5 * updates[0], "{updates:?} of {all}");
     assert!(skipping.number("report.json", "tasks") < 0.8 * computing.number("report.json", "tasks"));
 }

@@ -1,0 +1,165 @@
+//! Judging cells by their newest flows: the signal that limits Δt, the level of each, and its greatest speed.
+
+use fearless_simd::prelude::*;
+
+use super::records::{HAZARD2, SPEED2};
+use super::schedule::{LEVELS, Schedule, Spot, Timer};
+use super::sheet::{Shape, Sheet, TIMER};
+use super::vector::{all, apart, larger, load, mask, smaller, store};
+use super::{Constants, DEPTH, FILM_M};
+use crate::ground::{Ground, OUTSIDE};
+use crate::{GRAVITY, Model};
+
+/// Speeds are recorded only in water this deep: in a film they are an artefact of the depth at which faces shut.
+const SPEED_DEPTH_M: f32 = 0.01;
+
+/// A level's own Courant number is at most this share of `alpha`.
+const COURANT_SHARE: f64 = 0.95;
+/// No cell waits longer, whatever its water does. Hydrographs are read more finely than that.
+const LONGEST_WAIT_S: f64 = 20.0;
+/// Friction rules water that it would stop within this many cells: h^(4/3) / (g·n²·Δx). Other water is *deep*.
+const FRICTION_CELLS: f64 = 4.3;
+/// Deep water's signal counts so many times. Nothing damps its waves, and at a Courant number of 0.71 those of one level
+/// resonate with the next level's steps.
+const DEEP_MARGIN: f32 = 1.5;
+/// The share by which a depth may change while its cell waits, where friction rules and in deep water. A change of level
+/// gains or loses a step's momentum, so a bore has to find its cells at the fastest level.
+const MOST_CHANGE: [f64; 2] = [0.15, 0.003];
+
+/// On smoother ground than this, sheet flow is fast enough to grow its own ripples, and the first share falls as n⁴.
+const SMOOTH_MANNING: f32 = 0.022;
+
+/// What gives cells their levels during a batch.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// For each level but the slowest, the signal above which a cell needs that level or a faster one.
+    signals: [f32; LEVELS - 1],
+    /// Water is deep if its depth to the power of 4/3 is more than this times n².
+    deep: f32,
+    /// The share by which a depth may change in a step for each m/s of a level's signal, where friction rules and in deep water.
+    leeway: [f32; 2],
+    /// Water no deeper than this never changes by itself. It is negative under rain.
+    still_m: f32,
+}
+
+impl Pace {
+    /// For steps of some length.
+    pub fn new(model: &Model, dt_s: f64, rains: bool) -> Self {
+        let most_m_s = COURANT_SHARE * model.settings.alpha * model.cell_m() / dt_s;
+        let signal = |level: usize| match f64::from(2 << level) {
+            steps if steps * dt_s > LONGEST_WAIT_S => -1.0,
+            steps => (most_m_s / steps) as f32,
+        };
+        let soaks = model.scenario.soil.is_some() || model.scenario.infiltration_m_s > 0.0;
+        let still_m = if soaks { 0.0 } else { FILM_M };
+        Self {
+            signals: std::array::from_fn(signal),
+            deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
+            leeway: MOST_CHANGE.map(|share| (share / most_m_s) as f32),
+            still_m: if rains { -1.0 } else { still_m },
+        }
+    }
+
+    /// The cells that are awake, given the bits of their velocities.
+    #[inline(always)]
+    pub fn awake<S: Simd>(&self, bed: S::f32s, depth: S::f32s, velocities: S::u32s) -> S::mask32s {
+        (!depth.simd_le(self.still_m) | velocities.simd_ne(0)) & bed.simd_lt(OUTSIDE)
+    }
+}
+
+/// What judging needs of a task.
+pub struct Judge<'a, 's> {
+    /// The water.
+    pub sheet: &'a mut Sheet<'s>,
+    /// Its ground.
+    pub ground: Ground<'a>,
+    /// Gets the speeds.
+    pub records: &'a mut [f32],
+    /// Gets the levels.
+    pub schedule: &'a mut Schedule,
+}
+
+impl Judge<'_, '_> {
+    /// Judges some vectors, and returns the bits of the fastest signal in the block's own cells. Judging a cell that has
+    /// not changed changes nothing.
+    pub fn judge<S: Simd>(self, simd: S, constants: &Constants, spots: &[Spot]) -> u32 {
+        apart!(simd, self.judge_with(simd, *constants, spots),)
+    }
+
+    #[inline(always)]
+    fn judge_with<S: Simd>(self, simd: S, constants: Constants, spots: &[Spot]) -> u32 {
+        let (Judge { sheet, ground, records, schedule }, zero) = (self, all(simd, 0.0));
+        let (shape, (water, flux), pace) = (Shape::of(simd, &sheet.block), sheet.arrays(), constants.pace);
+        let (mut fastest, mut schedule, stride) = (zero, schedule.writer(), shape.stride);
+        for spot in spots {
+            let (cell, at) = (spot.place.cell as usize, spot.place.water as usize);
+            let (near, near_flux) = (shape.around(water, at), shape.around(flux, at));
+            let ([west, east, north, south], depth) = (near.sides(), near.get(DEPTH, 0, 0));
+            let (fluxes, timer) = (near_flux.sides(), Timer::<S>(near_flux.get(TIMER, 0, 0)));
+            let bed = load(simd, ground.bed, cell);
+            let n2 = if ground.n2.is_empty() { all(simd, constants.n2) } else { load(simd, ground.n2, cell) };
+            let moving = west.to_bits() | east.to_bits() | north.to_bits() | south.to_bits();
+            let awake = pace.awake::<S>(bed, depth, moving);
+
+            let leaving = (larger::<S>(east, zero) - smaller::<S>(west, zero))
+                + (larger::<S>(south, zero) - smaller::<S>(north, zero));
+            let wave = crossing(shape, ground.bed, cell, bed + depth, depth);
+            let (wave2, deep, whole) = (wave * wave, n2 * pace.deep, signal::<S>(leaving, depth).abs());
+            let is_deep = (wave2 * wave2).simd_gt(deep * deep * deep);
+            let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
+            let leeway = is_deep.select(all(simd, pace.leeway[1]), rough * rough * pace.leeway[0]);
+            let change = near_flux.net().abs() / ((depth + FILM_M) * leeway);
+            let haste = larger::<S>(is_deep.select(whole * DEEP_MARGIN, signal::<S>(leaving, wave)), change);
+            // As bits, a NaN is above every speed.
+            let mut levels = [awake; LEVELS];
+            for (lanes, most) in levels.iter_mut().zip(pace.signals) {
+                *lanes &= haste.to_bits().cast_signed().simd_gt(most.to_bits().cast_signed());
+            }
+            store::<S>(timer.with_levels(levels).0, shape.layers(flux, at), TIMER * stride);
+            schedule.set::<S>(cell, levels);
+
+            if spot.own != 0 {
+                let (own, per_speed) = (mask(simd, spot.own) & awake, depth * constants.spread);
+                fastest = own.select(larger::<S>(fastest, whole), fastest);
+                let speed2 = outflow2(simd, fluxes) / (per_speed * per_speed);
+                let speed2 = (own & depth.simd_ge(SPEED_DEPTH_M)).select(speed2, zero);
+                let peaks = &mut records[spot.record as usize..spot.record as usize + HAZARD2 * stride + S::f32s::LEN];
+                for (line, now) in [(SPEED2, speed2), (HAZARD2, speed2 * (depth * depth))] {
+                    store::<S>(larger::<S>(load(simd, peaks, line * stride), now), peaks, line * stride);
+                }
+            }
+        }
+        fastest.to_bits().reduce_max()
+    }
+}
+
+/// The speed of the fastest thing in a cell: a wave on the moving water, or a flood on a steep slope, which travels at
+/// 5/3 of its water's speed. Waves cross two axes, which doubles g·h.
+#[inline(always)]
+pub fn signal<S: Simd>(leaving: S::f32s, depth: S::f32s) -> S::f32s {
+    larger::<S>(leaving + (depth * (2.0 * GRAVITY) as f32).sqrt(), leaving * (5.0 / 3.0))
+}
+
+/// The mean depth that can flow through the faces of some cells, whose water has a `level`. That is what waves go by, and
+/// in a pit or a gully it is far less than the cell's own.
+#[inline(always)]
+fn crossing<S: Simd>(shape: Shape<S>, beds: &[f32], cell: usize, level: S::f32s, depth: S::f32s) -> S::f32s {
+    let (Shape { simd, stride, .. }, first) = (shape, (cell as u32).wrapping_sub(shape.stride as u32) as usize);
+    let (beds, half, zero) = (&beds[first..first + 2 * stride + S::f32s::LEN], depth * 0.5, all(simd, 0.0));
+    let mut sum = zero;
+    for beside in [0, stride.wrapping_sub(1), stride + 1, 2 * stride] {
+        sum += smaller::<S>(larger::<S>(level - load(simd, beds, beside), zero), half);
+    }
+    sum * 0.5
+}
+
+/// The squared length of the vector sum of the fluxes that leave a cell.
+///
+/// Inflows don't count: over the depth of a cell that they have just wetted, they would give Δx / Δt whatever the flow.
+#[inline(always)]
+fn outflow2<S: Simd>(simd: S, [west, east, north, south]: [S::f32s; 4]) -> S::f32s {
+    let zero = all(simd, 0.0);
+    let x = larger::<S>(east, zero) + smaller::<S>(west, zero);
+    let y = larger::<S>(south, zero) + smaller::<S>(north, zero);
+    x.mul_add_precise(x, y * y)
+}
