@@ -34,7 +34,8 @@ impl Count {
     /// Puts it in the tally of a task of some steps.
     pub fn report(&self, block: &Block, steps: usize, tally: &mut Tally) {
         tally.cell_updates += self.cells;
-        tally.load = self.cells as f64 / (block.rows * block.cols * steps) as f64;
+        // Where few cells are due, each takes a whole vector.
+        tally.load = (self.cells as f64 / (block.rows * block.cols * steps) as f64).sqrt();
         tally.wet = self.bounds.map_or([0; 4], |bounds| {
             let ([north, south, west, east], halo) = (bounds.map(i64::from), block.halo as i64);
             [block.row as i64 + north - halo, block.col as i64 + west - halo, south - north + 1, east - west + 1]

@@ -19,8 +19,8 @@ const COURANT_SHARE: f64 = 0.95;
 const LONGEST_WAIT_S: f64 = 20.0;
 /// Friction rules water that it would stop within this many cells: h^(4/3) / (g·n²·Δx). Other water is *deep*.
 const FRICTION_CELLS: f64 = 4.3;
-/// Deep water's signal counts so many times. Nothing damps its waves, and at a Courant number of 0.71 those of one level
-/// resonate with the next level's steps.
+/// The waves of deep water count so many times, less its speed. Only a current damps them, and from a Courant number of
+/// 0.71 those of one level resonate with the next level's steps.
 const DEEP_MARGIN: f32 = 1.5;
 /// The share by which a depth may change while its cell waits, where friction rules and in deep water. A change of level
 /// gains or loses a step's momentum, so a bore has to find its cells at the fastest level.
@@ -104,12 +104,19 @@ impl Judge<'_, '_> {
             let leaving = (larger::<S>(east, zero) - smaller::<S>(west, zero))
                 + (larger::<S>(south, zero) - smaller::<S>(north, zero));
             let wave = crossing(shape, ground.bed, cell, bed + depth, depth);
-            let (wave2, deep, whole) = (wave * wave, n2 * pace.deep, signal::<S>(leaving, depth).abs());
+            let (wave2, deep, waves) = (wave * wave, n2 * pace.deep, waves::<S>(depth));
+            let whole = signal::<S>(leaving, waves).abs();
             let is_deep = (wave2 * wave2).simd_gt(deep * deep * deep);
             let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
             let leeway = is_deep.select(all(simd, pace.leeway[1]), rough * rough * pace.leeway[0]);
             let change = near_flux.net().abs() / ((depth + FILM_M) * leeway);
-            let haste = larger::<S>(is_deep.select(whole * DEEP_MARGIN, signal::<S>(leaving, wave)), change);
+            let haste = larger::<S>(
+                is_deep.select(
+                    larger::<S>(whole, waves * DEEP_MARGIN - leaving),
+                    signal::<S>(leaving, self::waves::<S>(wave)),
+                ),
+                change,
+            );
             // As bits, a NaN is above every speed.
             let mut levels = [awake; LEVELS];
             for (lanes, most) in levels.iter_mut().zip(pace.signals) {
@@ -133,11 +140,17 @@ impl Judge<'_, '_> {
     }
 }
 
-/// The speed of the fastest thing in a cell: a wave on the moving water, or a flood on a steep slope, which travels at
-/// 5/3 of its water's speed. Waves cross two axes, which doubles g·h.
+/// The speed of waves. They cross two axes, which doubles g·h.
 #[inline(always)]
-pub fn signal<S: Simd>(leaving: S::f32s, depth: S::f32s) -> S::f32s {
-    larger::<S>(leaving + (depth * (2.0 * GRAVITY) as f32).sqrt(), leaving * (5.0 / 3.0))
+pub fn waves<S: Simd>(depth: S::f32s) -> S::f32s {
+    (depth * (2.0 * GRAVITY) as f32).sqrt()
+}
+
+/// The speed of the fastest thing in a cell: a wave on the moving water, or a flood on a steep slope, which travels at
+/// 5/3 of its water's speed.
+#[inline(always)]
+fn signal<S: Simd>(leaving: S::f32s, waves: S::f32s) -> S::f32s {
+    larger::<S>(leaving + waves, leaving * (5.0 / 3.0))
 }
 
 /// The mean depth that can flow through the faces of some cells, whose water has a `level`. That is what waves go by, and
