@@ -99,7 +99,7 @@ with rasterio.open(args.terrain) as terrain, ll.Flow() as flow:
         water.sweep(measure, stored.parts)
         volumes.append(flow.read(stored.sum()).item() * dx**2)
         if minute % 10 == 0 or minute == args.minutes:
-            maps.snapshot(60 * minute, depth=(water, DEPTH))
+            maps.export_now(60 * minute, depth=(water, DEPTH))
         flow.progress(minute / args.minutes)
 
     maps.export(bed=bed, east=(water, EAST), south=(water, SOUTH))

@@ -61,10 +61,20 @@ class Dataset:
     def export(self, /, **fields: Field) -> None:
         """Adds maps of (y, x), with the values that the fields have when the list ends, as `Flow.export` does."""
         self._final |= self._check(fields, taken=[*self._final, *self._timed])
-        self._send(fields, "", now=False)
+        self._send(fields, "", "export")
+
+    def export_now(self, time: float, /, **fields: Field) -> None:
+        """Adds the values that the fields have now to maps of (time, y, x). Give the same fields each time.
+
+        They leave the nodes as the run goes on, as with `Flow.export_now`. The store opens once the run is complete.
+        """
+        self._add_time(time, fields, "export_now")
 
     def snapshot(self, time: float, /, **fields: Field) -> None:
-        """Adds the values that the fields have now to maps of (time, y, x). Give the same fields each time."""
+        """Like `export_now`, but the owners keep a copy until the list ends, and write it then."""
+        self._add_time(time, fields, "snapshot")
+
+    def _add_time(self, time: float, fields: Mapping[str, Field], when: str) -> None:
         if not math.isfinite(time) or (self._times and time <= self._times[-1]):
             raise self._refusal(f"is given the time {time}; times must be finite and must increase")
         stored = self._check(fields, taken=list(self._final))
@@ -72,7 +82,7 @@ class Dataset:
             raise self._refusal(
                 f"needs the same fields in each snapshot, of the same types and blocks: {[*self._timed]}"
             )
-        self._send(fields, f"{len(self._times)}.", now=True)
+        self._send(fields, f"{len(self._times)}.", when)
         self._timed = stored
         self._times.append(float(time))
 
@@ -100,10 +110,10 @@ class Dataset:
         self._cells = cells
         return stored
 
-    def _send(self, fields: Mapping[str, Field], step: str, now: bool) -> None:
+    def _send(self, fields: Mapping[str, Field], step: str, when: str) -> None:
         for name, field in fields.items():
             grid, layer = field if isinstance(field, tuple) else (field, 0)
-            self._session.export_chunks(grid, layer, f"{self.folder}/{name}/{step}", now)
+            self._session.export_chunks(grid, layer, f"{self.folder}/{name}/{step}", when)
 
     def _finish(self) -> None:
         """Writes the coordinates and the metadata, once the number of times is known."""

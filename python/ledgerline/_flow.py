@@ -235,15 +235,22 @@ class Flow:
 
         Call it before the first task that writes `data`, or after the last.
         """
-        self._export(data, data.name if name is None else name, now=False)
+        self._export(data, data.name if name is None else name, "export")
+
+    def export_now(self, data: Tile | Array | Grid, name: str) -> None:
+        """Makes the value that `data` has now the result `name`.npy, which leaves the nodes as the run goes on.
+
+        It stays in no node's memory and in no save, and `ledgerline fetch` gets it before the run is complete.
+        """
+        self._export(data, name, "export_now")
 
     def snapshot(self, data: Tile | Array | Grid, name: str) -> None:
-        """Makes the value that `data` has now the result `name`.npy. The owners keep a copy until the list ends."""
-        self._export(data, name, now=True)
+        """Like `export_now`, but the owners keep a copy until the list ends, and write it then."""
+        self._export(data, name, "snapshot")
 
-    def _export(self, data: Tile | Array | Grid, name: str, now: bool) -> None:
+    def _export(self, data: Tile | Array | Grid, name: str, when: str) -> None:
         file = name.removesuffix(".npy") + ".npy"
-        self._session.export(data, ascii(np.lib.format.dtype_to_descr(data.dtype)), file, now)
+        self._session.export(data, ascii(np.lib.format.dtype_to_descr(data.dtype)), file, when)
 
     def dataset(
         self, name: str, transform: Sequence[float], crs: Crs | str | None = None, units: Mapping[str, str] = {}

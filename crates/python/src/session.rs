@@ -330,9 +330,9 @@ impl Session {
         Ok(PyBytes::new(py, &self.walker.patiently(py, |flow| flow.read_raw(id))?))
     }
 
-    fn export(&self, data: &Bound<PyAny>, descr: &str, file: &str, now: bool) -> PyResult<()> {
+    fn export(&self, data: &Bound<PyAny>, descr: &str, file: &str, when: &str) -> PyResult<()> {
         let export = |add: &(dyn Fn(&mut Flow) -> anyhow::Result<()> + Sync)| {
-            self.walker.patiently(data.py(), |flow| if now { flow.snapshot(add) } else { add(flow) })
+            self.walker.patiently(data.py(), |flow| export_at(flow, when, add))
         };
         if let Ok(grid) = data.cast::<Grid>().map(Bound::get) {
             self.own(&grid.walker)?;
@@ -349,11 +349,11 @@ impl Session {
         export(&|flow| flow.export_npy_raw(array, descr, file))
     }
 
-    fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, now: bool) -> PyResult<()> {
+    fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, when: &str) -> PyResult<()> {
         self.own(&grid.walker)?;
         let size = grid.dtype.bind(py).itemsize();
         let add = |flow: &mut Flow| grid.export_chunks(flow, layer, size, prefix);
-        self.walker.patiently(py, |flow| if now { flow.snapshot(add) } else { add(flow) })
+        self.walker.patiently(py, |flow| export_at(flow, when, add))
     }
 
     fn note_data(&self, digest: u64) -> PyResult<()> {
@@ -403,5 +403,14 @@ impl Session {
             flow.progress(share);
             Ok(())
         })
+    }
+}
+
+/// Makes the exports of `add` as the Python method named `when` does.
+fn export_at(flow: &mut Flow, when: &str, add: impl FnOnce(&mut Flow) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    match when {
+        "export_now" => flow.export_now(add).and_then(|()| flow.check()),
+        "snapshot" => flow.snapshot(add),
+        _ => add(flow),
     }
 }
