@@ -49,6 +49,7 @@ fn main() -> ExitCode {
             }
             ["bad-task", how] => bad_task(flow, how.into()),
             ["declared-late"] => declared_late(flow)?,
+            ["lockstep"] => lockstep(flow)?,
             ["moved"] => moved(flow),
             ["lone-owner"] => lone_owner(flow)?,
             ["hash-map"] => hash_map(flow),
@@ -109,6 +110,25 @@ fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
             sleep(Duration::from_millis(20));
         }
     })
+}
+
+/// A ring that is read after every round, so that its walk is never far ahead. It dawdles while there is a `brake`.
+fn lockstep(flow: &mut Flow) -> Result<()> {
+    const ROUNDS: u32 = 2000;
+    let tiles = Vec::from_iter((0..36).map(|at| flow.tile_with(&format!("t{at}"), 512, at / 9, move |it| it.fill(at))));
+    for round in 0..ROUNDS {
+        for at in (0..36).step_by(2).chain((1..36).step_by(2)) {
+            flow.task("mix", (tiles[(at + 1) % 36].read(), tiles[at].update()), |(next, own)| {
+                if Path::new("brake").exists() {
+                    sleep(Duration::from_millis(10));
+                }
+                own.iter_mut().zip(next).for_each(|(own, next): (&mut u64, _)| *own = own.wrapping_mul(31) ^ next);
+            });
+        }
+        flow.read(tiles[35])?;
+        flow.progress(f64::from(round) / f64::from(ROUNDS));
+    }
+    Ok(())
 }
 
 /// A random program on the typed API. What it reads from its tiles seeds the rest of its list. With an odd

@@ -2,16 +2,16 @@
 //!
 //! A machine's share changes only if two measures agree. Its *speed* shows that it is slow whatever the program does,
 //! and its *load* shows that the run waits for it. Load alone would chase a program's own passing imbalance, and speed
-//! alone would act where nothing is to be gained. New shares take a reshard, so they must also pay for one.
+//! alone would act where nothing is to be gained. New shares must also [pay](crate::payback) for their change.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Pace, Status};
 
 use crate::clock::doubled;
+use crate::payback::{Outlook, Way};
 use crate::run::Run;
 use crate::saves::Saves;
 use crate::text::some_of;
@@ -23,8 +23,6 @@ const WINDOWS: u32 = 5;
 const TASKS_A_WINDOW: u64 = 4;
 /// New shares must promise to save this part of the run's time.
 const LEAST_GAIN: f64 = 0.06;
-/// Over the rest of the run, they must promise this many times what a reshard costs.
-const LEAST_PAYBACK: f64 = 3.0;
 /// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
 /// nothing, and too much holds everyone up.
 const SLOW: f64 = 0.75;
@@ -117,14 +115,15 @@ impl Balance {
         self.load.is_some_and(|load| load > BUSY)
     }
 
-    /// Returns a layout to change to at once, from the last save. Mostly it asks for a fresh save first.
-    pub fn poll(
-        &mut self,
-        run: &mut Run,
-        saves: &mut Saves,
-        fraction_done: impl FnOnce(&Run) -> Option<f64>,
-    ) -> Option<RunLayout> {
+    /// Returns shares to change to at once, and how. Before a reshard it mostly asks for a fresh save instead.
+    pub fn poll(&mut self, run: &mut Run, saves: &mut Saves) -> Option<(RunLayout, Way)> {
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
+        // Until the walks have come to the last shift, the loads are those of other shares.
+        let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
+        if run.nodes[0].status.prefix < shifted_at {
+            (self.window, self.streak) = (None, None);
+            return None;
+        }
         if !run.config.may_rebalance() || !computing || run.is_resharding() || self.decided.is_some() {
             return None;
         }
@@ -145,27 +144,26 @@ impl Balance {
         streak.windows += 1;
         let (lasted, proposal) = (now - streak.since, propose(&self.usage(run, &streak.samples)));
         let is_lasting = streak.windows >= WINDOWS && lasted >= doubled(run.config.patience, self.changes);
-        // With no better knowledge, a run is taken to be half done.
-        let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
-        let left = run.seconds_left(fraction_done(run)).unwrap_or(ran_for);
-        // What runs during a save is lost at the restart, so a fresh one is worth less than it seems.
+        // What runs during a save is lost at a reshard's restart, so a fresh one is worth less than it seems.
         let unsaved = saves.unsaved_for(now);
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
         let fresh_save = saves.last_duration().unwrap_or(run.config.patience).as_secs_f64();
-        let cost = at_risk.min(fresh_save) + reshard_cost(run, saves).as_secs_f64();
-        let has_cost_enough = proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
-        let pays = proposal.gain >= LEAST_GAIN && proposal.gain * left >= LEAST_PAYBACK * cost;
-        if !(is_lasting && has_cost_enough && pays) {
+        let layout = layout_of(run, &proposal);
+        let choice =
+            Outlook::of(run, saves.seconds()).choose(run, &layout, proposal.gain, at_risk.min(fresh_save), 0.0);
+        // The imbalance may pass, so it must first have cost a part of what the change will.
+        let is_due = |&(_, cost): &(Way, f64)| proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
+        let Some((way, _)) = choice.filter(|_| is_lasting && proposal.gain >= LEAST_GAIN).filter(is_due) else {
             self.streak = Some(streak);
             return None;
-        }
-        let layout = announce(run, &proposal);
-        if at_risk > fresh_save {
+        };
+        announce(run, &proposal);
+        if way == Way::Reshard && at_risk > fresh_save {
             self.change_to(layout, saves);
             return None;
         }
         self.changes += 1;
-        Some(layout)
+        Some((layout, way))
     }
 
     fn has_enough_tasks(&self, run: &Run) -> bool {
@@ -181,7 +179,7 @@ impl Balance {
 
     fn usage(&self, run: &Run, before: &Samples) -> BTreeMap<MachineId, Usage> {
         let mut machines = BTreeMap::<MachineId, Usage>::new();
-        for node in 0..run.layout().nodes() {
+        for node in (0..run.layout().nodes()).filter(|&node| !run.is_parked(node)) {
             let Some(machine) = run.machine_of(node) else { continue };
             let usage = machines.entry(machine).or_default();
             usage.nodes += 1.0;
@@ -198,11 +196,14 @@ impl Balance {
     }
 }
 
-/// Logs the proposal, and returns its layout.
-fn announce(run: &mut Run, proposal: &Proposal) -> RunLayout {
+/// Parked nodes stay so.
+fn layout_of(run: &Run, proposal: &Proposal) -> RunLayout {
     let share = |node| run.machine_of(node).and_then(|machine| proposal.shares.get(&machine)).copied();
-    let layout =
-        RunLayout::weighted(&(0..run.layout().nodes()).map(|node| share(node).unwrap_or(1.0)).collect::<Vec<_>>());
+    let weight = |node| if run.is_parked(node) { 0.0 } else { share(node).unwrap_or(1.0) };
+    RunLayout::weighted(&(0..run.layout().nodes()).map(weight).collect::<Vec<_>>())
+}
+
+fn announce(run: &mut Run, proposal: &Proposal) {
     let mut changed: Vec<_> = proposal.shares.iter().filter(|(_, share)| share.ln().abs() > 0.05).collect();
     changed.sort_by(|a, b| a.1.total_cmp(b.1));
     let describe = |(&machine, share): (_, &f64)| format!("{:.0}% on {}", share * 100.0, run.hosts.name_of(machine));
@@ -210,12 +211,6 @@ fn announce(run: &mut Run, proposal: &Proposal) -> RunLayout {
         shares if shares.is_empty() => "rebalancing: the machines are equally fast again".into(),
         shares => format!("rebalancing by the machines' speeds: of the usual share of tiles, a node gets {shares}"),
     });
-    layout
-}
-
-/// Two starts of the program, and a save in the new layout.
-pub(crate) fn reshard_cost(run: &Run, saves: &Saves) -> Duration {
-    run.config.patience * 2 / WINDOWS + saves.last_duration().unwrap_or_default()
 }
 
 /// The upper median, which among two machines is the better one.

@@ -18,11 +18,13 @@ use crate::names::Names;
 use crate::nodes::Phase;
 use crate::outbox::Outbox;
 use crate::partition::Partition;
+use crate::payback::Way;
 use crate::record::Assignment;
 use crate::recovery::Recovery;
 use crate::relocation::{self, Relocation};
 use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
+use crate::shifts::Shifts;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
 use crate::values::Comparison;
@@ -48,7 +50,7 @@ pub struct Coordinator {
     crowding: Crowding,
     lossy: LossyLinks,
     deadlock: Deadlock,
-    walks: Walks,
+    shifts: Shifts,
     values: Comparison,
     names: Names,
     collection: Collection,
@@ -81,7 +83,7 @@ impl Coordinator {
             crowding: Crowding::default(),
             lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
-            walks: Walks::default(),
+            shifts: Shifts::default(),
             values: Comparison::default(),
             names: Names::default(),
             collection,
@@ -128,6 +130,7 @@ impl Coordinator {
             Event::MachineUp(machine) => self.machine_up(machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
             Event::MachineDraining(machine) => {
+                self.crowding.take_stock(run, self.saves.seconds());
                 run.hosts.drain(machine);
                 self.relocation.look_again();
             }
@@ -180,6 +183,7 @@ impl Coordinator {
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
             Self::rebalance,
+            |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| this.relocation.poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
@@ -187,7 +191,7 @@ impl Coordinator {
             |this| startup::go(&mut this.run),
             |this| this.saves.confirm(&mut this.run),
             |this| {
-                if this.relocation.prepare_reshard(&mut this.run) {
+                if this.relocation.prepare_reshard(&mut this.run) && !this.shifts.is_under_way() {
                     this.saves.announce_if_due(&mut this.run);
                 }
             },
@@ -219,7 +223,7 @@ impl Coordinator {
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
-        let mut view = view::of(run, saves, stall, self.walks.end(), stall.reason(run, &self.search, partition));
+        let mut view = view::of(run, saves, stall, stall.reason(run, &self.search, partition));
         view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
             view.missing_tiles = stall.missing_tiles(partition);
@@ -239,6 +243,14 @@ impl Coordinator {
     pub fn rebalance_to(&mut self, layout: RunLayout) {
         if layout.nodes() == self.run.config.nodes && !self.run.is_resharding() {
             self.balance.change_to(layout, &mut self.saves);
+        }
+    }
+
+    /// The same by a shift.
+    #[doc(hidden)]
+    pub fn shift_to(&mut self, shares: RunLayout) {
+        if shares.nodes() == self.run.layout().nodes() && !self.run.is_resharding() && self.run.nodes.all_running() {
+            self.shifts.want(shares);
         }
     }
 
@@ -268,10 +280,17 @@ impl Coordinator {
                 self.saves.interrupt();
                 self.partition.forget(node);
                 self.balance.node_restarted(node);
+                if self.shifts.node_restarted() {
+                    self.crowding.look_again();
+                }
                 self.lossy.node_restarted(node, now);
                 self.deadlock.disturb();
             }
-            Change::Moved => self.relocation.look_again(),
+            Change::Moved => {
+                self.relocation.look_again();
+                self.crowding.look_again();
+            }
+            Change::Shifted(position) => self.run.walks.forget_after(position),
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
                 self.recovery.rolled_back();
@@ -287,6 +306,7 @@ impl Coordinator {
                 self.search.save_committed();
                 self.partition.save_committed();
                 self.lossy.save_committed();
+                self.crowding.save_committed();
                 if let Some(layout) = self.balance.save_committed().filter(|_| self.run.nodes.tally.computed == 0) {
                     self.search.change_layout(&mut self.run, layout);
                 }
@@ -299,7 +319,7 @@ impl Coordinator {
             Change::NewLayout => {
                 self.recovery.reshaped();
                 // The walk's hash covers the placement.
-                self.walks = Walks::default();
+                self.run.walks = Walks::default();
             }
             Change::ReshardFailed => {
                 let saved = self.run.record.saved_layout.clone();
@@ -307,21 +327,26 @@ impl Coordinator {
             }
             Change::RecordIsStale => self.search.record_is_stale(&mut self.run),
             // The nodes may have walked under a layout that the record doesn't know.
-            Change::RecordSetAside => self.walks = Walks::default(),
+            Change::RecordSetAside => self.run.walks = Walks::default(),
         }
     }
 
     fn rebalance(&mut self) {
-        let (run, walk) = (&mut self.run, self.walks.end());
-        let spread = self.crowding.poll(run, &self.saves);
-        if let Some(layout) =
-            spread.or_else(|| self.balance.poll(run, &mut self.saves, |run| view::fraction_done(run, walk)))
-        {
-            self.search.change_layout(run, layout);
-        } else if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
-            run.hosts.evacuate(machine, run.now());
-            self.balance.machine_gone();
-            self.relocation.look_again();
+        let (run, save) = (&mut self.run, self.saves.seconds());
+        if self.shifts.is_under_way() {
+            return;
+        }
+        match self.crowding.poll(run, save).or_else(|| self.balance.poll(run, &mut self.saves)) {
+            Some((shares, Way::Shift)) => self.shifts.want(shares),
+            Some((layout, Way::Reshard)) => self.search.change_layout(run, layout),
+            None => {
+                if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
+                    self.crowding.take_stock(run, save);
+                    run.hosts.evacuate(machine, run.now());
+                    self.balance.machine_gone();
+                    self.relocation.look_again();
+                }
+            }
         }
     }
 
@@ -345,6 +370,7 @@ impl Coordinator {
         let mut absent = self.run.hosts[machine.id].nodes.clone();
         self.relocation.look_again();
         self.startup.repeat_orders();
+        self.shifts.repeat_orders();
         // It may have missed a probe.
         self.saves.interrupt();
         self.deadlock.disturb();
@@ -388,7 +414,8 @@ impl Coordinator {
         let nodes = run.hosts.disconnect(machine);
         if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
             self.balance.machine_gone();
-            self.crowding.machine_lost(run);
+            self.crowding.take_stock(run, self.saves.seconds());
+            self.crowding.machine_lost(run, machine);
             run.log(format!("machine {} is lost, with {} of the run's nodes", run.hosts.name_of(machine), nodes.len()));
         }
         nodes.into_iter().for_each(|node| run.restart(node, Destination::Here));
@@ -429,6 +456,7 @@ impl Coordinator {
             return;
         }
         match report {
+            Report::Remains(acks) => self.search.remains_seen(node, acks),
             Report::Up(acks) => self.search.node_up(run, node, acks),
             Report::Restored => {
                 let computes = run.is_in_layout(node);
@@ -448,11 +476,11 @@ impl Coordinator {
             Report::Ready => run.nodes.edit(node, |state| state.ready = true),
             Report::Status(status) => self.status(node, status),
             Report::Readout(readout) => run.readout.update(readout),
-            Report::Marks(marks) => self.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
+            Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
             Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
             // The driver keeps the part, and answers the node.
             Report::Exported(_) => {}
-            Report::Walked(end) => self.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
+            Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),
             Report::Copied { save, ticket } => {
@@ -495,6 +523,9 @@ impl Coordinator {
             self.pass_on_changes();
             self.run.record.probe = status.probe;
             return;
+        }
+        if status.shifts as usize > run.layout().shifts().len() {
+            return run.note(Change::RecordIsStale);
         }
         status.unreachable.retain(|&other| run.has_node(other));
         status.lossy.retain(|&other| run.has_node(other));

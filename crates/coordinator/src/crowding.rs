@@ -1,64 +1,141 @@
-//! Spreading a lost machine's work over all the others, when its nodes have found no free cores.
+//! Nodes that have had to move to a machine with no free cores.
 //!
-//! The machine that takes them in would hold the whole run to its pace. [`Balance`](crate::balance::Balance) would see
-//! that in the end, but here the cause is known, so the shares change at once and all nodes redo the unsaved work together.
+//! That machine would hold the whole run to its pace. So such a node is *parked*: it gets next to no share, and its work
+//! goes to all the others. Once a machine has room again, the node moves there and has its share back.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::mem::take;
 
+use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
 
-use crate::balance::reshard_cost;
-use crate::run::Run;
-use crate::saves::Saves;
-use crate::view;
-
-/// A run whose busiest node has been in kernels for less of the time than this can share cores at little cost.
-const LEAST_LOAD: f64 = 0.5;
-/// A smaller slowdown is left to measurement.
-const LEAST_SLOWDOWN: f64 = 0.3;
-/// The slowdown must cost this many reshards over the rest of the run.
-const LEAST_PAYBACK: f64 = 1.5;
+use crate::MachineId;
+use crate::hosts::Host;
+use crate::nodes::Phase;
+use crate::payback::{Outlook, Way};
+use crate::relocation::move_some;
+use crate::run::{Destination, Run};
 
 #[derive(Default)]
 pub(crate) struct Crowding {
-    /// From a loss until the nodes run again and have a save: the seconds that the run had to go.
-    seconds_left: Option<f64>,
+    /// From before the last loss or move: the outlook, and the part of the time that the busiest node was in kernels.
+    before: Option<(Outlook, f64)>,
+    /// Whether a node has changed machines since the shares were last looked at.
+    moved: bool,
+    /// Whether a save has just committed, so that a node that moves now has little to redo.
+    saved: bool,
+    /// The machines that parked nodes have been sent to.
+    refilled: BTreeSet<MachineId>,
 }
 
 impl Crowding {
-    /// Call it before the machine's nodes are restarted, while their last statuses stand.
-    pub fn machine_lost(&mut self, run: &Run) {
-        let ran_for = run.record.ran_for.unwrap_or_default();
-        let capacity = ran_for.mul_f64(f64::from(run.config.workers) * LEAST_LOAD);
-        let is_busy =
-            run.nodes.ids().any(|node| Duration::from_micros(run.nodes[node].status.counters.busy_micros) > capacity);
-        let done = view::fraction_done(run, None).filter(|_| is_busy && run.nodes.all_running());
-        self.seconds_left = run.seconds_left(done).or(self.seconds_left);
+    /// Call it before nodes are restarted, while their last statuses stand. `save` is the seconds that a save takes.
+    pub fn take_stock(&mut self, run: &Run, save: f64) {
+        if run.nodes.tally.of(Phase::Running) > 0 && run.has_begun() && !self.moved {
+            let busy = run.nodes.ids().map(|node| run.nodes[node].status.counters.busy_micros).max().unwrap_or(0);
+            let capacity = run.record.ran_for.unwrap_or_default().as_micros() as f64 * f64::from(run.config.workers);
+            self.before = Some((Outlook::of(run, save), (busy as f64 / capacity.max(1.0)).min(1.0)));
+        }
     }
 
-    /// Returns the layout to change to, from the last save.
-    pub fn poll(&mut self, run: &mut Run, saves: &Saves) -> Option<RunLayout> {
-        // Until a save has committed, a restart searches the disks, and takes the shares of any save that it finds there.
-        let seconds_left = self.seconds_left.take_if(|_| run.nodes.all_running() && run.record.save.is_some())?;
-        if !run.config.may_rebalance() || run.is_resharding() {
-            return None;
+    /// A machine that is lost a second time is left alone for a while.
+    pub fn machine_lost(&mut self, run: &mut Run, machine: MachineId) {
+        if self.refilled.remove(&machine) {
+            run.hosts.avoid(machine, run.now());
         }
-        let old = run.layout().shares();
-        let speed = |node| {
-            let host = &run.hosts[run.machine_of(node)?];
-            let nodes = host.nodes.len() as f64;
-            Some((nodes - host.overload() as f64).clamp(1.0, nodes) / nodes)
-        };
-        let speeds: Vec<f64> = (0..run.layout().nodes()).map(speed).collect::<Option<_>>()?;
-        // A machine that was crowded before has its small shares already.
-        let new: Vec<f64> = old.iter().zip(&speeds).map(|(share, speed)| share.min(*speed)).collect();
-        let crowded = old.iter().zip(&new).map(|(old, new)| old / new).fold(1.0, f64::max);
-        let slowdown = crowded - old.iter().sum::<f64>() / new.iter().sum::<f64>();
-        if slowdown < LEAST_SLOWDOWN || slowdown * seconds_left < LEAST_PAYBACK * reshard_cost(run, saves).as_secs_f64()
-        {
-            return None;
-        }
-        run.log("no cores are free for the lost machine's nodes, so its work is spread over all machines".into());
-        Some(RunLayout::weighted(&new))
     }
+
+    pub fn look_again(&mut self) {
+        self.moved = true;
+    }
+
+    pub fn save_committed(&mut self) {
+        self.saved = true;
+    }
+
+    /// Returns the shares to change to, and how.
+    pub fn poll(&mut self, run: &mut Run, save: f64) -> Option<(RunLayout, Way)> {
+        let saved = take(&mut self.saved);
+        if !run.config.may_rebalance() || !run.nodes.all_running() || run.is_resharding() || run.all_computed() {
+            return None;
+        }
+        if !take(&mut self.moved) {
+            // Room may have changed since the last move, and an earlier leader may not have acted on that move.
+            if !saved || run.record.nodes.iter().all(|assignment| assignment.incarnation == 0) {
+                return None;
+            }
+            self.take_stock(run, save);
+            if self.send_back(run) {
+                return None;
+            }
+        }
+        let ((outlook, load), shares) = (self.before?, due_shares(run));
+        let gain = load * (time(run, run.layout()) - time(run, &shares)) * total(run.layout());
+        // The nodes that have moved redo their unsaved work in either case, and the others wait for them.
+        let (way, _) = outlook.choose(run, &shares, gain, 0.0, 0.0)?;
+        // Until a save has committed, a restart searches the disks, and takes the shares of any save that it finds there.
+        if way == Way::Reshard && run.record.save.is_none() {
+            self.moved = true;
+            return None;
+        }
+        run.log(if total(&shares) < total(run.layout()) {
+            "no cores are free for the nodes that have moved, so their work is spread over all machines".into()
+        } else {
+            "the nodes that have found free cores get their shares back".into()
+        });
+        Some((shares, way))
+    }
+
+    /// Moves parked nodes to machines with room, if the rest of the run repays that. Says whether any moves.
+    fn send_back(&mut self, run: &mut Run) -> bool {
+        // A node that restarts from before its shift would redo its full share.
+        let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
+        let is_crowded = |node| run.machine_of(node).is_some_and(|machine| run.hosts[machine].is_crowded());
+        let is_parked =
+            |&node: &NodeId| run.is_parked(node) && run.assignment(node).walked > shifted_at && is_crowded(node);
+        let vacant = run.hosts.iter().filter(|(_, host)| host.accepts_nodes(run.now()));
+        let places = vacant.flat_map(|(machine, host)| (host.nodes.len()..host.capacity()).map(move |_| machine));
+        let moves: Vec<(NodeId, MachineId)> = (0..run.layout().nodes()).filter(is_parked).zip(places).collect();
+        let Some((outlook, load)) = self.before.filter(|_| !moves.is_empty()) else { return false };
+        let mut weights = run.layout().shares();
+        moves.iter().for_each(|&(node, _)| weights[usize::from(node)] = 1.0);
+        let shares = RunLayout::weighted(&weights);
+        let gain = load * (1.0 - total(run.layout()) / total(&shares));
+        if outlook.choose(run, &shares, gain, 0.0, outlook.start).is_none() {
+            return false;
+        }
+        self.refilled.extend(moves.iter().map(|&(_, machine)| machine));
+        let moved = move_some(run, moves.into_iter().map(|(node, machine)| (node, Destination::At(machine))));
+        moved.iter().for_each(|&node| run.log(format!("moving {} to a machine with free cores", run.describe(node))));
+        !moved.is_empty()
+    }
+}
+
+/// The present shares, with just those nodes parked that have no cores. They are the ones that came last.
+/// A machine with no room at all still works for one.
+fn due_shares(run: &Run) -> RunLayout {
+    let mut weights = run.layout().shares();
+    for (_, host) in run.hosts.iter() {
+        let mut nodes: Vec<NodeId> = host.nodes.iter().copied().filter(|&node| run.is_in_layout(node)).collect();
+        nodes.sort_by_key(|&node| (run.is_parked(node), run.assignment(node).incarnation));
+        for (rank, node) in nodes.into_iter().enumerate() {
+            if rank >= host.capacity().max(1) {
+                weights[usize::from(node)] = 0.0;
+            } else if run.is_parked(node) {
+                weights[usize::from(node)] = 1.0;
+            }
+        }
+    }
+    RunLayout::weighted(&weights)
+}
+
+fn total(shares: &RunLayout) -> f64 {
+    shares.shares().iter().sum()
+}
+
+/// The time that the fullest machine needs under `shares`, if one node alone would do all the work in 1.
+fn time(run: &Run, shares: &RunLayout) -> f64 {
+    let of =
+        |host: &Host| host.nodes.iter().map(|&node| shares.share(node)).sum::<f64>() / host.capacity().max(1) as f64;
+    run.hosts.iter().map(|(_, host)| of(host)).fold(1.0, f64::max) / total(shares)
 }

@@ -10,9 +10,9 @@ use ledgerline_core::control::RunLayout;
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
 
+use crate::commit_test::readers_behind;
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
-use crate::saves::readers_behind;
 use crate::{MachineId, Time};
 
 #[derive(Default)]
@@ -29,6 +29,8 @@ pub(crate) struct DiskSearch {
     relocated: bool,
     /// The manifests in each folder, when a node last came up in it.
     manifests: BTreeMap<(NodeId, MachineId), Vec<Ack>>,
+    /// The manifests of which one of a node's folders has only some of the bytes. Those may be the last good ones.
+    remains: Vec<(NodeId, Ack)>,
     /// The epoch in which each folder was listed. That epoch's saves may have been abandoned and deleted since.
     listed_in: BTreeMap<(NodeId, MachineId), u64>,
     /// The folders that agents have listed, in which no node has come up yet.
@@ -140,6 +142,14 @@ impl DiskSearch {
         whole.filter(|acks| readers_behind(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
     }
 
+    pub fn remains_seen(&mut self, node: NodeId, acks: Vec<Ack>) {
+        for part in acks.into_iter().map(|ack| (node, ack)) {
+            if !self.sure && !self.remains.contains(&part) {
+                self.remains.push(part);
+            }
+        }
+    }
+
     pub fn node_up(&mut self, run: &mut Run, node: NodeId, acks: Vec<Ack>) {
         if acks.iter().any(|ack| self.is_unheard_of(run, node, ack)) {
             return self.record_is_stale(run);
@@ -163,7 +173,7 @@ impl DiskSearch {
         // Task counts can't be compared across layouts, so such a manifest counts as newer. The exception is an
         // inherited node: it listed its folder before any later epoch began, and perhaps before it deleted the save
         // that was resharded.
-        if ack.layout.as_ref().is_some_and(|layout| *layout != run.record.saved_layout) {
+        if ack.layout.as_ref().is_some_and(|layout| !layout.leads_to(&run.record.saved_layout)) {
             return self.unchecked && !run.nodes[node].inherited;
         }
         self.unchecked
@@ -277,17 +287,11 @@ impl DiskSearch {
 
     /// Copies may have been made that the record, or the manifest itself, doesn't know of.
     fn note_holders(&mut self, run: &mut Run) {
-        for (&(disk, _), acks) in &self.manifests {
-            for ack in acks.iter().filter(|ack| Some(ack.save) == run.record.save && ack.node != disk) {
-                if let Some(assignment) = run
-                    .record
-                    .nodes
-                    .get_mut(usize::from(ack.node))
-                    .filter(|assignment| !assignment.holders.contains(&disk))
-                {
-                    assignment.holders.push(disk);
-                    run.outbox.record_changed();
-                }
+        let whole = self.manifests.iter().flat_map(|(&(disk, _), acks)| acks.iter().map(move |ack| (disk, ack)));
+        for (disk, ack) in whole.chain(self.remains.iter().map(|(disk, ack)| (*disk, ack))) {
+            let is_part = Some(ack.save) == run.record.save && ack.node != disk && run.has_node(ack.node);
+            if is_part && !run.assignment(ack.node).holders.contains(&disk) {
+                run.assignment_mut(ack.node).holders.push(disk);
             }
         }
     }

@@ -34,6 +34,15 @@ impl Host {
         self.connected && !self.draining && self.avoided_until <= now
     }
 
+    /// How many nodes it has cores for. Unless that is known, it is those that it has.
+    pub fn capacity(&self) -> usize {
+        self.room.map_or(self.nodes.len(), |room| room as usize)
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.nodes.len() > self.capacity()
+    }
+
     /// How many more nodes it has than it has room for.
     pub fn overload(&self) -> i64 {
         self.nodes.len() as i64 - i64::from(self.room.unwrap_or(self.share))

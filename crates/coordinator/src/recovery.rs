@@ -160,6 +160,9 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     if wish.is_some_and(|machine| run.hosts.is_connected(machine)) {
         return wish;
     }
+    // It is soonest at work again where its save already is.
+    let holders = run.assignment(node).holders.iter().filter_map(|&holder| run.machine_of(holder));
+    let holders: BTreeSet<MachineId> = holders.collect();
     let backs_up = |backup: NodeId, owner: NodeId| run.assignment(owner).backups.contains(&backup);
     let partners = run.nodes.ids().filter(|&other| backs_up(other, node) || backs_up(node, other));
     let partners: BTreeSet<MachineId> = partners.filter_map(|other| run.machine_of(other)).collect();
@@ -174,6 +177,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),
             host.overload(),
+            !holders.contains(&id),
             partners.contains(&id),
         )
     });

@@ -7,13 +7,14 @@ use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Counters, Order, Status};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
-use ledgerline_core::{NodeId, Rule, SaveId};
+use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::Clock;
 use crate::hosts::Hosts;
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
 use crate::record::{Assignment, add_counters};
+use crate::walks::{Walks, fraction};
 use crate::{Action, Cause, Config, Instance, MachineId, Outcome, Record, Time};
 
 /// Where a node is to restart.
@@ -57,6 +58,8 @@ pub(crate) enum Change {
     /// The run has gained or lost processes.
     Resized,
     NewLayout,
+    /// The shares change after this position.
+    Shifted(Position),
     /// A reshard to new shares keeps failing.
     ReshardFailed,
     /// A node knows of something that the record doesn't.
@@ -74,6 +77,7 @@ pub(crate) struct Run {
     pub outbox: Outbox,
     pub hosts: Hosts,
     pub nodes: Nodes,
+    pub walks: Walks,
     pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
     pub to_spawn: BTreeMap<NodeId, (Destination, Time)>,
@@ -91,6 +95,7 @@ impl Run {
             outbox: Outbox::default(),
             hosts: Hosts::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
+            walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
             unprobed: 0,
@@ -133,10 +138,17 @@ impl Run {
         self.record.ran_for.is_some()
     }
 
-    /// How long the run has to go at its mean pace so far, if `done` is the fraction that is done.
-    pub fn seconds_left(&self, done: Option<f64>) -> Option<f64> {
-        let ran_for = self.record.ran_for.unwrap_or_default().as_secs_f64();
-        done.filter(|&done| done > 0.0).map(|done| ran_for * (1.0 - done) / done)
+    /// How far the program says that it has got. It reports the progress of its walk, which is ahead of its tasks.
+    pub fn progress(&self) -> Option<f64> {
+        let of = |status: &Status| {
+            Some(f64::from(status.progress?) / 1e6 * (status.prefix + 1) as f64 / (status.walked + 1) as f64)
+        };
+        self.nodes.ids().filter_map(|node| of(&self.nodes[node].status)).min_by(f64::total_cmp)
+    }
+
+    /// How far the run has got, from 0 to 1, if that is known.
+    pub fn fraction_done(&self) -> Option<f64> {
+        fraction(self.walks.end(), self.nodes.tally.tasks_done, self.progress())
     }
 
     /// Lets the first tasks start, and starts the run's clock.
@@ -168,6 +180,11 @@ impl Run {
     /// Whether the node is one of the layout's. Any other only serves its folder.
     pub fn is_in_layout(&self, node: NodeId) -> bool {
         node < self.layout().nodes()
+    }
+
+    /// Whether the node has the least share there is, for want of cores.
+    pub fn is_parked(&self, node: NodeId) -> bool {
+        self.layout().share(node) <= RunLayout::LEAST_SHARE
     }
 
     /// Whether the node has a part in the save.

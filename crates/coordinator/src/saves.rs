@@ -9,10 +9,11 @@ use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::doubled;
+use crate::commit_test::readers_behind;
 use crate::interval::Situation;
 use crate::run::{Change, Destination, Run};
 use crate::walks::ADVICE;
-use crate::{Action, Time, view};
+use crate::{Action, Time};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -85,6 +86,15 @@ impl Saves {
         self.duration
     }
 
+    /// The seconds that a save is expected to take.
+    pub fn seconds(&self) -> f64 {
+        self.duration.unwrap_or_default().as_secs_f64()
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.round.is_some()
+    }
+
     /// How long the run has computed since the cuts of its last save.
     pub fn unsaved_for(&self, now: Time) -> Duration {
         now.saturating_sub(self.since)
@@ -147,7 +157,7 @@ impl Saves {
         let worthwhile =
             (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding()) && self.behind.is_empty();
         // Progress can only put a save off, and finding it takes a look at every node.
-        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, view::fraction_done(run, None)) {
+        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) {
             return;
         }
         if self.settle(run) {
@@ -338,16 +348,4 @@ impl Saves {
         }
         self.trouble = Some(trouble);
     }
-}
-
-/// The commit test: the readers from whom some owner had heard more than their own cuts hold, with what it heard.
-/// The owner may have dropped versions that such a reader would need after a restart from this save.
-pub(crate) fn readers_behind(acks: &[&Ack]) -> BTreeMap<NodeId, Position> {
-    let mut readers = BTreeMap::new();
-    for &(reader, heard) in acks.iter().flat_map(|ack| &ack.heard) {
-        if acks.get(usize::from(reader)).is_some_and(|ack| heard > ack.prefix) {
-            readers.entry(reader).and_modify(|most: &mut Position| *most = heard.max(*most)).or_insert(heard);
-        }
-    }
-    readers
 }

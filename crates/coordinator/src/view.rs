@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use ledgerline_core::control::{Counters, Readout, Status, WalkEnd};
+use ledgerline_core::control::{Counters, Readout, WalkEnd};
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use crate::record::add_counters;
 use crate::run::Run;
 use crate::saves::Saves;
 use crate::stall::Stall;
+use crate::walks::fraction;
 use crate::{MachineId, Outcome};
 
 /// Where a run stands.
@@ -73,6 +74,9 @@ pub struct View {
     /// How many times the tiles were dealt out anew, for another node count or other shares.
     #[serde(default)]
     pub reshards: u64,
+    /// How many times the shares have changed since then with no restart.
+    #[serde(default)]
+    pub shifts: u64,
     /// What the program has shown.
     #[serde(default)]
     pub readout: Readout,
@@ -123,25 +127,9 @@ pub struct NodeView {
     pub share: Option<f64>,
 }
 
-fn fraction(walk: Option<WalkEnd>, tasks_done: u64, progress: Option<f64>) -> Option<f64> {
-    walk.filter(|walk| walk.tasks > 0).map(|walk| tasks_done as f64 / walk.tasks as f64).or(progress)
-}
-
-/// A program reports the progress of its walk, which is ahead of its tasks.
-fn progress(run: &Run) -> Option<f64> {
-    let of = |status: &Status| {
-        Some(f64::from(status.progress?) / 1e6 * (status.prefix + 1) as f64 / (status.walked + 1) as f64)
-    };
-    run.nodes.ids().filter_map(|node| of(&run.nodes[node].status)).min_by(f64::total_cmp)
-}
-
-/// See [`View::fraction`].
-pub(crate) fn fraction_done(run: &Run, walk: Option<WalkEnd>) -> Option<f64> {
-    fraction(walk, run.nodes.tally.tasks_done, progress(run))
-}
-
 /// The run as it stands, but for its time and its missing tiles. `stalled` says why it is stalled, if it is.
-pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>, stalled: Option<String>) -> View {
+pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, stalled: Option<String>) -> View {
+    let walk = run.walks.end();
     let waited_for_by = waited_for_by(run);
     let nodes: Vec<NodeView> =
         run.nodes.ids().zip(&waited_for_by).map(|(node, &by)| node_view(run, saves, stall, node, by)).collect();
@@ -163,7 +151,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
         tasks_saved: run.outbox.tasks_saved,
         missing_tiles: Vec::new(),
         error,
-        progress: progress(run),
+        progress: run.progress(),
         walk,
         counters,
         saves: run.record.saves,
@@ -179,6 +167,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, walk: Option<WalkEnd>,
             .map(|node| node.node),
         machines,
         reshards: run.record.reshards,
+        shifts: run.layout().shifts().len() as u64,
         readout: run.readout.clone(),
         nodes,
     }

@@ -12,6 +12,11 @@ pub(crate) const ADVICE: &str = "Every node must declare the same tiles and task
      depend on the order of a hash map or set, a clock, random numbers, or the machine. First values must be the \
      same on every node too: seed each generator";
 
+/// The part of the list that is done, by its tasks if its end is known, and else by the program's `progress`.
+pub(crate) fn fraction(end: Option<WalkEnd>, tasks_done: u64, progress: Option<f64>) -> Option<f64> {
+    end.filter(|end| end.tasks > 0).map(|end| tasks_done as f64 / end.tasks as f64).or(progress)
+}
+
 #[derive(Default)]
 pub(crate) struct Walks {
     /// The first report of each mark.
@@ -23,6 +28,12 @@ impl Walks {
     /// How the list ends, once a node has walked that far.
     pub fn end(&self) -> Option<WalkEnd> {
         self.end.map(|(_, end)| end)
+    }
+
+    /// The shares shift after `position`, so what a lost node had found beyond it no longer holds.
+    pub fn forget_after(&mut self, position: Position) {
+        self.marks.split_off(&(position + 1));
+        self.end.take_if(|(_, end)| end.position >= position);
     }
 
     pub fn passed(&mut self, node: NodeId, marks: Vec<Mark>) -> Result<(), String> {

@@ -182,6 +182,10 @@ pub enum Order {
     Kept(u64, Result<(), String>),
     /// Report the names of these tiles of yours.
     Name(Vec<TileId>),
+    /// Don't walk past the next stop, and give its position in [`Status::holds_at`].
+    Hold,
+    /// This is the run's layout, with any new shift. Walk on.
+    Release(RunLayout),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.
@@ -251,6 +255,10 @@ pub struct Status {
     pub walked: Position,
     /// The position up to which it has started all of its tasks.
     pub prefix: Position,
+    /// After [`Order::Hold`], the first position at which its shares could shift.
+    pub holds_at: Option<Position>,
+    /// How many shifts its walk knows of.
+    pub shifts: u32,
     /// How far the program says that it has got, in millionths, if it says.
     pub progress: Option<u32>,
     /// Whether nothing will happen here until a peer's message arrives.
@@ -279,6 +287,8 @@ pub struct Status {
 /// From a node to the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
+    /// Just before [`Report::Up`], if there are any: the manifests of which the node's disk has only some of the bytes.
+    Remains(Vec<Ack>),
     /// The first report: the whole manifests on the node's disk, its own and others'.
     Up(Vec<Ack>),
     /// The save of [`Order::Start`] is whole on the node's own disk, and the walk has begun.

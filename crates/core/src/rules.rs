@@ -45,6 +45,8 @@ pub enum Rule {
     LongestLog = 19,
     /// A save is started from only in the layout that made it, whether a record names it or the disks do.
     SavesKeepTheirLayout = 20,
+    /// Shares shift only beyond the cut that a node has restarted from, even while its walk is behind that.
+    ShiftBeyondSavedCuts = 21,
 }
 
 /// The rules in force.

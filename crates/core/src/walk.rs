@@ -24,6 +24,7 @@
 //! ```
 
 mod moves;
+mod shift;
 
 use std::ops::Range;
 
@@ -38,8 +39,8 @@ use crate::{Access, Mode, Name, NodeId, Position, TileId};
 /// The largest tile that `flow.read` takes. Every value read is sent to all nodes, and kept in every save.
 pub const MAX_READ_BYTES: usize = 1 << 20;
 
-/// The walk stops at least this often, so that the node can say how far it has got.
-const STOP_EVERY: Position = 1 << 16;
+/// The walk stops at least this often, so that the node can say how far it has got, and the shares can shift.
+const STOP_EVERY: Position = 1 << 13;
 
 /// Tiles of one group share a home. A task runs at the home of its first output's group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -233,6 +234,9 @@ pub struct Stop {
 pub struct Walk {
     me: NodeId,
     nodes: NodeId,
+    /// The run's layout, how many of its shifts the walk has passed, and the shares since.
+    schedule: RunLayout,
+    shifts_passed: usize,
     layout: RunLayout,
     spillover: Spillover,
     skips_nothing: bool,
@@ -272,12 +276,19 @@ fn next_mark(position: Position) -> Position {
     (position / stride + 1) * stride
 }
 
+/// The first position after `position` at which every node's walk stops.
+pub fn stop_after(position: Position) -> Position {
+    next_mark(position).min((position + 1).next_multiple_of(STOP_EVERY))
+}
+
 impl Walk {
     /// The walk of node `me` of `nodes`, which skips the tasks in `restored`.
     pub fn new(me: NodeId, nodes: NodeId, restored: Option<&Cut>) -> Self {
         Self {
             me,
             nodes,
+            schedule: RunLayout::equal(nodes),
+            shifts_passed: 0,
             layout: RunLayout::equal(nodes),
             spillover: Spillover::new(&RunLayout::equal(nodes)),
             skips_nothing: false,
@@ -303,7 +314,15 @@ impl Walk {
     /// The same walk with the nodes and shares of `layout`. Call it before any tile is declared.
     #[must_use]
     pub fn in_layout(self, layout: &RunLayout) -> Self {
-        Self { nodes: layout.nodes(), layout: layout.clone(), spillover: Spillover::new(layout), ..self }
+        let (schedule, layout) = (layout.clone(), layout.after(0));
+        Self { nodes: layout.nodes(), spillover: Spillover::new(&layout), schedule, layout, ..self }
+    }
+
+    /// Takes on the further shifts of `layout`. They must be at stops that the walk has yet to make.
+    pub fn follow(&mut self, layout: &RunLayout) {
+        if layout.shifts().len() > self.schedule.shifts().len() {
+            self.schedule = layout.clone();
+        }
     }
 
     /// The same walk for a reshard. It takes no kernels up to `position`, where it must meet [`Cut::list_hash`].
@@ -312,7 +331,7 @@ impl Walk {
         Self { saved_walked: position, saved_hash: list_hash, saved_in_any_layout: true, ..self }
     }
 
-    /// The run's nodes and their shares.
+    /// The run's nodes, and their shares at this position.
     pub fn layout(&self) -> &RunLayout {
         &self.layout
     }
@@ -357,11 +376,15 @@ impl Walk {
     /// Makes the node that `group` names its new home, for the tiles that it has and those declared in it later. No
     /// version changes its owner. A move is part of the placement, and not of the list.
     pub fn place(&mut self, group: Group) {
-        let home = self.node_of(group);
-        for &tile in self.moves.record(group.id, home, &self.groups) {
+        self.rehome(group.id, self.node_of(group), None);
+    }
+
+    /// `origin` is where the program had put the group, if a shift takes it from there.
+    fn rehome(&mut self, group: u64, home: NodeId, origin: Option<NodeId>) {
+        for &tile in self.moves.record(group, home, origin, &self.groups) {
             self.tiles[tile as usize].home = home;
         }
-        self.placement_hash = [self.position, group.id, home.into()].into_iter().fold(self.placement_hash, absorb);
+        self.placement_hash = [self.position, group, home.into()].into_iter().fold(self.placement_hash, absorb);
     }
 
     /// Gives a declared tile's later versions one byte. The next task must overwrite it without reading it.
@@ -456,11 +479,15 @@ impl Walk {
         self.position == self.next_stop
     }
 
-    /// Looks at the hash, and brings `batch` up to date.
+    /// Looks at the hash, brings `batch` up to date, and then makes the shifts that are due.
     pub fn stop<K>(&mut self, batch: &mut Batch<K>) -> Stop {
         self.publish(batch);
         let (position, hash) = (self.position, self.walk_hash());
-        self.next_stop = next_mark(position).min(position + STOP_EVERY);
+        while self.schedule.shifts().nth(self.shifts_passed) == Some(position) {
+            self.shifts_passed += 1;
+            self.shift(self.schedule.after(self.shifts_passed));
+        }
+        self.next_stop = stop_after(position);
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }

@@ -11,6 +11,9 @@ use crate::{Flow, Group, Result, Shares, bad_input};
 
 /// Every move costs a transfer, so none is made unless the busiest node's time falls to this part of what it was.
 const WORTHWHILE: f64 = 0.95;
+/// A node counts as having this part of an equal share at least, so that one stray tile on a node with next to no
+/// share does not hide how the others are loaded.
+const LEAST_PART: f64 = 0.125;
 const REFUSED: &str = "the tiles can't be balanced";
 
 impl Flow {
@@ -82,7 +85,7 @@ fn longest(shares: &Shares, costs: &[f64], node: impl Fn(usize) -> usize) -> f64
     let mut times = vec![0.0; shares.nodes()];
     for (index, cost) in costs.iter().enumerate().filter(|&(_, &cost)| cost > 0.0) {
         let node = node(index);
-        times[node] += cost / shares.of_node(node);
+        times[node] += cost / shares.of_node(node).max(LEAST_PART / shares.nodes() as f64);
     }
     times.into_iter().fold(0.0, f64::max)
 }

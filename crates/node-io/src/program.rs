@@ -100,6 +100,11 @@ impl Program {
 
     /// The walk is at a stop, just after the call that `what` describes.
     pub fn stop(&mut self, walk: &mut Walk, what: impl Fn() -> String) -> Result<(), Diverged> {
+        let process = self.process;
+        let held = |walk: &mut Walk| process.lock().node.before_stop(walk);
+        while let Some(wait) = held(walk) {
+            self.wait_for(wait);
+        }
         let mut found = self.begin_step();
         self.walker.stop(walk, &mut found, what)?;
         // Empty findings are never picked up, and yet they say how far the walk has got.

@@ -10,6 +10,7 @@ use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
 use ledgerline_store::Store;
 
+use crate::hold::Hold;
 use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phases::Phase;
@@ -30,6 +31,7 @@ pub struct Node<K> {
     /// Whether [`Order::Go`] has come.
     pub(crate) go: bool,
     pub(crate) program: Program,
+    pub(crate) hold: Hold,
     /// The names of this node's tiles, ascending by number.
     pub(crate) names: Vec<(TileId, String)>,
     workers: u32,
@@ -45,6 +47,10 @@ impl<K: Named> Node<K> {
     /// The node itself calls only those of the store's methods that do no I/O. The others run in [`DiskJob`]s.
     pub fn new(config: Config, store: Arc<Store>, gauges: Arc<Gauges>) -> Self {
         let mut out = Outbox::default();
+        let remains = store.remains();
+        if !remains.is_empty() {
+            out.report(Report::Remains(remains));
+        }
         out.report(Report::Up(store.acks()));
         Self {
             engine: Engine::new(config.engine.clone(), u64::MAX),
@@ -54,6 +60,7 @@ impl<K: Named> Node<K> {
             start: None,
             go: false,
             program: Program::new(),
+            hold: Hold::default(),
             names: Vec::new(),
             workers: config.workers + config.borrowed_workers,
             running: 0,
@@ -173,6 +180,8 @@ impl<K: Named> Node<K> {
             // The driver writes the early parts, and holds a seal back for them.
             Order::Kept(..) => {}
             Order::Probe(number) => self.answer_probe(number),
+            Order::Hold => self.hold(),
+            Order::Release(layout) => self.release(layout),
         }
     }
 

@@ -191,6 +191,7 @@ impl<K: Named> Node<K> {
                     }
                     self.go && !*filling
                 }
+                Wait::Release => self.hold.at.is_none(),
                 Wait::Window => engine.window_has_room(),
                 Wait::Call => engine.call_is_done() && !engine.window_is_full(),
                 Wait::Read(_) => engine.value_read().is_some(),

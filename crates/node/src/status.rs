@@ -114,9 +114,12 @@ impl<K: Named> Node<K> {
         let Reporting { gauges, kernel_time, pace, price, probe, .. } = &self.reporting;
         let busy_workers = self.running.saturating_sub(self.program.works.into());
         let mut status = self.engine.status(!self.engine.has_work() && busy_workers < self.workers());
-        let waits_for_peers = self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go));
+        let waits_for_peers =
+            self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go | Wait::Release));
         status.idle &= waits_for_peers && self.phase.computes();
         (status.probe, status.pace, status.save_price_micros) = (*probe, *pace, price.micros());
+        status.holds_at = self.hold.at;
+        status.shifts = if self.phase.computes() { self.started().layout.shifts().len() as u32 } else { 0 };
         status.progress = gauges.progress.load(Relaxed).checked_sub(1);
         status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);
         status.counters.busy_micros = kernel_time.as_micros() as u64;

@@ -20,6 +20,8 @@ pub enum Wait {
     Start,
     /// All nodes have filled the tiles that are declared before the first task.
     Go,
+    /// The coordinator lets the walk through the stop at which it is held.
+    Release,
     /// The window has room.
     Window,
     /// The tasks and recipes of the program's call have run, and the window is not full.

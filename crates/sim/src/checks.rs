@@ -18,7 +18,8 @@ use crate::program::{Program, Step};
 use crate::world::{Pid, World};
 
 /// The words with which the coordinator logs each way of shifting work, and the name under which that is counted.
-const SHIFTS: [(&str, &str); 4] = [
+const SHIFTS: [(&str, &str); 5] = [
+    ("get their shares back", "shares given back"),
     ("by the machines' speeds", "shares changed for a slow machine"),
     ("equally fast again", "shares made equal again"),
     ("is spread over all machines", "lost machines' work spread"),
@@ -378,6 +379,7 @@ impl World {
         let view = self.view().expect("a leader has ended the run");
         self.tally.add("recoveries", view.recoveries);
         self.tally.add("reshards", view.reshards);
+        self.tally.add("shifts", view.shifts);
         self.tally.add("roll-backs", view.roll_backs);
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),

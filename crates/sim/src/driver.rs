@@ -224,6 +224,15 @@ impl Driver {
                 (self.seen.start, self.seen.receive_bound) =
                     (Some(start.clone()), largest.max(world.conditions.engine.receive_buffer));
             }
+            Order::Hold => world.moment(Moment::Hold),
+            Order::Release(layout)
+                if let Some(start) = &mut self.seen.start
+                    && start.role == Role::Compute
+                    && start.layout.leads_to(layout) =>
+            {
+                (start.layout, self.program) = (layout.clone(), world.program_in(layout));
+                self.seen.receive_bound = self.seen.receive_bound.max(self.program.largest_remote_inputs(self.me.node));
+            }
             Order::Peers(peers) => {
                 for peer in peers {
                     let newest = self.seen.incarnations.entry(peer.node).or_default();

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_coordinator as coordinator;
+use ledgerline_coordinator::Coordinator;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
 use ledgerline_store::MemFs;
@@ -21,6 +22,7 @@ pub enum Moment {
     Announce,
     Commit,
     Reshard,
+    Hold,
     Computed,
     Collect,
 }
@@ -55,7 +57,7 @@ struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 30] = [
+const FAULTS: [Fault; 31] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -85,7 +87,8 @@ const FAULTS: [Fault; 30] = [
     ("fault: node moved", |world, target| world.inform(coordinator::Event::Move(target.node))),
     ("fault: machine drained", World::drain),
     ("fault: another node count", World::change_node_count),
-    ("fault: other shares", World::change_shares),
+    ("fault: other shares", |world, _| world.change_shares(Coordinator::rebalance_to)),
+    ("fault: shares shifted", |world, _| world.change_shares(Coordinator::shift_to)),
 ];
 
 /// Faults that are hard on one part of recovery. A seed with a focus has many of them, and few of any other kind.
@@ -99,6 +102,8 @@ pub enum Focus {
     Layouts,
     /// Long runs whose machines slow down, lose packets or go, so that the coordinator itself shifts their work.
     Speeds,
+    /// Shares that shift from a position onward, while nodes, leaders and records are lost.
+    Shifts,
 }
 
 impl Focus {
@@ -107,8 +112,9 @@ impl Focus {
         match self {
             Focus::Disks => vec![("fault: rot in every copy", World::rot_all_copies), named("moved"), named("moved")],
             Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
-            Focus::Layouts => ["node count", "shares", "shares"].map(named).into(),
+            Focus::Layouts => ["node count", "shares", "shares", "shifted"].map(named).into(),
             Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
+            Focus::Shifts => ["shifted", "shifted", "shifted", "shifted", "crash", "leader change"].map(named).into(),
         }
     }
 }
@@ -127,7 +133,7 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
         let moment = dice.one_in(2).then(|| {
-            dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Reshard, Computed, Collect])
+            dice.pick(&[Spawn, Restore, Restore, Announce, Announce, Commit, Commit, Reshard, Hold, Computed, Collect])
         });
         let soon = moment.is_some() || dice.one_in(4);
         let longest = if soon { dice.pick(&[3, 20, 100]) } else { 2 * length / count };
@@ -378,11 +384,11 @@ impl World {
         if self.dice.one_in(2) { self.blackout(target) } else { self.depose(target.until - self.clock.now) }
     }
 
-    fn change_shares(&mut self, _: Target) {
+    fn change_shares(&mut self, change: fn(&mut Coordinator, RunLayout)) {
         let weights: Vec<f64> =
-            (0..self.conditions.coordinator.nodes).map(|_| self.dice.pick(&[0.1, 0.5, 1.0])).collect();
+            (0..self.conditions.coordinator.nodes).map(|_| self.dice.pick(&[0.0, 0.1, 0.5, 1.0])).collect();
         if let Some(leader) = &mut self.registry.leader {
-            leader.rebalance_to(RunLayout::weighted(&weights));
+            change(leader, RunLayout::weighted(&weights));
             self.poll_soon();
         }
     }

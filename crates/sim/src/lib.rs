@@ -32,7 +32,7 @@ use rayon::prelude::*;
 pub use tally::Tally;
 
 /// The rules that can be switched off, in the order of their numbers.
-pub const RULES: [Rule; 20] = [
+pub const RULES: [Rule; 21] = [
     Rule::WindowCountsOnlyOpenWork,
     Rule::KeepOverwrittenStamp,
     Rule::ReadsAreOwed,
@@ -53,6 +53,7 @@ pub const RULES: [Rule; 20] = [
     Rule::ProgressAfterHandover,
     Rule::LongestLog,
     Rule::SavesKeepTheirLayout,
+    Rule::ShiftBeyondSavedCuts,
 ];
 
 /// What is not drawn from the seed.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_core::control::RunLayout;
 use ledgerline_core::stamp::{self, scramble};
-use ledgerline_core::walk::{Group, Walk};
+use ledgerline_core::walk::{self, Batch, Group, Walk};
 use ledgerline_core::{Access, Digest, Mode, Name, NodeId, Position, TileId};
 
 use crate::dice::Dice;
@@ -241,21 +241,26 @@ impl Program {
     /// The same list, with the owners that it has in another layout.
     pub fn in_layout(&self, layout: &RunLayout) -> Self {
         let mut program = Self { nodes: layout.nodes(), ..self.clone() };
-        let walk = Walk::observer(layout.nodes()).in_layout(layout);
-        let (mut homes, mut declared) = (BTreeMap::new(), 0);
+        let (mut walk, mut batch) = (Walk::observer(layout.nodes()).in_layout(layout), Batch::<()>::default());
+        let mut own = |name: Name, walk: &Walk| {
+            program.versions.get_mut(&name).expect("the list writes it").owner = walk.owner(name.tile);
+        };
         for step in self.steps.iter().map(Some).chain([None]) {
-            let mut own = |name: Name, first: TileId, homes: &BTreeMap<u64, NodeId>| {
-                let group = self.tiles[first as usize].group;
-                let home = homes.get(&group).copied().unwrap_or_else(|| walk.node_of(Group::from(group)));
-                program.versions.get_mut(&name).expect("the list writes it").owner = home;
-            };
-            let upto = step.map_or(self.tiles.len(), |step| step.declared);
-            (declared as TileId..upto as TileId).for_each(|tile| own(Name { tile, version: 0 }, tile, &homes));
-            declared = upto;
+            for tile in &self.tiles[walk.tiles() as usize..step.map_or(self.tiles.len(), |step| step.declared)] {
+                let tile = walk.declare(tile.bytes, tile.group.into(), 0, &mut batch, || None).expect("it is valid");
+                own(Name { tile, version: 0 }, &walk);
+            }
             let Some(step) = step else { break };
-            homes.extend(step.moves.iter().map(|&(group, node)| (group, walk.node_of(Group::on(group, node.into())))));
-            let first = step.outputs().next().map_or(0, |(_, new)| new.tile);
-            step.outputs().for_each(|(_, new)| own(new, first, &homes));
+            step.moves.iter().for_each(|&(group, node)| walk.place(Group::on(group, node.into())));
+            let passed = match step.task {
+                Some(_) => walk.skip(walk::Step { fingerprint: 0, accesses: &step.accesses }).map(drop),
+                None => walk.read(step.accesses[0].tile, &mut batch).map(drop),
+            };
+            passed.expect("it is valid");
+            step.outputs().for_each(|(_, new)| own(new, &walk));
+            if walk.at_stop() {
+                walk.stop(&mut batch);
+            }
         }
         program
     }

@@ -24,6 +24,7 @@ fn ten_thousand_seeds_pass_and_reach_the_hard_paths() {
         "saves without tasks done without",
         "handovers",
         "reshards",
+        "shifts",
         "versions gone",
         "versions relayed",
         "versions spilled",
@@ -47,6 +48,7 @@ fn seeds_with_a_focus_pass() {
     pass_and_reach(10_000, Some(Focus::Disks), &["disks repaired", "saves loaded at a later try"]);
     pass_and_reach(10_000, Some(Focus::Registry), &["saves chosen by the disks"]);
     pass_and_reach(10_000, Some(Focus::Layouts), &["reshards"]);
+    pass_and_reach(10_000, Some(Focus::Shifts), &["shifts"]);
 }
 
 #[test]
@@ -55,6 +57,7 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
         "shares changed for a slow machine",
         "shares made equal again",
         "lost machines' work spread",
+        "shares given back",
         "machines emptied for a lossy link",
     ];
     pass_and_reach(3000, Some(Focus::Speeds), &paths);
@@ -63,7 +66,11 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
 #[test]
 fn each_rule_is_needed() {
     for rule in RULES {
-        let focus = matches!(rule, Rule::LongestLog | Rule::SavesKeepTheirLayout).then_some(Focus::Layouts);
+        let focus = match rule {
+            Rule::LongestLog | Rule::SavesKeepTheirLayout => Some(Focus::Layouts),
+            Rule::ShiftBeyondSavedCuts => Some(Focus::Shifts),
+            _ => None,
+        };
         let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), focus, ..Setup::default() }).is_err();
         assert!((0..30_000).any(fails), "no seed fails without {rule:?}");
     }

@@ -50,8 +50,17 @@ impl Store {
 
     /// The manifests on the disk, of every owner and epoch. Their bytes are checked only when they are used.
     pub fn acks(&self) -> Vec<Ack> {
+        self.list(true)
+    }
+
+    /// The manifests of which the disk has only some of the bytes.
+    pub fn remains(&self) -> Vec<Ack> {
+        self.list(false)
+    }
+
+    fn list(&self, whole: bool) -> Vec<Ack> {
         let all = self.shelves().into_iter().flat_map(|shelf| shelf.all());
-        all.filter(|kept| kept.blobs.len() == stored_keys(&kept.manifest).len())
+        all.filter(|kept| (kept.blobs.len() == stored_keys(&kept.manifest).len()) == whole)
             .map(|kept| kept.manifest.ack())
             .collect()
     }

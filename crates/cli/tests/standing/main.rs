@@ -11,6 +11,7 @@ mod network;
 mod privacy;
 mod repair;
 mod resume;
+mod shares;
 mod sizes;
 mod stand_in;
 #[path = "../support/mod.rs"]

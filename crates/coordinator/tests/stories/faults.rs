@@ -237,6 +237,24 @@ fn a_save_found_with_all_its_copies_is_waited_for_like_a_committed_one() {
     assert_eq!(stage.record.unwrap().tasks_saved(), 16);
 }
 
+/// Only the lost record knew that a copy was being made there, and its bytes may be the last good ones.
+#[test]
+fn a_disk_with_only_part_of_a_copy_is_asked_too_when_the_record_is_lost() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    let part = |node| Ack {
+        node,
+        disks: vec![node],
+        layout: Some(RunLayout::equal(3)),
+        ..part_on_both_disks(SaveId { epoch: 1, number: 1 }, 0, 5)
+    };
+    let parts = [0, 1, 2].map(part);
+    stage.remains = vec![parts[0].clone()];
+    stage.own_parts = parts.into();
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, None, stage.now);
+    stage.connect(3);
+    assert_eq!(stage.nodes[&0].start.as_ref().unwrap().holders, [1, 2]);
+}
+
 #[test]
 fn an_old_record_is_shown_up_by_the_nodes_or_else_by_their_disks() {
     for nodes_survive in [true, false] {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Report, RunLayout};
+use ledgerline_core::control::{Order, Report, RunLayout};
 
 use crate::stage::Stage;
 
@@ -211,12 +211,66 @@ fn a_lost_machines_work_is_spread_at_once_if_no_cores_are_free_and_the_run_has_f
         machines.iter().map(is_crowded).zip(stage.layout().shares()).collect::<Vec<_>>()
     };
     let spread = shares_after_loss(2, 0.5);
-    let usual = spread.iter().map(|&(_, share)| share).fold(0.0, f64::max);
-    assert!(spread.iter().any(|&(crowded, _)| crowded));
-    assert!(
-        spread.iter().all(|&(crowded, share)| (share / usual - if crowded { 2.0 / 3.0 } else { 1.0 }).abs() < 0.01)
-    );
+    let parked = Vec::from_iter(spread.iter().filter(|&&(_, share)| share != 1.0).copied());
+    assert_eq!(parked, [(true, RunLayout::LEAST_SHARE); 2]);
     for (room, progress) in [(3, 0.5), (2, 0.95)] {
         assert!(shares_after_loss(room, progress).iter().all(|&(_, share)| share == 1.0), "{room}, {progress}");
     }
+}
+
+/// Like [`compute`], for a program whose walk is never far ahead of its tasks.
+fn walk_and_compute(stage: &mut Stage, seconds: u32, progress: f64, machine: impl Fn(MachineId) -> (f64, f64)) {
+    for _ in 0..seconds {
+        let position = (stage.now.as_secs() + 1) * 40;
+        (0..12).for_each(|node| stage.set(node, |status| (status.walked, status.prefix) = (position, position)));
+        compute_and_save(stage, 1, progress, &machine, |stage| stage.acknowledge(position));
+    }
+}
+
+#[test]
+fn a_slow_machine_gets_a_smaller_share_with_no_restart_if_the_walks_are_not_far_ahead() {
+    let mut stage = under_way(|_| {});
+    walk_and_compute(&mut stage, 20, 0.01, one_slow);
+    assert!(stage.layout().share(4) < 0.34 && stage.layout().share(2) == 1.0);
+    assert_eq!((stage.view().shifts, stage.incarnations()), (1, vec![0; 12]));
+}
+
+#[test]
+fn only_a_lost_machines_nodes_restart_and_it_has_its_share_back_unless_it_is_lost_twice() {
+    let mut stage = under_way(|_| {});
+    let others = |stage: &Stage| stage.incarnations().into_iter().filter(|&incarnation| incarnation == 0).count();
+    (0..6).for_each(|machine| stage.happen(Event::Room(machine, 2)));
+    for is_trusted in [true, false] {
+        walk_and_compute(&mut stage, 30, 0.1, |_| (1.0, 1.0));
+        stage.happen(Event::MachineLost(2));
+        assert_eq!(
+            [4, 5, 6].map(|node| stage.layout().share(node)),
+            [RunLayout::LEAST_SHARE, RunLayout::LEAST_SHARE, 1.0]
+        );
+        stage.happen(Event::MachineUp(Machine { id: 2, name: "m2".into(), share: 1, ..Machine::default() }));
+        walk_and_compute(&mut stage, 10, 0.1, |_| (1.0, 1.0));
+        assert_eq!((stage.layout().is_equal(), machines(&stage).contains(&"m2".into())), (is_trusted, is_trusted));
+        assert_eq!((others(&stage), stage.view().reshards), (10, 0));
+    }
+}
+
+#[test]
+fn a_new_leader_releases_the_walks_that_the_last_one_held() {
+    let mut stage = under_way(|_| {});
+    (0..12).for_each(|node| stage.obey(node, &Order::Hold));
+    stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+    stage.connect(6);
+    assert!(stage.nodes.values().all(|node| node.status.holds_at.is_none()));
+    assert_eq!(stage.incarnations(), [0; 12]);
+}
+
+#[test]
+fn the_work_is_spread_too_if_the_leader_is_lost_with_the_machine() {
+    let mut stage = under_way(|_| {});
+    walk_and_compute(&mut stage, 30, 0.1, |_| (1.0, 1.0));
+    stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+    (0..6).for_each(|machine| stage.happen(Event::Room(machine, 2)));
+    stage.connect(5);
+    stage.happen(Event::MachineLost(5));
+    assert_eq!([9, 10, 11].map(|node| stage.layout().share(node) < 0.01), [false, true, true]);
 }

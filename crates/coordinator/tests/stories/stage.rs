@@ -31,6 +31,9 @@ pub struct Stage {
     pub slow_to_copy: bool,
     /// The manifests that every disk holds.
     pub on_disks: Vec<Ack>,
+    /// Those that only their owners' disks hold, and those of which every disk has only some bytes.
+    pub own_parts: Vec<Ack>,
+    pub remains: Vec<Ack>,
     pub actions: Vec<Action>,
 }
 
@@ -40,7 +43,7 @@ impl Stage {
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
         change(&mut config);
         let run = Coordinator::new(config.clone(), None, Time::ZERO);
-        let (nodes, doomed, nameless, slow_to_copy, on_disks, actions) = Default::default();
+        let (nodes, doomed, nameless, slow_to_copy, on_disks, own_parts, remains, actions) = Default::default();
         let mut stage = Self {
             config,
             run,
@@ -51,6 +54,8 @@ impl Stage {
             nameless,
             slow_to_copy,
             on_disks,
+            own_parts,
+            remains,
             actions,
         };
         stage.connect(machines);
@@ -106,6 +111,15 @@ impl Stage {
             }
             Order::Start(start) if start.role != Role::Compute => self.note(node, Report::Restored),
             Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
+            Order::Hold => self.set(node, |status| status.holds_at = Some(status.walked + 1)),
+            Order::Release(layout) => {
+                let start = self.nodes.get_mut(&node).unwrap().start.as_mut();
+                if let Some(start) = start.filter(|start| start.role == Role::Compute && start.layout.leads_to(layout))
+                {
+                    start.layout = layout.clone();
+                    self.set(node, |status| (status.holds_at, status.shifts) = (None, layout.shifts().len() as u32));
+                }
+            }
             Order::Probe(probe) => self.set(node, |status| status.probe = *probe),
             &Order::Backups { ticket, .. } => {
                 if let Some(save) = self.record.as_ref().and_then(Record::save).filter(|_| !self.slow_to_copy) {
@@ -140,7 +154,10 @@ impl Stage {
                 self.run.handle(self.now, Event::Spawned(machine, process.clone()));
                 let (latest, status) = Default::default();
                 self.nodes.insert(instance.node, Node { machine, process, latest, status, start: None });
-                self.note(instance.node, Report::Up(self.on_disks.clone()));
+                let own = self.own_parts.iter().filter(|ack| ack.node == instance.node);
+                let whole = self.on_disks.iter().chain(own).cloned().collect();
+                self.note(instance.node, Report::Remains(self.remains.clone()));
+                self.note(instance.node, Report::Up(whole));
             }
             Action::Order(_, instance, order) => self.obey(instance.node, &order),
             Action::Broadcast(_, order) => {

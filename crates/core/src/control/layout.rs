@@ -2,23 +2,35 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::stamp::{GOLDEN, scramble};
+use crate::{NodeId, Position};
 
 /// A node count, and a share of the tiles for each node. It changes speed and never results.
 ///
-/// A save can be restored only in the layout that made it. To change the layout, the save is resharded.
+/// The shares may *shift* from a position onward. A save can be restored only in the layout that made it, or in that
+/// with later shifts beyond its cuts. For any other layout, the save is resharded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunLayout {
     nodes: NodeId,
-    /// Empty if all are equal.
+    /// At the start of the list. Empty if all are equal.
     shares: Vec<u8>,
+    /// The shares after each of these positions, ascending.
+    #[serde(default)]
+    shifts: Vec<(Position, Vec<u8>)>,
 }
 
 impl RunLayout {
+    /// The share that a weight of 0 gives.
+    pub const LEAST_SHARE: f64 = 1.0 / 255.0;
+
     /// `nodes` nodes with equal shares.
     pub fn equal(nodes: NodeId) -> Self {
-        Self { nodes, shares: Vec::new() }
+        Self::from_parts(nodes, Vec::new())
+    }
+
+    /// The layout with these shares in 255ths, as saves store them. None means equal ones.
+    pub fn from_parts(nodes: NodeId, shares: Vec<u8>) -> Self {
+        Self { nodes, shares, shifts: Vec::new() }
     }
 
     /// One node for each weight. Shares are in proportion to them, rounded to 1/255 of the largest and never to 0.
@@ -29,7 +41,32 @@ impl RunLayout {
         if shares.iter().all(|&share| share == shares[0]) {
             shares.clear();
         }
-        Self { nodes: weights.len() as NodeId, shares }
+        Self::from_parts(weights.len() as NodeId, shares)
+    }
+
+    /// Changes to the shares of `to` after `position`, which must not come before that of an earlier shift.
+    pub fn shift(&mut self, position: Position, to: &Self) {
+        self.shifts.push((position, to.latest().to_vec()));
+    }
+
+    /// The position of each shift.
+    pub fn shifts(&self) -> impl ExactSizeIterator<Item = Position> + DoubleEndedIterator {
+        self.shifts.iter().map(|&(position, _)| position)
+    }
+
+    /// The layout that has, for the whole list, the shares that this one has after `shifts` of its shifts.
+    #[must_use]
+    pub fn after(&self, shifts: usize) -> Self {
+        Self::from_parts(self.nodes, shifts.checked_sub(1).map_or(&self.shares, |last| &self.shifts[last].1).clone())
+    }
+
+    /// Whether `other` is this layout, with or without further shifts.
+    pub fn leads_to(&self, other: &Self) -> bool {
+        (self.nodes, &self.shares) == (other.nodes, &other.shares) && other.shifts.starts_with(&self.shifts)
+    }
+
+    fn latest(&self) -> &[u8] {
+        self.shifts.last().map_or(&self.shares, |(_, shares)| shares)
     }
 
     /// How many nodes there are.
@@ -37,14 +74,14 @@ impl RunLayout {
         self.nodes
     }
 
-    /// Whether all nodes have the same share.
+    /// Whether all nodes have the same share in the end.
     pub fn is_equal(&self) -> bool {
-        self.shares.is_empty()
+        self.latest().is_empty()
     }
 
-    /// A node's share, as a part of the largest.
+    /// A node's last share, as a part of the largest.
     pub fn share(&self, node: NodeId) -> f64 {
-        self.shares.get(usize::from(node)).map_or(1.0, |&share| f64::from(share) / 255.0)
+        self.latest().get(usize::from(node)).map_or(1.0, |&share| f64::from(share) / 255.0)
     }
 
     /// Every node's share, in order.
@@ -54,8 +91,9 @@ impl RunLayout {
 
     /// Whether it could have been made here, and not by damage on a disk or a connection.
     pub fn is_valid(&self) -> bool {
-        let fits = self.is_equal() || self.shares.len() == usize::from(self.nodes) && !self.shares.contains(&0);
-        fits && (1..=crate::names::MAX_NODES).contains(&self.nodes.into())
+        let fits = |shares: &[u8]| shares.is_empty() || shares.len() == self.nodes.into() && !shares.contains(&0);
+        let all_fit = fits(&self.shares) && self.shifts.iter().all(|(_, shares)| fits(shares));
+        all_fit && self.shifts().is_sorted() && (1..=crate::names::MAX_NODES).contains(&self.nodes.into())
     }
 }
 
@@ -73,8 +111,8 @@ pub(crate) struct Spillover {
 
 impl Spillover {
     pub fn new(layout: &RunLayout) -> Self {
-        let total: u64 = layout.shares.iter().map(|&share| u64::from(share)).sum();
-        let scaled = layout.shares.iter().map(|&share| u64::from(share) * u64::from(layout.nodes));
+        let total: u64 = layout.latest().iter().map(|&share| u64::from(share)).sum();
+        let scaled = layout.latest().iter().map(|&share| u64::from(share) * u64::from(layout.nodes));
         let running = |sum: &mut u64, share: u64| {
             *sum += share.saturating_sub(total);
             Some(*sum)

@@ -31,6 +31,7 @@ impl CopyJob {
 
 /// What [`Duties`] wants done.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "only a few exist at a time")]
 pub(crate) enum Duty {
     /// Run this, and pass its outcome to [`Duties::copied`].
     Copy(CopyJob),

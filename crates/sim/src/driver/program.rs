@@ -184,6 +184,7 @@ impl Driver {
             }
             Call::Stop if !walk.at_stop() => {}
             Call::Stop | Call::End if let wait @ Some(_) = walker.before_step() => return wait,
+            Call::Stop if let wait @ Some(_) = self.node.before_stop(walk) => return wait,
             Call::Stop => walker.stop(walk, found, String::new).expect("the walk is the one that was saved"),
             Call::End => wait = Some(walker.end(walk, found).expect("no save is longer than the list")),
             Call::Collect => wait = Some(self.node.collect(walk)),

@@ -1,0 +1,64 @@
+//! The one rule for changing the shares: the gain, times the time that is left, against the cost.
+
+use ledgerline_core::control::RunLayout;
+use ledgerline_core::walk::stop_after;
+
+use crate::nodes::Phase;
+use crate::run::Run;
+
+/// The gain is an estimate, so it must be this many times the cost.
+const MARGIN: f64 = 1.5;
+
+/// How shares are changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    /// From the position that the walks have reached. Only the groups that move cost anything.
+    Shift,
+    /// From the last save, with all nodes restarted. It also moves the tasks that have been walked and not run.
+    Reshard,
+}
+
+/// What is known of the rest of the run, in seconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook {
+    /// How long it has to go at its mean pace so far.
+    left: f64,
+    /// How much of that has been walked, and so is beyond the reach of a shift.
+    walked: f64,
+    /// How long a save takes, and so about how long a node needs to send all its tiles.
+    save: f64,
+    /// How long the program takes to start.
+    pub start: f64,
+}
+
+impl Outlook {
+    /// It goes by the running nodes, so call it before they are restarted. `save` is the seconds that a save takes.
+    pub fn of(run: &Run, save: f64) -> Self {
+        let statuses = || {
+            run.nodes.ids().map(|node| &run.nodes[node]).filter(|it| it.phase == Phase::Running).map(|it| &it.status)
+        };
+        let walked = statuses().map(|status| status.walked).max().unwrap_or(0);
+        let started = statuses().map(|status| status.prefix).min().unwrap_or(0);
+        let ahead = stop_after(walked).saturating_sub(started) as f64;
+        let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
+        // With no better knowledge, a run is taken to be half done.
+        let done = run.fraction_done().filter(|&done| done > 0.0).unwrap_or(0.5);
+        let left = ran_for * (1.0 - done) / done;
+        let has_ended = run.walks.end().is_some() || started == 0;
+        let walked = if has_ended { left } else { ran_for * ahead / started as f64 };
+        Self { left, walked, save, start: run.config.patience.as_secs_f64() / 5.0 }
+    }
+
+    /// The best way to change to `shares`, with its cost, if any pays. They save the part `gain` of the time. A reshard
+    /// would throw away `redone` seconds of work, and `extra` is a cost of both ways.
+    pub fn choose(&self, run: &Run, shares: &RunLayout, gain: f64, redone: f64, extra: f64) -> Option<(Way, f64)> {
+        let part = |(node, new): (_, f64)| (new - run.layout().share(node)).abs();
+        let moved = (0..).zip(shares.shares()).map(part).fold(0.0, f64::max);
+        // Tiles that move are not written to two disks, and work goes on meanwhile.
+        let shift = (Way::Shift, self.left - self.walked, moved * self.save / 2.0 + extra);
+        let reshard = (Way::Reshard, self.left, 2.0 * self.start + self.save + redone + extra);
+        let net = |&(_, time, cost): &(Way, f64, f64)| gain * time - MARGIN * cost;
+        let ways = [shift, reshard].into_iter().filter(|way| gain > 0.0 && net(way) > 0.0);
+        ways.max_by(|a, b| net(a).total_cmp(&net(b))).map(|(way, _, cost)| (way, cost))
+    }
+}

@@ -1,0 +1,78 @@
+//! Changing the shares from a position onward, while every node keeps its state.
+//!
+//! ```text
+//! Order::Hold -> each node names its walk's next stop -> the last of those goes into the record -> Order::Release
+//! ```
+//!
+//! No walk or saved cut is beyond that position, so all that has happened so far is also right in the new layout.
+
+use std::mem::take;
+
+use ledgerline_core::Position;
+use ledgerline_core::control::{Order, RunLayout};
+
+use crate::run::{Change, Run};
+
+#[derive(Default)]
+pub(crate) struct Shifts {
+    /// The shares to shift to.
+    wanted: Option<RunLayout>,
+    /// Whether the walks have been told to hold.
+    holding: bool,
+    /// Whether a hold can't be relied on, and some walk may still wait for its release.
+    disturbed: bool,
+}
+
+impl Shifts {
+    pub fn want(&mut self, shares: RunLayout) {
+        self.wanted = Some(shares);
+    }
+
+    /// While this holds no save begins, so that all parts of a save name one layout.
+    pub fn is_under_way(&self) -> bool {
+        self.wanted.is_some()
+    }
+
+    /// A machine may have missed orders, or an earlier leader may have left its walks held.
+    pub fn repeat_orders(&mut self) {
+        self.disturbed = true;
+    }
+
+    /// The new shares may not suit the machines any more. Says whether it gives any up.
+    pub fn node_restarted(&mut self) -> bool {
+        self.disturbed |= self.holding;
+        self.wanted.take().is_some()
+    }
+
+    pub fn poll(&mut self, run: &mut Run, is_saving: bool) {
+        if take(&mut self.disturbed) {
+            self.release(run);
+        }
+        let Some(shares) = &self.wanted else { return };
+        if !self.holding && !is_saving && run.has_begun() && run.nodes.all_running() {
+            self.holding = true;
+            run.broadcast(Order::Hold);
+            run.probe();
+        } else if self.holding && run.is_probed() {
+            let stops: Option<Vec<Position>> = run.nodes.ids().map(|node| run.nodes[node].status.holds_at).collect();
+            if let Some(position) = stops.and_then(|stops| stops.into_iter().chain(run.layout().shifts()).max()) {
+                if run.record.save.is_some() {
+                    run.record.saved_layout.shift(position, shares);
+                }
+                run.record.layout.shift(position, shares);
+                run.note(Change::Shifted(position));
+                // By this number, a record from before the shift is found to be stale.
+                run.probe();
+            }
+            self.wanted = None;
+            self.release(run);
+        }
+    }
+
+    fn release(&mut self, run: &mut Run) {
+        self.holding = false;
+        if run.has_begun() {
+            run.broadcast(Order::Release(run.layout().clone()));
+        }
+    }
+}
