@@ -16,10 +16,10 @@ const IN_PRICES_NEAR_BUDGET: u32 = 10;
 const PAUSE: Duration = Duration::from_secs(1);
 /// Saving more often than this many times in a run's age would wear its disks for no gain worth having.
 const IN_AGE: u32 = 50;
-/// Half of the work must be saved once a run is 15 s old. These aim a tenth short, for a save that is slow.
+/// Half of the work must be saved once a run is 15 s old. This aims a tenth short, for a save that is slow.
 const HALF_SAVED_FROM: Duration = Duration::from_millis(13_500);
-const UNSAVED_TO_SAVED: f64 = 0.8;
-const DURATION_MARGIN: f64 = 1.25;
+/// The next save may be this many times slower than the last, or the work faster. With it, storms keep 49 to 58% saved.
+const MARGIN: f64 = 1.25;
 /// While a node's memory is mostly versions kept for replay: the interval in durations of a save, and its least.
 const IN_DURATIONS_REPLAY_HEAVY: u32 = 10;
 const SHORTEST_REPLAY_HEAVY: Duration = Duration::from_millis(200);
@@ -76,9 +76,8 @@ impl Situation {
     fn keeping_half_saved(&self, duration: Duration) -> Duration {
         let seconds_a_task = self.unsaved_time.as_secs_f64() / self.unsaved_tasks.max(1) as f64;
         let doubling = self.saved_time.as_secs_f64().min(self.saved_tasks as f64 * seconds_a_task);
-        let deadline =
-            Duration::from_secs_f64(doubling * UNSAVED_TO_SAVED).max(HALF_SAVED_FROM.saturating_sub(self.saved_time));
-        deadline.saturating_sub(duration.mul_f64(DURATION_MARGIN))
+        let deadline = Duration::from_secs_f64(doubling / MARGIN).max(HALF_SAVED_FROM.saturating_sub(self.saved_time));
+        deadline.saturating_sub(duration.mul_f64(MARGIN))
     }
 }
 
