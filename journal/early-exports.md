@@ -53,6 +53,10 @@ that nothing is far off.
 - `snapshot` looked like the place for this, since it is the same call. But it changes the list, so the saves and results of
   released programs that use it would no longer resume or verify. It also lets several calls fill one file. It stays as it was.
 - The part format was to be version 3. The test that flips every bit showed that 3 turns into 1 or 2, which are read too. It is 4.
+- One try at each part seemed enough for a run that is not complete. A fetch just after the leader's machine was killed then
+  found no file ready of 36, since a new leader learns who holds what only as the machines dial it. It now says "later" until
+  each part has a holder or is known to be out of reach, and the client tries five times. The test of two losses passed four
+  times before it showed this.
 
 ## What it costs
 

@@ -77,7 +77,12 @@ impl Leader {
 
     pub(super) fn early_parts(&self, id: RunId) -> Result<Reply, String> {
         self.with_run(id, |live, _, run| {
-            Ok(Reply::EarlyParts(run.early_parts.iter().map(|&part| (part, live.sources(part))).collect()))
+            let held = Vec::from_iter(run.early_parts.iter().map(|&part| (part, live.sources(part))));
+            // A new leader learns who holds what only as the machines dial it.
+            if held.iter().any(|(part, sources)| sources.is_empty() && live.out_of_reach(*part).is_none()) {
+                return Ok(Reply::Later("a machine that may hold some of the run's exports has yet to answer".into()));
+            }
+            Ok(Reply::EarlyParts(held))
         })
     }
 }

@@ -49,7 +49,14 @@ pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) 
     let show = async {
         folder.clear_staging()?;
         let intake = Arc::new(folder.intake());
-        let trouble = get_missing(client, id, &intake, &mut HashSet::new(), FIRST_SILENCE).await?;
+        let (mut arrived, mut silence) = (HashSet::new(), FIRST_SILENCE);
+        let trouble = loop {
+            match get_missing(client, id, &intake, &mut arrived, silence).await? {
+                Some(_) if silence < LONGEST_SILENCE => silence = LONGEST_SILENCE.min(2 * silence),
+                trouble => break trouble,
+            }
+            tokio::time::sleep(RETRY).await;
+        };
         anyhow::Ok((tokio::task::block_in_place(|| folder.show_ready(&intake))?, trouble))
     };
     folder.describe_ready(show.await)
