@@ -37,3 +37,30 @@ without pause. Release 0.1.0 fails it. The test saves 32 MiB a node with `--sile
 
 With 60 MiB and the default limit no disk was taken for hung either, but I stopped that run after 276 s with two of three
 nodes saved. The coordinator gives up a first save after 120 s and allows the next twice as long, so the first was wasted.
+
+## A write waits too
+
+On a busy machine the test still failed in 2 of 10 runs. There were two suspects: a long flush, during which the device's counters stand still, and the probe's `write`,
+which was not excused. We ran 22 copies, up to 14 at once, and sampled each probe's kernel stack and its device's counters every second.
+
+| the probe's wait | longest seen | failed runs |
+| --- | --- | --- |
+| in the sync, with the counters still | 3 samples. The long "flushes" were queued behind writes, and so were excused | 0 |
+| in `write`, at `do_get_write_access` | 31 s, while the device wrote 29 MiB | 1 |
+
+A `write` changes the file's time. ext4 makes it wait if the inode's block is on its way into the journal, and that block may be queued behind a whole save.
+So "only the sync can queue" was wrong. The rule is now that the device's progress excuses every step that changes the disk: creating, writing and syncing. Opening a file
+that exists changes nothing, and is not excused. A frozen file system writes nothing, so it is still noticed.
+
+A second test makes that order certain: it queues 32 MiB, and then commits the probe's inode. It failed 4 times of 4 before the change, and passed 4 of 4 after it, with the same 30 s in
+`write`. Its first version queued the bytes with `posix_fadvise`, and usually passed on the old code, probably because the kernel throttles such writeback. It now uses direct I/O.
+
+A flush that shows no progress for the whole limit still counts as a hang. The counters can't tell it from one, and none was seen.
+
+### The founder that gave its vote away
+
+Another of the 22 runs failed with two leaders in its first second. A machine enrols in the registry a moment before the leader notes its session. If the voters were chosen in that moment, the founder
+was no candidate, and its vote went to a machine that had connected earlier. Now a voter keeps its claim until it is known to be lost. We found this by reading, from the order of the log's lines;
+a unit test covers the rule, and the race itself was not forced. I first suspected an early election, but openraft's lease rules that out.
+
+With both changes, 16 copies of the first test at once all passed. At one failure in 11 that alone would prove little.

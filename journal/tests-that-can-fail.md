@@ -68,4 +68,4 @@ On a busy machine, the Python stage took 179 s with four workers, beside the fau
 
 The test of slow disks failed in 2 of 10 runs, all on a busy machine and beside other tests: an agent took its disk for hung. In five runs that passed, samples of the
 agent's probe showed two waits that it does not count as progress. One is the device's flush, which took up to 10 samples in a run, 2 s apart, and once 19. The limit is 20 s.
-The other is the probe's `write`, behind the file system's journal. No failure was sampled, so which of them causes it is not known. Neither the test nor the agent has been changed.
+The other is the probe's `write`, behind the file system's journal. It proved to be [the `write`](slow-disks.md#a-write-waits-too).

@@ -2,8 +2,11 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
+import subprocess
+import time
 
 import pytest
 
@@ -12,8 +15,11 @@ from ..stand_in import StandIn, send, wait_for
 
 TILE, BYTES_A_SECOND = 32 << 20, 1_000_000
 
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("nbdfuse") and shutil.which("nbdkit")), reason="this needs nbdfuse and nbdkit"
+)
 
-@pytest.mark.skipif(not (shutil.which("nbdfuse") and shutil.which("nbdkit")), reason="this needs nbdfuse and nbdkit")
+
 def test_when_all_disks_are_slow_none_is_taken_for_hung_and_a_save_commits(powered: StandIn) -> None:
     cluster, client = powered, powered.client("ana", patience=300)
     cluster.all, cluster.addresses = cluster.all[:3], cluster.addresses[:3]
@@ -43,3 +49,31 @@ def test_when_all_disks_are_slow_none_is_taken_for_hung_and_a_save_commits(power
             return bool(view and view["tasks_saved"])
 
         wait_for("a save", saved)
+
+
+def test_a_write_that_waits_for_the_journal_behind_a_save_is_no_hang(powered: StandIn) -> None:
+    cluster = powered
+    cluster.all, cluster.addresses = cluster.all[:1], cluster.addresses[:1]
+    cluster.options.append("--silence=2")
+    with contextlib.ExitStack() as slowed:
+        slowed.enter_context(cluster.volumes.pop(0).slow(BYTES_A_SECOND))
+        slowed.callback(lambda: send(list(cluster.processes(0)), signal.SIGKILL))
+        cluster.start(0)
+        wait_for("a leader", cluster.status)
+        probe = cluster.reach(0) / "probe"
+
+        def until_probed() -> None:
+            before = probe.stat().st_mtime_ns
+            wait_for("a probe", lambda: probe.stat().st_mtime_ns != before)
+
+        until_probed()
+        with probe.open("rb") as probed:
+            os.fsync(probed)
+            # Before the next probe, a save is queued at the device, and behind it a commit of the probe's inode.
+            save = ["dd", "if=/dev/zero", f"of={probe.with_name('save')}", f"bs={TILE}", "count=1", "oflag=direct"]
+            with subprocess.Popen(save):
+                time.sleep(1)
+                os.utime(probed.fileno())
+                os.fsync(probed)
+        until_probed()
+        assert "hangs" not in (cluster.folder / "m0.log").read_text()

@@ -21,7 +21,8 @@ const PROGRESS_BYTES: u64 = 256 << 10;
 
 /// Writes and syncs a file in `dir` after each `silence`, until one hangs. Returns that write, still under way.
 ///
-/// On a slow disk a sync can wait for minutes behind a save. That is no hang, for as long as the device goes on writing.
+/// On a slow disk any step that changes the file can wait for minutes behind a save: even a `write` waits for the file
+/// system's journal. That is no hang, for as long as the device goes on writing.
 ///
 /// It fails if the file vanishes. Other files may be gone too, and only a restart checks them all.
 pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<io::Result<()>>> {
@@ -32,13 +33,13 @@ pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<
     let written = || device.as_deref().and_then(bytes_written).unwrap_or(0);
     'probing: loop {
         let path = dir.join(PROBE_FILE);
-        let (sync_begins, syncing) = watch::channel(false);
-        let mut probe = spawn_blocking(move || write(&path, !exists, &sync_begins));
+        let (opens, is_open) = watch::channel(false);
+        let mut probe = spawn_blocking(move || write(&path, !exists, &opens));
         let (mut before, mut idle_steps) = (written(), 0);
         while idle_steps < LIMIT_IN_SILENCES {
             let Ok(outcome) = timeout(step, &mut probe).await else {
-                // Only the sync can queue behind other writes. A delay before it is a hang, even on a busy device.
-                let now = if *syncing.borrow() { written() } else { before };
+                // Opening a file that exists writes nothing, so a delay there is a hang, even on a busy device.
+                let now = if !exists || *is_open.borrow() { written() } else { before };
                 (before, idle_steps) = if now >= before + PROGRESS_BYTES { (now, 0) } else { (before, idle_steps + 1) };
                 continue;
             };
@@ -78,9 +79,9 @@ fn bytes_written(counters: &Path) -> Option<u64> {
     Some(fs::read_to_string(counters).ok()?.split_whitespace().nth(6)?.parse::<u64>().ok()? * 512)
 }
 
-fn write(path: &Path, create: bool, sync_begins: &watch::Sender<bool>) -> io::Result<()> {
+fn write(path: &Path, create: bool, opens: &watch::Sender<bool>) -> io::Result<()> {
     let mut file = File::options().write(true).create(create).truncate(false).open(path)?;
+    opens.send_replace(true);
     file.write_all(b"\n")?;
-    sync_begins.send_replace(true);
     file.sync_data()
 }
