@@ -208,15 +208,8 @@ impl Leader {
     fn wanted_voters(&self, live: &Live, registry: &Registry) -> Vec<Voter> {
         let voters = self.voters();
         let candidate = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
-            let member = live.members.get(&id)?;
             let (votes, active) = (voters.iter().any(|voter| voter.id == id), machine.standing == Standing::Active);
-            let gone = member.lost.is_some_and(|lost| lost >= self.policy.replace_voter);
-            let claim = match (votes, active) {
-                (true, true) if !gone => Claim::Sitting,
-                (true, true) => Claim::Gone,
-                (false, true) if member.session.is_some() => Claim::New,
-                _ => return None,
-            };
+            let claim = Claim::of(live.members.get(&id), votes, self.policy.replace_voter).filter(|_| active)?;
             Some((claim, id != self.id, Voter { id, address: machine.profile.address }))
         };
         // Until this machine has enrolled, the registry doesn't know all of its voters.
@@ -308,6 +301,17 @@ enum Claim {
     Gone,
 }
 
+impl Claim {
+    /// A machine enrols before it connects, and has no `member` in between.
+    fn of(member: Option<&Member>, votes: bool, replace_after: Duration) -> Option<Self> {
+        match votes {
+            true if member.and_then(|it| it.lost).is_some_and(|lost| lost >= replace_after) => Some(Self::Gone),
+            true => Some(Self::Sitting),
+            false => member?.session.as_ref().map(|_| Self::New),
+        }
+    }
+}
+
 /// Chooses the largest odd number of voters that the machines which are not gone allow, up to `most`. With fewer than
 /// three such machines they all vote, so that two hold the registry, and a gone one keeps its vote in case it returns.
 fn choose_voters<T: Ord>(mut candidates: Vec<(Claim, bool, T)>, most: usize) -> Vec<T> {
@@ -320,6 +324,15 @@ fn choose_voters<T: Ord>(mut candidates: Vec<(Claim, bool, T)>, most: usize) -> 
 mod tests {
     use super::Claim::{Gone, New, Sitting};
     use super::*;
+
+    #[test]
+    fn a_founder_keeps_its_vote_between_enrolling_and_connecting() {
+        let (minute, lost) = (Duration::from_secs(60), |time| Member { lost: Some(time), ..Member::default() });
+        assert_eq!(Claim::of(None, true, minute), Some(Sitting));
+        assert_eq!(Claim::of(None, false, minute), None);
+        assert_eq!(Claim::of(Some(&lost(minute / 2)), true, minute), Some(Sitting));
+        assert_eq!(Claim::of(Some(&lost(minute)), true, minute), Some(Gone));
+    }
 
     #[test]
     fn votes_go_to_an_odd_number_of_machines_that_are_up() {
