@@ -10,6 +10,11 @@ const THREADS: usize = 4;
 
 /// A new runtime.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    // A parent that ignores SIGCHLD passes that on. The kernel would then neither tell of a child's end nor keep its status.
+    if is_ignored(libc::SIGCHLD) {
+        // SAFETY: restoring a signal's default action touches no memory.
+        unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+    }
     tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()
 }
 

@@ -4,10 +4,11 @@ mod support;
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use support::{Family, List, MIB, Scene, signal, size_of_tree, wait_for};
+use support::{Family, List, MIB, Run, Scene, signal, size_of_tree, wait_for};
 
 const OPTIONS: &str = "--nodes 3 --save-every 0.1";
 const FREE: u64 = 300;
@@ -96,4 +97,18 @@ fn output_waits_for_a_slow_reader_and_none_is_lost() {
     assert!(support::peak_resident_bytes(launcher.id()) < 100 * MIB);
     assert_eq!(std::io::copy(&mut launcher.stdout.take().unwrap(), &mut std::io::sink()).unwrap(), 400_000_000);
     assert!(launcher.wait().unwrap().success());
+}
+
+#[test]
+fn a_nodes_death_is_noticed_though_the_launchers_parent_ignores_its_children() {
+    let scene = Scene::new();
+    let mut command = scene.command("run --out out --nodes 2 ./program bad-task segfault");
+    // SAFETY: `signal` is safe to call between fork and exec.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGCHLD, libc::SIG_IGN);
+            Ok(())
+        })
+    };
+    Run::start(&scene, command).wait().failed(1, &["task 51 (bad)", "SIGSEGV"]);
 }
