@@ -86,3 +86,11 @@ fn one_machine_or_no_allocation_is_refused() {
     let ended = sbatch(&scene, "--nodes=1 --mem=1G", "true");
     ended.says(2, &["needs two machines"]);
 }
+
+#[test]
+fn a_task_ends_if_its_launcher_does_before_the_briefing() {
+    let scene = Scene::new();
+    let mut task = scene.command("cluster slurm-task");
+    task.env("SLURMD_NODENAME", "n1");
+    Run::start(&scene, task).wait().says(1, &["the launcher has ended"]);
+}

@@ -186,7 +186,7 @@ pub async fn task() -> Result<()> {
         std::io::stdin().lock().lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
     });
     let briefing: Briefing = tokio::select! {
-        Some(line) = lines.recv() => serde_json::from_str(&line)?,
+        line = lines.recv() => serde_json::from_str(&line.context("the launcher has ended")?)?,
         _ = stop.heard() => return Ok(()),
     };
     let scratch = Scratch::new()?;
