@@ -277,6 +277,9 @@ impl Process {
                     sockets.look_around();
                 }
             }
+            if sockets.is_holding() {
+                self.pump.remind();
+            }
             if sockets.done.is_empty() && sockets.events.is_empty() {
                 drop(traffic);
                 fence(SeqCst);

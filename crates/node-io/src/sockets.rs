@@ -1,9 +1,12 @@
 //! This node's sockets for tiles. The node says when each is opened, written to and closed.
 
+mod hold;
+
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::time::Instant;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::engine::{Message, Pin};
@@ -12,6 +15,7 @@ use ledgerline_wire::node::Stream;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
 
+use self::hold::Hold;
 use crate::codec::{Frame, Inbox, Outbox};
 use crate::loss::LossMeter;
 use crate::packing::{History, Room};
@@ -28,6 +32,7 @@ struct Connection {
     outbox: Outbox,
     /// Whether epoll is watching for room to write.
     backed_up: bool,
+    hold: Hold,
     loss: LossMeter,
 }
 
@@ -40,6 +45,8 @@ pub struct Sockets {
     scratch: Vec<u8>,
     /// Connections whose outboxes have gained something since they were last written.
     unwritten: Vec<Token>,
+    /// Connections whose outboxes may hold nothing but progress that is waiting.
+    held: Vec<Token>,
     /// What the node has to hear, in order.
     pub events: Vec<LinkEvent>,
     /// Pins of versions that have been written, or dropped.
@@ -48,8 +55,8 @@ pub struct Sockets {
 
 impl Sockets {
     pub fn new(epoll: BorrowedFd<'static>, loans: Loans, room: Room) -> Self {
-        let (connections, unwritten, events, done) = Default::default();
-        Self { epoll, connections, loans, room, scratch: vec![0; SCRATCH_BYTES], unwritten, events, done }
+        let (connections, unwritten, held, events, done) = Default::default();
+        Self { epoll, connections, loans, room, scratch: vec![0; SCRATCH_BYTES], unwritten, held, events, done }
     }
 
     /// Takes on a connection to `peer`, with its arena if they share memory. `opened` makes the event that tells the node of it.
@@ -68,6 +75,7 @@ impl Sockets {
             inbox,
             outbox,
             backed_up: false,
+            hold: Hold::default(),
             loss: LossMeter::default(),
         });
         arena.into_iter().for_each(|arena| self.loans.open(token, arena));
@@ -100,14 +108,33 @@ impl Sockets {
     }
 
     fn push(&mut self, token: Token, frame: Frame, pin: Option<Pin>) {
-        let outbox = &mut self.connections[token].outbox;
-        if outbox.is_empty() {
-            self.unwritten.push(token);
+        let Connection { stream, outbox, hold, .. } = &mut self.connections[token];
+        if outbox.is_empty() || hold.is_on() {
+            let is_progress = matches!(frame, Frame::Message(Message::Progress { .. }));
+            if !(is_progress && stream.is_encrypted() && hold.begin(Instant::now())) {
+                hold.end();
+                self.unwritten.push(token);
+            } else if outbox.is_empty() {
+                self.held.push(token);
+            }
         }
         outbox.push(frame, pin, &mut self.done);
     }
 
+    /// Whether [`Sockets::write_queued`] has to be called again within a few milliseconds.
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     pub fn write_queued(&mut self) {
+        self.held.retain(|&token| {
+            let Some(Connection { hold, .. }) = self.connections.get_mut(token) else { return false };
+            if hold.is_over(Instant::now()) {
+                hold.end();
+                self.unwritten.push(token);
+            }
+            hold.is_on()
+        });
         let mut tokens = std::mem::take(&mut self.unwritten);
         tokens.drain(..).for_each(|token| self.write(token));
         self.unwritten = tokens;
@@ -144,13 +171,16 @@ impl Sockets {
     }
 
     fn read(&mut self, token: Token) -> io::Result<()> {
-        let Connection { peer, stream, inbox, .. } = &mut self.connections[token];
+        let Connection { peer, stream, inbox, hold, .. } = &mut self.connections[token];
         let mut deliver = |frame| {
             let message = match frame {
                 Frame::Message(message) => message,
                 Frame::Lent(name, stamp, loan) => Message::Have(name, Arc::new(self.loans.borrow(token, loan, stamp)?)),
                 Frame::Returned(number) => return self.loans.returned(token, number),
             };
+            if let Message::Have(_, version) = &message {
+                hold.arrived(version.bytes().len());
+            }
             self.events.push(LinkEvent::Received(*peer, token, message));
             Ok(())
         };
