@@ -2,8 +2,8 @@
 
 The problem: workers were busy for a third to two thirds of the time, and long steps for slow cells were about to make tasks much shorter.
 
-Times are `run_seconds` on 12 machines of 8 vCPUs, and every run of one flood and kernel gave the same maps. Hosts differ by up to 1.6 times,
-and a run repeats only within about 15%. One machine lost a large part of its time to its host, and made *river* take 44 to 54 s.
+Times are `run_seconds` on 12 machines of 8 vCPUs, and every run of one flood and build gave the same maps. Hosts differ by up to 1.6 times,
+and a run repeats only within about 15%. One machine lost a large part of its time to its host, and with it *river* took 44 to 54 s.
 I replaced it before any figure below.
 
 ## The limits
@@ -56,7 +56,7 @@ which is near the noise, and shows nothing on *county*. It is in the sockets, so
 | saving off for *river* | 18.4 s beside 19.4 |
 
 Not built: blocks that drift, which is still the only design that I see for *river*'s rounds, and needs the ground and the records to drift too.
-Reading the survey later: its trips were under 1% of each critical path. Fewer machines early: by 6 s, a round's work already fills one.
+Reading the survey later: its trips were at most about 1% of each critical path. Fewer machines early: by 6 s, a round's work already fills one.
 
 ## One machine
 
@@ -65,6 +65,7 @@ On 8 vCPUs with no option, Missoula keeps 6.3 to 6.6 workers in a kernel, and *r
 ## Task lists
 
 Fifteen lists ran five times each in turn with 0.2.0, on 8 vCPUs. All answers agreed, and every pair of ranges overlapped.
+The worst median was `fanout`'s, 0.178 s against 0.153, whose runs ranged from 0.11 to 0.50.
 
 **A dozen uneven members** (`exchange members=12 dearest=8 work=500000`, and two variants with several steps a cycle) are at their limit on 8 nodes
 of one worker. With fixed costs the busiest node is in a kernel for over 95% of the run. With costs that change in each cycle, kernels are 90% of the critical path.
