@@ -8,6 +8,7 @@ mod ensembles;
 mod known_answers;
 mod ledger;
 mod levees;
+mod levels;
 mod releases;
 mod same_bits;
 mod shipped_faults;

@@ -1,0 +1,119 @@
+//! Slow cells wait for several steps. That saves work, and changes no answer.
+//!
+//! A deep well, walled off in a corner, sets a short step. The water elsewhere is then held to a known answer, or to a run in
+//! which it waits less.
+
+use std::f64::consts::PI;
+
+use ledgerline_flood::io::{Initial, Soil, SoilLaw};
+
+use crate::*;
+
+const CELL_M: f64 = 10.0;
+/// The rows of the well and its walls.
+const WALL_ROWS: usize = 3;
+
+/// A closed scenario, whose first rows are a wall with a well in it. The bed and the depth are given for the rows below.
+fn beside_a_well(
+    [rows, cols]: [usize; 2],
+    duration_s: f64,
+    well_m: f64,
+    ground: impl Fn(Cell) -> (f64, f64) + Copy + Send + Sync + 'static,
+) -> Scenario {
+    let ground = move |cell: Cell| match (cell.row, cell.col) {
+        (0, 0) => (-well_m, well_m),
+        (..WALL_ROWS, _) => (f64::NAN, 0.0),
+        (row, col) => ground(Cell { row: row - WALL_ROWS, col }),
+    };
+    let grid = Grid::new(WALL_ROWS + rows, cols, CELL_M);
+    let mut scenario = scenario(grid, duration_s, move |cell| ground(cell).0);
+    scenario.initial = Initial::Depth(Raster::from_fn(grid, move |cell| ground(cell).1));
+    scenario.solver.block = None;
+    scenario
+}
+
+/// A map without the well's rows.
+fn below_the_wall(run: &Run, file: &str, cols: usize) -> Vec<f64> {
+    run.map(file).split_off(WALL_ROWS * cols)
+}
+
+/// The steps that a cell takes at once, on average, if all of them are awake.
+fn mean_wait(run: &Run, [rows, cols]: [usize; 2]) -> f64 {
+    run.number("report.json", "steps") * (rows * cols) as f64 / run.number("report.json", "cell_updates")
+}
+
+fn difference(runs: &[Run; 2], file: &str, cols: usize) -> f64 {
+    let [one, other] = runs.each_ref().map(|run| below_the_wall(run, file, cols));
+    rmse(one.iter().zip(other).map(|(one, other)| one - other))
+}
+
+#[test]
+fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
+    const SIZE: [usize; 2] = [24, 48];
+    let hillside = |cell: Cell| (0.3 * (cell.row as f64 - 11.5).abs() - 0.2 * cell.col as f64 + 0.2 * noise(cell), 0.0);
+    let soil = Soil { law: SoilLaw::GreenAmpt, parameters: [2e-6, 0.1, 0.3].map(Field::Uniform) };
+    for (infiltration_m_s, soil) in [(0.0, None), (5e-6, None), (0.0, Some(soil))] {
+        let mut scenario = beside_a_well(SIZE, 1500.0, 20.0, hillside);
+        scenario.rain = vec![rain(0.0, 90.0), rain(900.0, 0.0)];
+        (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);
+        let waiting = Run::of(&scenario);
+        scenario.solver.max_dt_s = Some(0.05);
+        let runs = [waiting, Run::of(&scenario)];
+        runs[0].assert_balanced();
+        assert!(mean_wait(&runs[0], SIZE) > 4.0, "{}", mean_wait(&runs[0], SIZE));
+        let errors = ["max_depth.tif", "max_speed.tif"].map(|file| difference(&runs, file, SIZE[1]));
+        assert!(errors[0] < 5e-4 && errors[1] < 0.015, "{errors:?}");
+        let soaked = runs.each_ref().map(|run| run.m3("infiltration"));
+        assert!((soaked[0] - soaked[1]).abs() <= 5e-3 * soaked[1], "{soaked:?}");
+    }
+}
+
+#[test]
+fn a_lake_on_an_uneven_bed_waits_and_stays_still() {
+    const SIZE: [usize; 2] = [16, 32];
+    let lake = |cell: Cell| {
+        let depth = (64.0 * (0.3 * cell.col as f64 + 2.0 * noise(cell))).ceil() / 64.0;
+        (-depth, depth)
+    };
+    let mut scenario = beside_a_well(SIZE, 1000.0, 400.0, lake);
+    scenario.manning = Field::Uniform(0.001);
+    let run = Run::of(&scenario);
+    assert!(mean_wait(&run, SIZE) > 3.0, "{}", mean_wait(&run, SIZE));
+    assert_eq!(greatest(run.map("max_speed.tif")), 0.0);
+}
+
+#[test]
+fn a_seiche_across_levels_keeps_its_period_and_its_height() {
+    const SIZE: [usize; 2] = [12, 40];
+    let basin = |cell: Cell| {
+        let depth = 1.0 + 0.4 * cell.col as f64 + noise(cell);
+        (-depth, depth + 0.02 * (PI * (cell.col as f64 + 0.5) / SIZE[1] as f64).cos())
+    };
+    let runs = [200.0, 0.0].map(|well_m| {
+        let mut scenario = beside_a_well(SIZE, 3000.0, well_m, basin);
+        (scenario.manning, scenario.output_every_s) = (Field::Uniform(0.001), 5.0);
+        scenario.gauges = vec![gauge(Cell { row: 8, col: 2 })];
+        Run::of(&scenario)
+    });
+    assert!(mean_wait(&runs[0], SIZE) > 2.0, "{}", mean_wait(&runs[0], SIZE));
+    let [waiting, plain] = runs.each_ref().map(Run::readings);
+    let error = rmse(waiting.iter().zip(plain).map(|(one, other)| one[1] - other[1]));
+    assert!(error < 2e-3, "{error} m at the gauge");
+    assert!(difference(&runs, "max_speed.tif", SIZE[1]) < 2e-3);
+}
+
+#[test]
+fn a_bore_into_waiting_water_has_stokers_height_and_speed() {
+    const SIZE: [usize; 2] = [1, 300];
+    // Stoker's solution for a dam between 1 m and 0.1 m of water.
+    const PLATEAU_M: f64 = 0.3962;
+    const BORE_M_S: f64 = 3.105;
+    let mut scenario = beside_a_well(SIZE, 300.0, 300.0, |cell| (0.0, if cell.col < 150 { 1.0 } else { 0.1 }));
+    scenario.manning = Field::Uniform(0.001);
+    let run = Run::of(&scenario);
+    assert!(mean_wait(&run, SIZE) > 3.0, "{}", mean_wait(&run, SIZE));
+    let depths = below_the_wall(&run, "depth.tif", SIZE[1]);
+    assert_within(depths[210], PLATEAU_M, 0.01);
+    let front = depths.iter().position(|&depth| depth < 0.5 * (PLATEAU_M + 0.1)).unwrap();
+    assert_within((front - 150) as f64 * CELL_M, BORE_M_S * 300.0, 0.015);
+}
