@@ -53,6 +53,11 @@ Both losses came just before a commit, with 7 s unsaved, which is the worst case
 After that the run did 7,800 tasks a second, against about 8,000 before. So the pace is mended, and the pause is near the limit of a serial replay.
 More nodes a machine is the way to shorten it.
 
+With local steps, the storm of 10,000 s took 26.9 s, and 38.6 and 39.5 s with a machine frozen at 56 and 71%. As 24 nodes it took 29.0 and 37.3 s.
+**So the default misses the aim of 8 s, and a short storm gains little**: release 0.2.0 took 40.3 s for a storm of about 27 s, in which it
+judged a reshard not worth its cost. The gain is the pace afterwards. Saves now lasted up to 7.9 s and a node's peak had risen from 600 to 1,100 MiB, which
+lengthens the replay and left only 43 to 50% saved at the worst moment. The cause of that rise was not looked for.
+
 ## What failed
 
 - **Lists gain nothing.** A list of 100,000 tasks is walked to its end in the first second, so no position is left to shift at. The rule sees that, and
