@@ -131,12 +131,7 @@ impl Basin {
                 let culverts = PartTiles { near, own: own.unwrap_or_default() };
                 let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
                 let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, tally };
-                let is_last = steps.end == batch.steps;
-                kernel::advance(&model, block, tiles, batch, steps)?;
-                if is_last {
-                    tally.deepest_m = deepest_m(block, water);
-                }
-                Result::<()>::Ok(())
+                kernel::advance(&model, block, tiles, batch, steps)
             });
             self.culverts.swept();
         }
@@ -300,17 +295,6 @@ impl Basin {
             }
         }
     }
-}
-
-/// The greatest depth in a block's own cells.
-fn deepest_m(block: &Block, water: &[f32]) -> f64 {
-    let mut columns = vec![0.0; block.cols];
-    for row in 0..block.rows {
-        for (most, &depth) in columns.iter_mut().zip(&water[block.at(kernel::DEPTH, row as isize, 0)..]) {
-            *most = if depth > *most { depth } else { *most };
-        }
-    }
-    columns.into_iter().fold(0.0, f32::max).into()
 }
 
 fn copy(from: (&[f32], &[f32], &[Tally]), to: (&mut [f32], &mut [f32], &mut [Tally])) {

@@ -94,7 +94,7 @@ impl Balance<'_, '_> {
 }
 
 /// Gives a row's wet cells the water that rounding has kept from them, so that drizzle on a deep lake adds up. Returns
-/// their greatest depths.
+/// the bits of their greatest depth.
 ///
 /// This happens between batches and not at each step, so no block needs its neighbours' carries.
 #[inline(always)]
@@ -104,7 +104,7 @@ pub fn settle<S: Simd>(
     (sheet, schedule): (&mut Sheet<'_>, &Schedule),
     (row, tile): (usize, &mut [f32]),
     time_s: f32,
-) -> S::f32s {
+) -> u32 {
     let (block, zero) = (sheet.block, all(simd, 0.0));
     let (first, mut deepest) = (sheet.at(DEPTH, row, 0), zero);
     for col in vectors::<S>(block.stride) {
@@ -120,7 +120,7 @@ pub fn settle<S: Simd>(
         note_depth(simd, constants, (records, block.stride), [old, own.select(new, zero)], zero, time_s);
         deepest = larger::<S>(deepest, own.select(new, zero));
     }
-    deepest
+    deepest.abs().to_bits().reduce_max()
 }
 
 /// Records a change of depth that took `dt`, and ended at a time.

@@ -160,6 +160,7 @@ pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch,
         let sheet = Sheet { block: *block, water: &mut *water, flux: room.values() };
         dispatch!(model.level, simd => Wavefront::new(simd, model, &work, sheet, (&mut tiles, &mut traces)).run());
     } else {
+        tiles.tally.deepest_m = 0.0;
         effort::Count::default().report(block, work.steps.len(), tiles.tally);
     }
     if let Some(readings) = &mut tiles.readings {

@@ -3,7 +3,7 @@
 use fearless_simd::prelude::*;
 
 use super::records::{HAZARD2, SPEED2};
-use super::schedule::{LEVELS, Schedule, Spot, Timer};
+use super::schedule::{Beat, LEVELS, Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
 use super::vector::{all, apart, larger, load, mask, smaller, store};
 use super::{Constants, DEPTH, FILM_M};
@@ -19,11 +19,14 @@ const COURANT_SHARE: f64 = 0.95;
 const LONGEST_WAIT_S: f64 = 20.0;
 /// Friction rules water that it would stop within this many cells: h^(4/3) / (g·n²·Δx). Other water is *deep*.
 const FRICTION_CELLS: f64 = 4.3;
-/// The waves of deep water count so many times, less its speed. Only a current damps them, and from a Courant number of
-/// 0.71 those of one level resonate with the next level's steps.
-const DEEP_MARGIN: f32 = 1.5;
-/// The share by which a depth may change while its cell waits, where friction rules and in deep water. A change of level
-/// gains or loses a step's momentum, so a bore has to find its cells at the fastest level.
+/// Waves count so many times, less the water's speed. Only a current damps them, and from a Courant number of 0.71 those
+/// of one level resonate with the next level's steps.
+const WAVE_MARGIN: f32 = 1.5;
+/// Deep water never waits if its speed is under this share of its waves'. Each change of level gains or loses a little
+/// energy, and without a current to damp it, a ripple would feed on the changes that it causes.
+const CALM: f32 = 0.05;
+/// The share by which a depth may change while its cell waits, where friction rules and in deep water. A bore has to
+/// find its cells at the fastest level.
 const MOST_CHANGE: [f64; 2] = [0.15, 0.003];
 
 /// On smoother ground than this, sheet flow is fast enough to grow its own ripples, and the first share falls as n⁴.
@@ -82,12 +85,18 @@ pub struct Judge<'a, 's> {
 impl Judge<'_, '_> {
     /// Judges some vectors, and returns the bits of the fastest signal in the block's own cells. Judging a cell that has
     /// not changed changes nothing.
-    pub fn judge<S: Simd>(self, simd: S, constants: &Constants, spots: &[Spot]) -> u32 {
-        apart!(simd, self.judge_with(simd, *constants, spots),)
+    ///
+    /// Only the start of a cycle lets a cell slow down, so that levels don't flicker.
+    pub fn judge<S: Simd>(self, simd: S, constants: &Constants, beat: Beat, spots: &[Spot]) -> u32 {
+        if beat.level == LEVELS - 1 {
+            apart!(simd, self.judge_with::<S, true>(simd, *constants, spots))
+        } else {
+            apart!(simd, self.judge_with::<S, false>(simd, *constants, spots))
+        }
     }
 
     #[inline(always)]
-    fn judge_with<S: Simd>(self, simd: S, constants: Constants, spots: &[Spot]) -> u32 {
+    fn judge_with<S: Simd, const STARTS_CYCLE: bool>(self, simd: S, constants: Constants, spots: &[Spot]) -> u32 {
         let (Judge { sheet, ground, records, schedule }, zero) = (self, all(simd, 0.0));
         let (shape, (water, flux), pace) = (Shape::of(simd, &sheet.block), sheet.arrays(), constants.pace);
         let (mut fastest, mut schedule, stride) = (zero, schedule.writer(), shape.stride);
@@ -103,31 +112,34 @@ impl Judge<'_, '_> {
 
             let leaving = (larger::<S>(east, zero) - smaller::<S>(west, zero))
                 + (larger::<S>(south, zero) - smaller::<S>(north, zero));
-            let wave = crossing(shape, ground.bed, cell, bed + depth, depth);
-            let (wave2, deep, waves) = (wave * wave, n2 * pace.deep, waves::<S>(depth));
-            let whole = signal::<S>(leaving, waves).abs();
-            let is_deep = (wave2 * wave2).simd_gt(deep * deep * deep);
+            let (beds, waves) = (beds_around(shape, ground.bed, cell), wave_speed::<S>(depth));
+            let crossing = crossing(simd, beds, bed + depth, depth);
+            let (crossing2, deep) = (crossing * crossing, n2 * pace.deep);
+            let is_deep = (crossing2 * crossing2).simd_gt(deep * deep * deep);
+            let local_waves = is_deep.select(waves, wave_speed::<S>(crossing));
+            let haste = larger::<S>(signal::<S>(leaving, local_waves), local_waves * WAVE_MARGIN - leaving);
+
             let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
             let leeway = is_deep.select(all(simd, pace.leeway[1]), rough * rough * pace.leeway[0]);
-            let change = near_flux.net().abs() / ((depth + FILM_M) * leeway);
-            let haste = larger::<S>(
-                is_deep.select(
-                    larger::<S>(whole, waves * DEEP_MARGIN - leaving),
-                    signal::<S>(leaving, self::waves::<S>(wave)),
-                ),
-                change,
-            );
+            let haste = larger::<S>(haste, near_flux.net().abs() / ((depth + FILM_M) * leeway));
+            let haste = (is_deep & leaving.simd_lt(waves * CALM)).select(all(simd, f32::INFINITY), haste);
+
             // As bits, a NaN is above every speed.
             let mut levels = [awake; LEVELS];
             for (lanes, most) in levels.iter_mut().zip(pace.signals) {
                 *lanes &= haste.to_bits().cast_signed().simd_gt(most.to_bits().cast_signed());
+            }
+            if !STARTS_CYCLE {
+                for (level, lanes) in levels.iter_mut().enumerate() {
+                    *lanes |= timer.has(level);
+                }
             }
             store::<S>(timer.with_levels(levels).0, shape.layers(flux, at), TIMER * stride);
             schedule.set::<S>(cell, levels);
 
             if spot.own != 0 {
                 let (own, per_speed) = (mask(simd, spot.own) & awake, depth * constants.spread);
-                fastest = own.select(larger::<S>(fastest, whole), fastest);
+                fastest = own.select(larger::<S>(fastest, signal::<S>(leaving, waves).abs()), fastest);
                 let speed2 = outflow2(simd, fluxes) / (per_speed * per_speed);
                 let speed2 = (own & depth.simd_ge(SPEED_DEPTH_M)).select(speed2, zero);
                 let peaks = &mut records[spot.record as usize..spot.record as usize + HAZARD2 * stride + S::f32s::LEN];
@@ -142,7 +154,7 @@ impl Judge<'_, '_> {
 
 /// The speed of waves. They cross two axes, which doubles g·h.
 #[inline(always)]
-pub fn waves<S: Simd>(depth: S::f32s) -> S::f32s {
+fn wave_speed<S: Simd>(depth: S::f32s) -> S::f32s {
     (depth * (2.0 * GRAVITY) as f32).sqrt()
 }
 
@@ -153,15 +165,27 @@ fn signal<S: Simd>(leaving: S::f32s, waves: S::f32s) -> S::f32s {
     larger::<S>(leaving + waves, leaving * (5.0 / 3.0))
 }
 
+/// The beds to the west, east, north and south of the vector from a cell on.
+#[inline(always)]
+fn beds_around<S: Simd>(Shape { simd, stride, .. }: Shape<S>, beds: &[f32], cell: usize) -> [S::f32s; 4] {
+    let first = (cell as u32).wrapping_sub(stride as u32) as usize;
+    let beds = &beds[first..first + 2 * stride + S::f32s::LEN];
+    [
+        load(simd, beds, stride.wrapping_sub(1)),
+        load(simd, beds, stride + 1),
+        load(simd, beds, 0),
+        load(simd, beds, 2 * stride),
+    ]
+}
+
 /// The mean depth that can flow through the faces of some cells, whose water has a `level`. That is what waves go by, and
 /// in a pit or a gully it is far less than the cell's own.
 #[inline(always)]
-fn crossing<S: Simd>(shape: Shape<S>, beds: &[f32], cell: usize, level: S::f32s, depth: S::f32s) -> S::f32s {
-    let (Shape { simd, stride, .. }, first) = (shape, (cell as u32).wrapping_sub(shape.stride as u32) as usize);
-    let (beds, half, zero) = (&beds[first..first + 2 * stride + S::f32s::LEN], depth * 0.5, all(simd, 0.0));
+fn crossing<S: Simd>(simd: S, beds: [S::f32s; 4], level: S::f32s, depth: S::f32s) -> S::f32s {
+    let (half, zero) = (depth * 0.5, all(simd, 0.0));
     let mut sum = zero;
-    for beside in [0, stride.wrapping_sub(1), stride + 1, 2 * stride] {
-        sum += smaller::<S>(larger::<S>(level - load(simd, beds, beside), zero), half);
+    for bed in beds {
+        sum += smaller::<S>(larger::<S>(level - bed, zero), half);
     }
     sum * 0.5
 }

@@ -61,6 +61,12 @@ impl<S: Simd> Timer<S> {
         S::f32s::from_bits(self.0.to_bits() & !LEVEL_BITS)
     }
 
+    /// The lanes that have a level or a faster one.
+    #[inline(always)]
+    pub fn has(self, level: usize) -> S::mask32s {
+        (self.0.to_bits() & (1 << level)).simd_ne(0)
+    }
+
     /// With another number of steps in some lanes.
     #[inline(always)]
     pub fn with_taken(self, lanes: S::mask32s, taken: f32) -> Self {

@@ -12,13 +12,13 @@ use super::culverts::Barrels;
 use super::faces::{self, Stages, Waiting};
 use super::gauges::Traces;
 use super::mass::{self, Balance};
-use super::pace::{self, Judge};
+use super::pace::Judge;
 use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
 use super::vector::{CHUNK, all, apart, load, prefetch, store, vectors};
 use super::{Constants, DEPTH, FILM_M, Tiles, U, V, Work, effort, records, sections};
-use crate::{Model, ground};
+use crate::{GRAVITY, Model, ground};
 
 /// A step computes this many rows before the next one takes its turn.
 const BAND: usize = 8;
@@ -53,6 +53,8 @@ pub struct Wavefront<'a, 't, 'w, S: Simd> {
     soaked_m: [f64; CHUNK],
     /// The bits of the fastest signal, by which a NaN is above every speed.
     signal: u32,
+    /// Likewise the greatest depth, if the task ends its batch.
+    deepest: u32,
     effort: effort::Count,
 }
 
@@ -82,6 +84,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             waiting: Waiting::new(),
             soaked_m: [0.0; CHUNK],
             signal: 0,
+            deepest: 0,
             effort: effort::Count::default(),
         }
     }
@@ -132,7 +135,11 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         let tally = &mut *self.tiles.tally;
         self.effort.report(block, last, tally);
         tally.infiltration_m3 += self.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
-        tally.signal_m_s = tally.signal_m_s.max(f32::from_bits(self.signal.min(f32::MAX.to_bits())).into());
+        let [signal_m_s, deepest_m] =
+            [self.signal, self.deepest].map(|bits| f64::from(f32::from_bits(bits.min(f32::MAX.to_bits()))));
+        // No later step of the batch judges the last one's depths.
+        tally.signal_m_s = tally.signal_m_s.max(signal_m_s).max((2.0 * GRAVITY * deepest_m).sqrt());
+        tally.deepest_m = deepest_m;
     }
 
     /// Finds the cells of some rows that are awake, and clears their fluxes.
@@ -281,8 +288,12 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             }
             let (sheet, ground, schedule) = (&mut self.sheet, self.tiles.ground, &mut self.schedule);
             let judge = Judge { sheet, ground, records: self.tiles.records, schedule };
-            self.signal =
-                self.signal.max(judge.judge(self.simd, &self.constants, &stage.agenda.cells.items()[first..end]));
+            self.signal = self.signal.max(judge.judge(
+                self.simd,
+                &self.constants,
+                stage.beat,
+                &stage.agenda.cells.items()[first..end],
+            ));
             self.pin(known);
         }
         stage.agenda.cells.drop_first(end);
@@ -313,10 +324,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if is_own && steps.end == batch.steps {
             let (water, records) = ((&mut self.sheet, &self.schedule), (row, &mut *self.tiles.records));
             let (simd, constants) = (self.simd, self.constants);
-            self.signal = self.signal.max(apart!(simd, {
-                let deepest = mass::settle(simd, constants, water, records, batch.end_s as f32);
-                pace::waves::<S>(deepest).abs().to_bits().reduce_max()
-            },));
+            let deepest = apart!(simd, mass::settle(simd, constants, water, records, batch.end_s as f32));
+            self.deepest = self.deepest.max(deepest);
         }
         let own = if is_own { ground::own_cols(block) } else { 0..0 };
         for line in self.sheet.water[first..][..block.pitch()].chunks_exact_mut(block.stride) {

@@ -117,3 +117,19 @@ fn a_bore_into_waiting_water_has_stokers_height_and_speed() {
     let front = depths.iter().position(|&depth| depth < 0.5 * (PLATEAU_M + 0.1)).unwrap();
     assert_within((front - 150) as f64 * CELL_M, BORE_M_S * 300.0, 0.015);
 }
+
+#[test]
+fn ripples_on_a_waiting_lake_die_down() {
+    const SIZE: [usize; 2] = [24, 32];
+    const RIPPLE_M: f64 = 0.035;
+    let lake = |cell: Cell| {
+        let depth = 2.0 + 2.0 * noise(cell);
+        (-depth, depth + RIPPLE_M * (2.0 * noise(Cell { row: cell.row + 100, ..cell }) - 1.0))
+    };
+    let mut scenario = beside_a_well(SIZE, 2000.0, 70.0, lake);
+    scenario.manning = Field::Uniform(0.03);
+    let depths = below_the_wall(&Run::of(&scenario), "depth.tif", SIZE[1]);
+    let level = |(at, depth): (usize, &f64)| lake(Cell { row: at / SIZE[1], col: at % SIZE[1] }).0 + depth;
+    let height = rmse(depths.iter().enumerate().map(level));
+    assert!(height < 0.3 * RIPPLE_M, "the ripples are {height} m high");
+}
