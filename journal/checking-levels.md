@@ -38,7 +38,8 @@ both times. These are RMSEs of the greatest depths, in mm, with the rule applied
 | the larger of that and net flux | 3.1 | 0.67 | 0.37 | 0.46 |
 
 The noise had cost work too: the rained-on lake took 30% fewer updates without it. The bend reads neighbours' depths, which
-wait for cells farther off, so at every step it would reach past the halo.
+wait for cells farther off, so at every step it would reach past the halo. In the end calm, deep water was kept from waiting at all: see
+[local steps](local-steps.md).
 
 Pools on the shore rang by 7 to 9 cm for another reason. They were shallow enough to count as ruled by friction, but friction
 that goes as u² doesn't damp still water. Deep water's margin of 1.5, given to their waves too, took a lake's error from 1.8 to 0.03 mm,
