@@ -113,7 +113,7 @@ impl Judge<'_, '_> {
             let leaving = (larger::<S>(east, zero) - smaller::<S>(west, zero))
                 + (larger::<S>(south, zero) - smaller::<S>(north, zero));
             let (beds, waves) = (beds_around(shape, ground.bed, cell), wave_speed::<S>(depth));
-            let crossing = crossing(simd, beds, bed + depth, depth);
+            let crossing = crossing(simd, bed, beds, depth);
             let (crossing2, deep) = (crossing * crossing, n2 * pace.deep);
             let is_deep = (crossing2 * crossing2).simd_gt(deep * deep * deep);
             let local_waves = is_deep.select(waves, wave_speed::<S>(crossing));
@@ -178,14 +178,14 @@ fn beds_around<S: Simd>(Shape { simd, stride, .. }: Shape<S>, beds: &[f32], cell
     ]
 }
 
-/// The mean depth that can flow through the faces of some cells, whose water has a `level`. That is what waves go by, and
+/// The mean depth that can flow through the faces of some cells, given their beds and those `around`. That is what waves go by, and
 /// in a pit or a gully it is far less than the cell's own.
 #[inline(always)]
-fn crossing<S: Simd>(simd: S, beds: [S::f32s; 4], level: S::f32s, depth: S::f32s) -> S::f32s {
+fn crossing<S: Simd>(simd: S, bed: S::f32s, around: [S::f32s; 4], depth: S::f32s) -> S::f32s {
     let (half, zero) = (depth * 0.5, all(simd, 0.0));
     let mut sum = zero;
-    for bed in beds {
-        sum += smaller::<S>(larger::<S>(level - bed, zero), half);
+    for beside in around {
+        sum += smaller::<S>(larger::<S>(depth - (beside - bed), zero), half);
     }
     sum * 0.5
 }

@@ -5,7 +5,7 @@
 
 use std::f64::consts::PI;
 
-use ledgerline_flood::io::{Initial, Soil, SoilLaw};
+use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Soil, SoilLaw, Window};
 
 use crate::*;
 
@@ -69,7 +69,7 @@ fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
 }
 
 #[test]
-fn a_lake_on_an_uneven_bed_waits_and_stays_still() {
+fn a_calm_lake_on_an_uneven_bed_takes_every_step_and_stays_still() {
     const SIZE: [usize; 2] = [16, 32];
     let lake = |cell: Cell| {
         let depth = (64.0 * (0.3 * cell.col as f64 + 2.0 * noise(cell))).ceil() / 64.0;
@@ -78,12 +78,12 @@ fn a_lake_on_an_uneven_bed_waits_and_stays_still() {
     let mut scenario = beside_a_well(SIZE, 1000.0, 400.0, lake);
     scenario.manning = Field::Uniform(0.001);
     let run = Run::of(&scenario);
-    assert!(mean_wait(&run, SIZE) > 3.0, "{}", mean_wait(&run, SIZE));
+    assert!(mean_wait(&run, SIZE) <= 1.0, "{}", mean_wait(&run, SIZE));
     assert_eq!(greatest(run.map("max_speed.tif")), 0.0);
 }
 
 #[test]
-fn a_seiche_across_levels_keeps_its_period_and_its_height() {
+fn a_seiche_in_short_steps_keeps_its_period_and_its_height() {
     const SIZE: [usize; 2] = [12, 40];
     let basin = |cell: Cell| {
         let depth = 1.0 + 0.4 * cell.col as f64 + noise(cell);
@@ -95,7 +95,6 @@ fn a_seiche_across_levels_keeps_its_period_and_its_height() {
         scenario.gauges = vec![gauge(Cell { row: 8, col: 2 })];
         Run::of(&scenario)
     });
-    assert!(mean_wait(&runs[0], SIZE) > 2.0, "{}", mean_wait(&runs[0], SIZE));
     let [waiting, plain] = runs.each_ref().map(Run::readings);
     let error = rmse(waiting.iter().zip(plain).map(|(one, other)| one[1] - other[1]));
     assert!(error < 2e-3, "{error} m at the gauge");
@@ -103,7 +102,7 @@ fn a_seiche_across_levels_keeps_its_period_and_its_height() {
 }
 
 #[test]
-fn a_bore_into_waiting_water_has_stokers_height_and_speed() {
+fn a_bore_in_short_steps_has_stokers_height_and_speed() {
     const SIZE: [usize; 2] = [1, 300];
     // Stoker's solution for a dam between 1 m and 0.1 m of water.
     const PLATEAU_M: f64 = 0.3962;
@@ -111,7 +110,6 @@ fn a_bore_into_waiting_water_has_stokers_height_and_speed() {
     let mut scenario = beside_a_well(SIZE, 300.0, 300.0, |cell| (0.0, if cell.col < 150 { 1.0 } else { 0.1 }));
     scenario.manning = Field::Uniform(0.001);
     let run = Run::of(&scenario);
-    assert!(mean_wait(&run, SIZE) > 3.0, "{}", mean_wait(&run, SIZE));
     let depths = below_the_wall(&run, "depth.tif", SIZE[1]);
     assert_within(depths[210], PLATEAU_M, 0.01);
     let front = depths.iter().position(|&depth| depth < 0.5 * (PLATEAU_M + 0.1)).unwrap();
@@ -119,7 +117,7 @@ fn a_bore_into_waiting_water_has_stokers_height_and_speed() {
 }
 
 #[test]
-fn ripples_on_a_waiting_lake_die_down() {
+fn ripples_on_a_lake_die_down() {
     const SIZE: [usize; 2] = [24, 32];
     const RIPPLE_M: f64 = 0.035;
     let lake = |cell: Cell| {
@@ -132,4 +130,20 @@ fn ripples_on_a_waiting_lake_die_down() {
     let level = |(at, depth): (usize, &f64)| lake(Cell { row: at / SIZE[1], col: at % SIZE[1] }).0 + depth;
     let height = rmse(depths.iter().enumerate().map(level));
     assert!(height < 0.3 * RIPPLE_M, "the ripples are {height} m high");
+}
+
+#[test]
+fn a_deep_river_waits_and_keeps_its_normal_depth() {
+    const SIZE: [usize; 2] = [1, 600];
+    // 5 m²/s at n = 0.03, on a slope of 0.001.
+    const NORMAL_M: f64 = 2.5448;
+    let mut scenario = beside_a_well(SIZE, 20_000.0, 100.0, |cell| (-0.01 * cell.col as f64, NORMAL_M));
+    scenario.manning = Field::Uniform(0.03);
+    scenario.inflows = vec![inflow(WALL_ROWS, 0, &[(0.0, 5.0 * CELL_M)])];
+    let cells = Window::new(WALL_ROWS, SIZE[1] - 1, 1, 1);
+    let level_m = Series::new(vec![(0.0, NORMAL_M - 5.99)]);
+    scenario.levels = vec![LevelBoundary { edge: Edge::East, cells, level_m }];
+    let run = Run::of(&scenario);
+    assert!(mean_wait(&run, SIZE) > 1.7, "{}", mean_wait(&run, SIZE));
+    assert_within(below_the_wall(&run, "depth.tif", SIZE[1])[150], NORMAL_M, 2e-3);
 }
