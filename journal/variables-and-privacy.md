@@ -39,7 +39,21 @@ To get values out of `raft.log`:
 | **snapshot and purge past each `rm`** | chosen. It needs no new format, and also removes the nodes' secret |
 
 A member that restarts purges up to its snapshot, in case it died between the two steps. The cost is two rewrites of the file for an `rm`, shared by those
-that come together, and a whole snapshot for a follower that lags behind one. A machine that has lost its vote keeps its last log, in its private folder.
+that come together, and a whole snapshot for a follower that lags behind one.
+
+### Former voters
+
+A machine that has lost its vote gets no more entries, so it never heard of an `rm`, and kept the values for good.
+
+| option | verdict |
+| --- | --- |
+| delete its log once the new voters are committed | unsafe, by reading. A change of voters is stored by a majority of the old ones, and that may be this disk and one other. If the other is put back from an image, only this one knows of the change |
+| keep the membership and drop the rest | safe, but a new disk format and a third kind of disk for recovery |
+| keep it as a learner | every `--replace-voter` adds a dead learner that the leader calls for ever |
+| **it copies the most advanced log, whenever that is purged further than its own** | chosen. Recovery has that step already, and it only makes the disk know more |
+
+It asks every 5 s, and only while it hears no leader. The cost is at most one copy of the log in that time for each former voter, which therefore holds newer
+runs' values too, until their `rm`. A machine that is switched off keeps what it has until it is back.
 
 ## Python environments
 

@@ -42,6 +42,7 @@ pub(crate) struct Summary {
     pub group: Option<u64>,
     pub vote: Option<Vote>,
     pub end: Option<LogId>,
+    pub purged: Option<LogId>,
     pub membership: Option<Membership>,
     pub bytes: u64,
 }
@@ -117,7 +118,7 @@ impl Disk {
 
     pub fn summary(&self) -> Summary {
         let State { machine, id, former_id, trust, ref log, .. } = *self.state.lock();
-        let Log { group, vote, .. } = *log;
+        let Log { group, vote, purged, .. } = *log;
         Summary {
             machine,
             id,
@@ -126,6 +127,7 @@ impl Disk {
             group,
             vote,
             end: log.end(),
+            purged,
             membership: log.membership(),
             bytes: log.bytes(),
         }

@@ -91,6 +91,7 @@ impl<M: Machine> Local<M> {
                 never = crate::compaction::keep_short(&raft, &self.disk, &self.config.dir, erased) => never,
                 never = self.replace_lost_disks(&raft) => never,
                 needed = recovery.until_needed() => needed,
+                outdated = recovery.until_outdated(self.status.subscribe()) => outdated,
             };
             self.running.send_replace(None);
             self.status.send_replace(Status::default());

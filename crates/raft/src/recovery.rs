@@ -11,16 +11,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::network::Network;
-use crate::{Config, Membership, RaftId, Vote};
+use crate::{Config, Membership, RaftId, Status, Vote};
 
 /// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a sole voter listens for callers. A leader or a recovering member calls more often than this.
 const LISTEN: Duration = Duration::from_secs(1);
+/// How often a member that has lost its vote asks whether the voters have purged their logs.
+const FOLLOW_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
 
 /// One round of answers, which includes the asker's own.
@@ -109,12 +112,28 @@ impl Recovery<'_> {
         }
     }
 
+    /// Returns once this member has no vote, and holds entries that the others have purged. Nobody sends it the commands
+    /// that [erase](crate::Machine::erases) things, so it copies a newer log instead.
+    ///
+    /// It can't just delete its log, which may be the only one to tell a voter with an old disk that the voters changed.
+    pub async fn until_outdated(&self, status: watch::Receiver<Status>) -> (RaftId, Answers) {
+        loop {
+            sleep(FOLLOW_EVERY).await;
+            if status.borrow().leader.is_some() || self.disk.summary().membership.is_none() {
+                continue;
+            }
+            let answers = self.ask().await;
+            if !answers.is_voter() && answers.best().is_some_and(|(_, best)| best.purged > answers.own.purged) {
+                return (answers.own.id, answers);
+            }
+        }
+    }
+
     /// Makes the disk that of `id`, with the best of `answers`. `false` means that the log could not be copied.
     pub async fn restore(&self, id: RaftId, answers: &Answers) -> io::Result<bool> {
         let mut log = self.disk.log();
         let mut votes = Vec::from_iter(answers.heard.values().map(|(_, answer)| answer.vote).chain([log.vote]));
-        let ahead = answers.heard.values().filter(|(_, answer)| answer.end > log.end());
-        if let Some((address, best)) = ahead.max_by_key(|(_, answer)| answer.end) {
+        if let Some((address, best)) = answers.best().filter(|(_, it)| (it.end, it.purged) > (log.end(), log.purged)) {
             match self.network.copy_log(*address, best.bytes).await {
                 Some(copy) if copy.group == log.group && copy.end() >= best.end => log = copy,
                 _ => return Ok(false),
@@ -154,6 +173,11 @@ impl Recovery<'_> {
 }
 
 impl Answers {
+    /// The disk with the most advanced log, and among equals the one that has purged most.
+    fn best(&self) -> Option<&(SocketAddr, Summary)> {
+        self.heard.values().max_by_key(|(_, answer)| (answer.end, answer.purged))
+    }
+
     /// The trust of the disk that has this Raft id, if it has answered.
     fn trust(&self, id: RaftId) -> Option<Trust> {
         self.heard.values().find(|(_, answer)| answer.id == id).map(|(_, answer)| answer.trust)

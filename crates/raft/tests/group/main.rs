@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_raft::Error;
 use tokio::time::sleep;
 
-use self::support::{Cluster, eventually};
+use self::support::{Cluster, ERASE, eventually};
 
 #[tokio::test]
 async fn one_member_keeps_its_state_through_snapshots_and_restarts() {
@@ -340,4 +340,23 @@ async fn a_restarted_member_writes_its_file_again_before_it_takes_part() {
     cluster.start(follower).await;
     cluster.holds(follower, 1).await;
     assert_eq!(old.metadata().unwrap().nlink(), 0, "the old file may never have been synced");
+}
+
+#[tokio::test]
+async fn what_is_erased_leaves_the_files_of_former_voters_which_can_vote_again() {
+    const SECRET: u32 = 0x5ec2_e75e;
+    let cluster = Cluster::new(5, 5).await;
+    let has_secret = |id| fs::read(cluster.file(id)).unwrap().windows(4).any(|it| it == SECRET.to_be_bytes());
+    cluster.push(SECRET).await;
+    eventually(async || (0..5).all(has_secret).then_some(())).await;
+    // One of the two loses its vote while it is down, and is never told.
+    cluster.stop(4).await;
+    cluster.set_voters(&[0, 1, 2]).await;
+    cluster.start(4).await;
+    cluster.push(ERASE).await;
+    eventually(async || (!(0..5).any(has_secret)).then_some(())).await;
+    cluster.push(1).await;
+    cluster.set_voters(&[3, 4]).await;
+    cluster.push(2).await;
+    assert_eq!(cluster.list().await, [1, 2]);
 }

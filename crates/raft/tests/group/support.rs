@@ -22,6 +22,9 @@ use tokio::time::sleep;
 /// The pairs of machines whose messages, from the first to the second, are held up.
 type Cuts = watch::Sender<BTreeSet<(usize, usize)>>;
 
+/// The command that empties a [`List`], and leaves none of its items in any file.
+pub const ERASE: u32 = u32::MAX;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct List(pub Vec<u32>);
 
@@ -32,8 +35,15 @@ impl Machine for List {
     type OldCommand = u32;
 
     fn apply(&mut self, item: u32) -> usize {
-        self.0.push(item);
+        match item {
+            ERASE => self.0.clear(),
+            _ => self.0.push(item),
+        }
         self.0.len()
+    }
+
+    fn erases(item: &u32) -> bool {
+        *item == ERASE
     }
 }
 
