@@ -67,12 +67,13 @@ It was read against openraft 0.10.2's source, Slurm 22.05's manual pages, and Li
 | --- | --- | --- |
 | A child's end brings SIGCHLD, and leaves a status | Not if SIGCHLD is ignored, which is inherited through `exec` | Under such a parent a run whose node crashed hung, and exit codes became "No child processes". The command now restores the default |
 | A Slurm task ends when its input closes | `select!` drops a branch whose pattern fails, so before the briefing it waited for a signal | It outlived its launcher. Now it ends |
+| A dead program's group may be killed once more | Its number is free, and may be another group's by then | Never seen. The supervisor now reports that it has killed everything, and the host then sends no signal |
 | Only a sync waits for the device | [So does a `write`](slow-disks.md#a-write-waits-too) | A slow disk was taken for hung |
 
 These were found by reading, and are neither reproduced nor fixed:
 
-- `Supervised::wait` kills the program's group after the supervisor has reaped it. The number is free by then. If process ids wrap round before the host gets there, say
-  because it was paused, the signal can hit another group. Only a supervisor that was itself killed needs that signal.
+- After a supervisor is itself killed, the host kills the program's group, whose number is free if the group is empty. If process ids wrap round before the host gets
+  there, say because it was paused, the signal can hit another group. A pidfd would rule that out, but it can signal a group only from Linux 6.9 on.
 - The supervisor finds detached descendants in `/proc/thread-self/children`. On a kernel without `CONFIG_PROC_CHILDREN` it would wait for them and not kill them.
 - `srun` inherits `SLURM_NTASKS_PER_GPU`, which the manual says conflicts with our `--ntasks-per-node`. With `--mem-per-gpu`, an agent offers its machine's memory and not the job's.
   A user's `SLURM_STDOUTMODE` would send the tasks' ports to a file, and the launcher would time out.
@@ -81,7 +82,7 @@ What held:
 
 - **The purge after `rm`.** `purge_log` is cut back to the snapshot that the engine knows, which can lag the disk's, so it has to be repeated, and is. A leader puts a purge off while a follower's entries are in
   flight. A dead follower's call fails after 3 s, its plan is cleared, and it is then sent a snapshot, so it can't hold the purge up for good. A second request for a snapshot during one is dropped, and repeated too.
-  At a start openraft calls `install_snapshot`, which renews the wish to purge. A purge replaces the file. A machine that has lost its vote gets no more entries, and [keeps its log](variables-and-privacy.md).
+  At a start openraft calls `install_snapshot`, which renews the wish to purge. A purge replaces the file. A machine that has lost its vote gets no more entries, so it [copies a voter's log](variables-and-privacy.md#former-voters).
 - **Slurm.** `--no-kill`, `--kill-on-bad-exit=0` and `--wait=0` together keep the step alive. `sinfo --Node` lists a machine once for each partition, and the map merges them. `SLURM_CPUS_ON_NODE` is the step's share.
   `--whole` is not in this version's manual, but is accepted.
 - **The supervisor.** The death signal follows the forking thread, which lives as long as the host. A host that died before the signal was set is caught by the look at the parent's id. The lock

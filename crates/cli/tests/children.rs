@@ -33,6 +33,24 @@ fn children_end_with_their_node_and_with_a_killed_launcher_whose_run_then_resume
 }
 
 #[test]
+fn a_child_in_the_programs_group_ends_even_if_the_supervisor_is_killed() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
+    let mut run = scene.start(OPTIONS, "./model");
+    let node = run.until_saved(FREE).nodes[1].pid();
+    let field = |pid: u32, name: &str| -> u32 {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let plain = family.of(node).into_iter().find(|&child| field(child, "NSpgid:") == node).unwrap();
+    signal(field(node, "PPid:"), libc::SIGKILL);
+    family.wait_until_dead(&[node, plain]);
+    scene.release();
+    run.wait().right(&list);
+}
+
+#[test]
 fn a_nodes_folder_stays_held_for_as_long_as_a_killed_child_lingers() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
     let family = Family::new(&scene, "model", &scene.braked(&list, FREE));

@@ -22,7 +22,7 @@ use rustix::net::{
 };
 use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncReadExt;
+use tokio::io::Interest;
 
 use super::process::die_with_parent;
 use super::{Exec, Machine};
@@ -54,7 +54,8 @@ pub(super) struct Descriptors {
 /// A program under a supervisor. Dropping this kills it and its descendants.
 pub struct Supervised {
     supervisor: tokio::process::Child,
-    /// Brings the program's status, if the supervisor must stay behind for another user's processes.
+    /// Brings the program's status, if the supervisor must stay behind for another user's processes, or else one byte
+    /// once it has killed them all.
     socket: tokio::net::UnixStream,
     ended: Option<ExitStatus>,
     /// The program's own process id.
@@ -95,12 +96,17 @@ impl Supervised {
             return Ok(status);
         }
         let mut raw = [0; 4];
-        let status = tokio::select! {
-            status = self.supervisor.wait() => status?,
-            Ok(4) = self.socket.read(&mut raw) => ExitStatus::from_raw(i32::from_ne_bytes(raw)),
+        // The bytes stay in the socket, so this can be cancelled and called again.
+        let mut peek = || Ok(rustix::net::recv(&self.socket, &mut raw, RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0);
+        let (status, has_reported) = tokio::select! {
+            status = self.supervisor.wait() => (status?, matches!(peek(), Ok(1..))),
+            Ok(4) = self.socket.async_io(Interest::READABLE, &mut peek) => {
+                (ExitStatus::from_raw(i32::from_ne_bytes(raw)), true)
+            }
         };
         // If the supervisor itself was killed, this still reaches the descendants that stayed in the program's group.
-        if let Some(group) = Pid::from_raw(self.pid as i32) {
+        // Otherwise the group is gone, and its number may be another's by now.
+        if !has_reported && let Some(group) = Pid::from_raw(self.pid as i32) {
             let _ = rustix::process::kill_process_group(group, Signal::KILL);
         }
         Ok(*self.ended.insert(status))
@@ -172,6 +178,7 @@ pub fn supervise() -> io::Result<u8> {
         }
     };
     kill_descendants(program, || drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
+    let _ = (&socket).write_all(&[0]);
     Ok(end_like(status))
 }
 
