@@ -256,12 +256,17 @@ fn lone_owner(flow: &mut Flow) -> Result<()> {
     Ok(())
 }
 
-/// Goes through a MiB in each round: in a `read`, an `argument`, a `capture` or a `file`. Small tasks follow, which
-/// dawdle while `brake` exists.
+/// Goes through a MiB in each round: in a `read`, a `reread` of one version, an `argument`, a `capture` or a `file`.
+/// Small tasks follow, which dawdle while `brake` exists.
 fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
     const WORDS: usize = 1 << 17;
-    let tile = flow.tile::<u64>("big", WORDS, 0);
+    let (tile, small) = (flow.tile::<u64>("big", WORDS, 0), flow.tile::<u64>("small", 1, 0));
     for round in 1..=rounds {
+        if what == "reread" && round > 1 {
+            flow.task("pause", small.update(), |_| sleep(Duration::from_millis(5)));
+            assert_eq!((flow.read(small)?[0], flow.read(tile)?[WORDS - 1]), (0, 1));
+            continue;
+        }
         let step = move |big: &mut [u64], values: &[u64]| {
             big.iter_mut().zip(values).for_each(|(word, value)| *word += value);
             sleep(Duration::from_millis(5));
@@ -274,11 +279,10 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
         if what == "file" {
             flow.write_file(&format!("{round}.bin"), vec![round as u8; 8 * WORDS]);
         }
-        if what == "read" {
+        if matches!(what, "read" | "reread") {
             assert_eq!(flow.read(tile)?[WORDS - 1], round);
         }
     }
-    let small = flow.tile::<u64>("small", 1, 0);
     for _ in 0..4000 {
         flow.task("dawdle", (tile.read(), small.update()), |_| {
             sleep(Duration::from_millis(if Path::new("brake").exists() { 100 } else { 0 }));

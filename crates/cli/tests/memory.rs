@@ -37,15 +37,15 @@ fn reads_stay_within_memory_through_saves_and_a_lost_disk() {
 fn each_value_read_goes_to_a_backup_once_however_many_saves_there_are() {
     let scene = Scene::new();
     std::fs::create_dir(scene.path("brake")).unwrap();
-    let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), "./program hoard read 100");
+    let mut run = scene.start(&format!("--nodes 2 {OPTIONS}"), "./program hoard reread 100");
     let saved = run.until_saved(100).tasks_saved;
     let saved = run.until_saved(saved + 1).tasks_saved;
     run.until_saved(saved + 1);
     scene.release();
     let ended = run.wait().complete();
-    // Two nodes log a little over 100 MiB each, and each save has at most two versions of the tile. A log inside the
-    // manifests would not be counted at all.
-    let once = 2 * 100 * MIB..=(2 * 101 + 2 * (ended.count("saves") + 1)) * MIB;
+    // Two nodes log a little over 100 MiB each. The tile has one version, since a save holds all that a late reader
+    // still needs. A log inside the manifests would not be counted at all.
+    let once = 2 * 100 * MIB..=202 * MIB;
     assert!(once.contains(&ended.count("backup_bytes")), "{}", ended.report);
 }
 
