@@ -14,7 +14,7 @@ use std::io;
 use std::path::Path;
 
 use crate::stand_in::StandIn;
-use crate::support::{COMMAND, Ended, MIB, Scene, SmallDisks, signal, size_of_tree, wait_for};
+use crate::support::{Ended, MIB, Scene, SmallDisks, example, signal, size_of_tree, wait_for};
 
 const STEPS: usize = 60;
 const HALF: usize = STEPS / 2;
@@ -29,7 +29,7 @@ struct Frames<'a> {
 
 impl<'a> Frames<'a> {
     fn new(scene: &'a Scene, words: usize, signs: &[&str]) -> Self {
-        let program = Path::new(COMMAND).with_file_name("examples").join("frames");
+        let program = example("frames");
         scene.script("model", &format!("exec '{}' {STEPS} {words} '{}'", program.display(), scene.path("").display()));
         let mut all = Vec::from_iter(0..(TILES * words) as u32);
         let frame = |step: u32| {

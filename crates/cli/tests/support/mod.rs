@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 pub use family::Family;
 pub use list::{List, Task};
 pub use run::{Ended, Node, Run, Status, is_alive, peak_resident_bytes, signal};
-pub use scene::{COMMAND, Scene};
+pub use scene::{COMMAND, Scene, example};
 pub use small_disks::SmallDisks;
 
 pub const MIB: u64 = 1 << 20;

@@ -12,6 +12,14 @@ use super::{Ended, List, Run};
 
 pub const COMMAND: &str = env!("CARGO_BIN_EXE_ledgerline");
 
+/// The executable of one of this crate's examples. A test command that names its targets, even with `--examples`,
+/// neither builds it nor brings it up to date.
+pub fn example(name: &str) -> PathBuf {
+    let program = Path::new(COMMAND).with_file_name("examples").join(name);
+    assert!(program.exists(), "{name} is not built: run `cargo build -p ledgerline-cli --examples` first");
+    program
+}
+
 /// A folder in which commands run. A run's results are in `out`, and its state in `state`.
 ///
 /// Command lines are given as one string and split at spaces, so paths in them are relative to the folder.
@@ -23,9 +31,7 @@ impl Scene {
     /// A new folder, in which `./program` is `examples/test_programs.rs`.
     pub fn new() -> Self {
         let scene = Self { dir: tempfile::tempdir().unwrap() };
-        let program = Path::new(COMMAND).with_file_name("examples").join("test_programs");
-        assert!(program.exists(), "the test programs are not built: add --examples to the test command");
-        std::os::unix::fs::symlink(program, scene.path("program")).unwrap();
+        std::os::unix::fs::symlink(example("test_programs"), scene.path("program")).unwrap();
         scene
     }
 
