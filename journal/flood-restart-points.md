@@ -30,6 +30,8 @@ So a bound takes the memory of one copy, for half of the run. It need not take t
 Shares are of the run's steps, with those to come estimated at the present Δt. Shares of the time would not do, since a surge can take five times the steps for each second.
 
 - The first copy is made at half, and later ones after each quarter. None is made near the end, or once a storm with no other source is over and its signal has come to rest.
+- Nor is one made under rain alone while `max_dt_s` leaves room for a signal a quarter faster. On twelve machines the copy had taken *storm*'s nodes from 600 to
+  1,100 MiB, and its saves from 3.4 to 7.9 s, so that less than half of the work was saved.
 - An **alarm** has the point move 64 times a run, for the next fifth of it. Alarms come from a broken batch, from an inflow or level that is about to raise the signal by a quarter,
   a breach, rain twice as heavy as any before, and a storm's currents on smooth ground. A foreseen one moves the point before the surge begins.
 - There is no alarm in the first 3% of the steps, where going back is cheaper than a copy. Steps redone count towards those.

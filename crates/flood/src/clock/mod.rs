@@ -25,7 +25,7 @@ use crate::solve::Figures;
 use crate::survey::Survey;
 use crate::tally::Fault;
 pub use memory::{Memory, MemoryOfScheme2};
-use outlook::{LEAST_SIGNAL_M_S, Outlook, Sight, Storm};
+use outlook::{LEAST_SIGNAL_M_S, Outlook, SURGE, Sight, Storm};
 use restarts::{Progress, Restarts};
 
 /// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
@@ -206,7 +206,9 @@ impl Clock {
         if outlook.may_leap(&self.model, *storm, next_s.clone()) || self.restarts.has_shock(next_s) {
             self.restarts.alarm(progress);
         }
-        self.restarts.is_due(progress, *now_s, outlook.is_building(*storm, *now_s))
+        // Where `max_dt_s` holds the steps back, it takes a surge to break one.
+        let have_room = SURGE * outlook.lately_m_s() * self.model.settings.max_dt_s <= self.model.cell_m();
+        self.restarts.is_due(progress, *now_s, outlook.is_building(*storm, *now_s), have_room)
     }
 
     /// Whether it should move up to the start of a batch that broke, which is likely to break again.

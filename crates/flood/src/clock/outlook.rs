@@ -50,7 +50,7 @@ const MOST_OF_A_STORM: f64 = 0.25;
 /// Or if the signal to allow for is this many times the one that was seen, as after a broken batch.
 const UNSETTLED: f64 = 1.25;
 /// Inflows or levels surge if they are about to multiply the signal by this.
-const SURGE: f64 = 1.25;
+pub const SURGE: f64 = 1.25;
 
 /// What the survey of a sound batch showed.
 #[derive(Clone, Default, Serialize, Deserialize)]

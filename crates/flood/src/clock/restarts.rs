@@ -46,7 +46,9 @@ impl Progress {
 pub struct Restarts {
     /// When breaches and downpours begin, in order.
     shocks_s: Vec<f64>,
-    /// When the rain is over, if it is all the water that there is.
+    /// Whether rain is all the water that there is.
+    is_only_rain: bool,
+    /// If so, when it is over.
     spent_s: f64,
     /// The step at which the last alarm ends.
     alarmed_until: usize,
@@ -67,7 +69,7 @@ impl Restarts {
         let is_only_rain =
             scenario.inflows.is_empty() && scenario.levels.is_empty() && matches!(scenario.initial, Initial::Dry);
         let last = scenario.rain.last().filter(|spell| is_only_rain && matches!(spell.m_s, Field::Uniform(0.0)));
-        Self { shocks_s, spent_s: last.map_or(f64::INFINITY, |spell| spell.from_s), alarmed_until: 0 }
+        Self { shocks_s, is_only_rain, spent_s: last.map_or(f64::INFINITY, |spell| spell.from_s), alarmed_until: 0 }
     }
 
     /// Whether a breach or a downpour begins in a period.
@@ -89,11 +91,14 @@ impl Restarts {
     }
 
     /// Whether the restart point should move up to a time. Once a storm is over and has stopped building, nothing is
-    /// left to drive a surge.
-    pub fn is_due(&self, progress: Progress, time_s: f64, is_building: bool) -> bool {
+    /// left to drive a surge. Nor does rain alone break steps that `have_room`.
+    pub fn is_due(&self, progress: Progress, time_s: f64, is_building: bool, have_room: bool) -> bool {
         let share = if self.is_alarmed(progress) {
             WHILE_ALARMED
-        } else if (time_s >= self.spent_s && !is_building) || 4 * progress.left < progress.at_stake {
+        } else if (have_room && self.is_only_rain)
+            || (time_s >= self.spent_s && !is_building)
+            || 4 * progress.left < progress.at_stake
+        {
             return false;
         } else if progress.at_stake == progress.taken {
             BEFORE_A_COPY

@@ -119,6 +119,14 @@ fn an_ordinary_storm_wastes_few_steps() {
 }
 
 #[test]
+fn a_storm_makes_no_copy_if_its_steps_are_capped_well_below_the_limit() {
+    let mut scenario = generated(1, 10.0, 0.05, &[rain(0.0, 90.0)]);
+    assert!(has_a_copy(&Run::of(&scenario)));
+    scenario.solver.max_dt_s = Some(0.3);
+    assert!(!has_a_copy(&Run::of(&scenario)));
+}
+
+#[test]
 fn storms_that_start_late_or_jump_or_fall_on_smooth_ground_redo_little() {
     for (seed, (cell_m, manning)) in (2..).zip([(30.0, 0.05), (10.0, 0.015), (20.0, 0.02), (5.0, 0.03)]) {
         let late_s = 120.0 * cell_m;
