@@ -1,11 +1,13 @@
 """Seeded faults for a stand-in cluster. Every run must complete under them, because disks are lost one at a time."""
 
 import contextlib
+import filecmp
 import random
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from . import modelers
 from .client import Client
@@ -139,11 +141,18 @@ def clear_up(cluster: StandIn) -> None:
     for run in cluster.client("ana").list_runs()["reply"]:
         cluster.client(run["owner"]).about("rm", run["run"])
 
+    def is_the_agents_own(path: Path) -> bool:
+        """Each agent keeps one copy of its own executable, whatever runs there are."""
+        with contextlib.suppress(OSError):
+            return path.match("files/v1/*") and filecmp.cmp(path, cluster.build.command, shallow=False)
+        return False
+
     def leftovers() -> list[str]:
         agents = {agent.pid for agent in cluster.agents.values()}
         found = [f"process {pid}" for pid in cluster.processes(*cluster.all) if pid not in agents]
         places = ["runs/*", "logs/*", *["files/v1/*"] * (KEEP_FILES in cluster.options)]
-        return found + [str(path) for n in cluster.all for place in places for path in cluster.reach(n).glob(place)]
+        paths = (path for n in cluster.all for place in places for path in cluster.reach(n).glob(place))
+        return found + [str(path) for path in paths if not is_the_agents_own(path)]
 
     with contextlib.suppress(TimeoutError):
         wait_for("empty disks", lambda: not leftovers())
