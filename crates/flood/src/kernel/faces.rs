@@ -49,7 +49,7 @@ impl<S: Simd> Waiting<S> {
                     write(shape, water, flux, place, flows);
                 }
             }
-        },);
+        });
         self.places[ready..].clone_into(&mut earlier.places);
         self.flows[ready..self.places.len()].clone_into(&mut earlier.flows);
         self.places.clear();
@@ -76,7 +76,7 @@ pub fn resume<S: Simd>(simd: S, spread: f32, sheet: &mut Sheet<'_>, bed: &[f32],
             let south = momentum::resume::<S, V>(simd, spread, &near, after[V] - bed);
             write(shape, water, flux, place, &[east, south]);
         }
-    },);
+    });
 }
 
 /// What one step of the faces needs of a task.
@@ -151,7 +151,7 @@ impl Step<'_> {
                 south.drive::<V>(simd, &constants, &water, after[V] - bed, advected[V]);
                 *faces = [east, south];
             }
-        },);
+        });
     }
 
     fn finish<S: Simd>(
@@ -176,7 +176,7 @@ impl Step<'_> {
                 let old = [[water.get(U, 0, 0), flux.get(U, 0, 0)], [water.get(V, 0, 0), flux.get(V, 0, 0)]];
                 *flows = [east.finish(&constants, old[U]), south.finish(&constants, old[V])];
             }
-        },);
+        });
     }
 
     /// The rows of some vectors, and the one below.

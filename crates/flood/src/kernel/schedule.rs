@@ -237,7 +237,7 @@ impl Schedule {
                 }
             }
             (agenda.cells.len, agenda.faces.len) = (cell_count, face_count);
-        },);
+        });
     }
 }
 

@@ -14,7 +14,7 @@ pub type Lanes = u16;
 /// Runs a loop with a CPU's vector instructions in a function of its own, which leaves it all the registers. All that it
 /// calls on vectors must be inlined.
 macro_rules! apart {
-    ($simd:expr, $work:expr $(,)?) => {
+    ($simd:expr, $work:expr) => {
         $crate::kernel::vector::call(
             $simd,
             #[inline(always)]

@@ -163,7 +163,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                     }
                 }
             }
-        },);
+        });
         self.pin(rows);
     }
 

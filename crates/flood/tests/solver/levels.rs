@@ -132,18 +132,41 @@ fn ripples_on_a_lake_die_down() {
     assert!(height < 0.3 * RIPPLE_M, "the ripples are {height} m high");
 }
 
-#[test]
-fn a_deep_river_waits_and_keeps_its_normal_depth() {
-    const SIZE: [usize; 2] = [1, 600];
-    // 5 m²/s at n = 0.03, on a slope of 0.001.
-    const NORMAL_M: f64 = 2.5448;
-    let mut scenario = beside_a_well(SIZE, 20_000.0, 100.0, |cell| (-0.01 * cell.col as f64, NORMAL_M));
+const RIVER_SIZE: [usize; 2] = [1, 600];
+/// The depth of 5 m²/s at n = 0.03, on a slope of 0.001.
+const NORMAL_M: f64 = 2.5448;
+
+/// Such a river, with its discharge in m²/s over time.
+fn deep_river(well_m: f64, duration_s: f64, m2_s: &[(f64, f64)]) -> Scenario {
+    let mut scenario = beside_a_well(RIVER_SIZE, duration_s, well_m, |cell| (-0.01 * cell.col as f64, NORMAL_M));
     scenario.manning = Field::Uniform(0.03);
-    scenario.inflows = vec![inflow(WALL_ROWS, 0, &[(0.0, 5.0 * CELL_M)])];
-    let cells = Window::new(WALL_ROWS, SIZE[1] - 1, 1, 1);
+    let m3_s = Vec::from_iter(m2_s.iter().map(|&(time_s, m2_s)| (time_s, m2_s * CELL_M)));
+    scenario.inflows = vec![inflow(WALL_ROWS, 0, &m3_s)];
+    let cells = Window::new(WALL_ROWS, RIVER_SIZE[1] - 1, 1, 1);
     let level_m = Series::new(vec![(0.0, NORMAL_M - 5.99)]);
     scenario.levels = vec![LevelBoundary { edge: Edge::East, cells, level_m }];
-    let run = Run::of(&scenario);
-    assert!(mean_wait(&run, SIZE) > 1.7, "{}", mean_wait(&run, SIZE));
-    assert_within(below_the_wall(&run, "depth.tif", SIZE[1])[150], NORMAL_M, 2e-3);
+    scenario
+}
+
+#[test]
+fn a_deep_river_waits_and_keeps_its_normal_depth() {
+    let run = Run::of(&deep_river(100.0, 20_000.0, &[(0.0, 5.0)]));
+    assert!(mean_wait(&run, RIVER_SIZE) > 1.7, "{}", mean_wait(&run, RIVER_SIZE));
+    assert_within(below_the_wall(&run, "depth.tif", RIVER_SIZE[1])[150], NORMAL_M, 2e-3);
+}
+
+#[test]
+fn a_flood_wave_crosses_a_waiting_river_as_it_does_one_that_takes_every_step() {
+    let runs = [100.0, 0.0].map(|well_m| {
+        let mut scenario = deep_river(well_m, 7000.0, &[(0.0, 5.0), (3000.0, 5.0), (3600.0, 12.0), (4200.0, 5.0)]);
+        (scenario.gauges, scenario.output_every_s) = (vec![gauge(Cell { row: WALL_ROWS, col: 400 })], 10.0);
+        Run::of(&scenario)
+    });
+    let waits = runs.each_ref().map(|run| mean_wait(run, RIVER_SIZE));
+    assert!(waits[0] > 1.7 && waits[1] < 1.1, "{waits:?}");
+    let [waiting, plain] = runs.each_ref().map(Run::readings);
+    assert!(greatest(plain.iter().map(|row| row[1])) > NORMAL_M + 0.5);
+    let error = rmse(waiting.iter().zip(plain).map(|(one, other)| one[1] - other[1]));
+    assert!(error < 3e-3, "{error} m at the gauge");
+    assert!(difference(&runs, "max_depth.tif", RIVER_SIZE[1]) < 3e-3);
 }
