@@ -152,9 +152,9 @@ def test_more_is_lost_during_a_recovery(cluster: StandIn, recovery: str) -> None
 def test_a_machine_is_lost_during_the_final_collection(cluster: StandIn, victim: str) -> None:
     cluster.options.append(PATIENT)
     cluster.cores = {3: 0, 4: 0}
-    with trial(cluster, load=False) as run:
+    with trial(cluster, {"copies": 3}, load=False) as run:
         owner, _ = run.pair()
-        # These two run no nodes, but some parts of the results are to get their second copies there.
+        # These two run no nodes. A part's second copy goes to a machine that does, but most third ones go there.
         cluster.pause(*cluster.cores)
         run.release()
         part = Path(owner["dir"]) / "part"
