@@ -69,3 +69,12 @@ On a busy machine, the Python stage took 179 s with four workers, beside the fau
 The test of slow disks failed in 2 of 10 runs, all on a busy machine and beside other tests: an agent took its disk for hung. In five runs that passed, samples of the
 agent's probe showed two waits that it does not count as progress. One is the device's flush, which took up to 10 samples in a run, 2 s apart, and once 19. The limit is 20 s.
 The other is the probe's `write`, behind the file system's journal. It proved to be [the `write`](slow-disks.md#a-write-waits-too).
+
+## What the first whole check of 0.3.0 found
+
+| failure | cause | now |
+| --- | --- | --- |
+| 219 MiB went to backups, where 218 were allowed | The test allowed two versions of a tile for each save. A save holds all that a late reader still needs, and the run's peak memory was 19 MiB, with a tile of 1 | The tile has one version, and the bound is 202 MiB |
+| A file was left after every run's removal | Each agent keeps a copy of its own executable, on purpose | The search passes over a file with exactly those bytes |
+| The run ended before the fault in the final collection, in 4 of 9 tries | Second copies had moved to the next machine with nodes, so pausing the idle machines held nothing | The test asks for three copies, and the third ones are held. A part with one copy is left to the tests of `copies.rs` |
+| The disk filled | Each test machine holds executables of 140 MB, and pytest kept every folder: 23 GB for a run | Only a failed test's folder stays |
