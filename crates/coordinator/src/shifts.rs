@@ -45,7 +45,8 @@ impl Shifts {
     }
 
     pub fn poll(&mut self, run: &mut Run, is_saving: bool) {
-        if take(&mut self.disturbed) {
+        // A record may be from before the run began, though walks are held. They are released once it has caught up.
+        if run.has_begun() && take(&mut self.disturbed) {
             self.release(run);
         }
         let Some(shares) = &self.wanted else { return };
@@ -71,8 +72,6 @@ impl Shifts {
 
     fn release(&mut self, run: &mut Run) {
         self.holding = false;
-        if run.has_begun() {
-            run.broadcast(Order::Release(run.layout().clone()));
-        }
+        run.broadcast(Order::Release(run.layout().clone()));
     }
 }

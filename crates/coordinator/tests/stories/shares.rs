@@ -265,6 +265,20 @@ fn a_new_leader_releases_the_walks_that_the_last_one_held() {
 }
 
 #[test]
+fn so_does_one_whose_record_is_from_before_the_run_began() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    let first = stage.actions.iter().find_map(|action| match action {
+        Action::Persist(record) => Some(record.clone()),
+        _ => None,
+    });
+    (0..3).for_each(|node| stage.obey(node, &Order::Hold));
+    stage.run = Coordinator::new(stage.config.clone(), first, stage.now);
+    stage.connect(3);
+    assert!(stage.nodes.values().all(|node| node.status.holds_at.is_none()));
+    assert_eq!(stage.incarnations(), [0; 3]);
+}
+
+#[test]
 fn the_work_is_spread_too_if_the_leader_is_lost_with_the_machine() {
     let mut stage = under_way(|_| {});
     walk_and_compute(&mut stage, 30, 0.1, |_| (1.0, 1.0));
