@@ -17,6 +17,7 @@ FLOODS = {
     "region": (24576, 25600, 30, STORM),
     "short-county": (4096, 4096, 10, "duration_s = 1800\nrain_mm_h = [[0, 60], [900, 0]]\n"),
     "small-river": (2048, 2048, 10, SMALL_RIVER),
+    "paving": (512, 512, 2, "duration_s = 1800\nmanning = 0.013\nrain_mm_h = [[0, 100], [900, 0]]\n"),
     "ensemble": (768, 768, 10, f"duration_s = 3600\n{MEMBERS}"),
 }
 

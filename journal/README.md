@@ -114,7 +114,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [assumptions](assumptions.md) | the code against the libraries and system calls that it relies on, and fuzzing |
 | [reading-the-code](reading-the-code.md) | following one tile through the code, and the faults met on the way |
 | [first-use](first-use.md) | a model's trial of the product with only the docs |
-| [baseline](baseline.md) | the tag `baseline`, and the main job's times against it |
+| [baseline](baseline.md) | the first baseline, 19c1bec, and the main job's times against it |
 | [first-runs-at-scale](first-runs-at-scale.md) | three million tasks on 1,000 nodes, and a billion on 24 |
 | [separate-machines](separate-machines.md) | the full-size runs, each bottleneck met on 150 machines, and what moved it |
 | [release-figures](release-figures.md) | the figures that 0.2.0's manual gave, for 0.1.0 and 0.2.0 |

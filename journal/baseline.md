@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `19c1bec5a6b0f359e6279de396cbc2540c6ce775`: the first at which the main job ran on a
+The baseline is commit `19c1bec5a6b0f359e6279de396cbc2540c6ce775`: the first at which the main job ran on a
 cluster, met its known answers, and survived a lost owner. All later timings are against it.
 
 It is not a naive version. Replay, relays, several steps in a task and the vector kernel were designed in from the
@@ -42,7 +42,7 @@ On a heavily loaded machine, so these times mean little:
 Missoula on 16 nodes, `run` and then `verify`, in turn on an idle Zen 3 machine, in seconds. Each pair of commits ran five
 times after one warm-up.
 
-| options | `baseline` | `1ae4876` |
+| options | `19c1bec` | `1ae4876` |
 | --- | --- | --- |
 | default | 4.58, 4.81, 4.67, 4.73, 4.65 | 3.17, 3.19, 3.30, 3.26, 3.24 |
 | `--workers 1` | 3.26, 3.09, 3.03, 3.03, 3.04 | 2.72, 2.66, 2.81, 2.63, 2.67 |
@@ -57,10 +57,19 @@ is not ruled out either. The cause was found later, in the order in which sleepi
 After that fix and the finer cut, seven rounds in turn on Zen 3. The host was busy in some, most of all in those of over 3 s
 with default options.
 
-| options | `baseline` | `dd88747` |
+| options | `19c1bec` | `dd88747` |
 | --- | --- | --- |
 | default | 4.62, 4.78, 5.23, 5.05, 4.71, 5.45, 4.73 | 1.97, 3.86, 2.42, 3.44, 2.10, 2.70, 2.08 |
 | `--workers 1` | 3.30, 3.16, 4.52, 3.13, 4.25, 3.10, 3.27 | 4.76, 2.78, 3.30, 2.97, 3.17, 4.20, 2.88 |
 | `--nodes 4` | 5.05, 4.81, 5.67, 5.19, 6.05, 5.01, 4.91 | 1.87, 3.21, 2.15, 1.97, 2.16, 3.11, 1.80 |
 
-With one worker there is no gain over `baseline`. The three cases together took 24% more CPU time than it did.
+With one worker there is no gain over the baseline. The three cases together took 24% more CPU time than it did.
+
+## Release 0.3.0
+
+Missoula, by `run` and `verify`, three runs each in turn on a busy Zen 3 host. The baseline has simpler equations and writes four maps, not six.
+
+| options | `19c1bec` | `76c694d` | processor seconds |
+| --- | --- | --- | --- |
+| none, on 8 cores | 5.60, 5.55, 5.15 | 2.61, 2.41, 2.50 | 38.5, then 18.7 |
+| `--nodes 16`, on 32 | 6.87, 4.90, 4.92 | 3.69, 2.51, 2.78 | 51.7, then 62.4, over half of it in the system |

@@ -80,3 +80,7 @@ a cycle, so they are bound by instructions and not by memory or the divider.
 Under rain 11 to 13% of the cells are updated in a step, against a floor of 12.5% while none sleeps. They lie in 21% of the vectors. So
 what is left is a factor of 1.7 in lanes that are not due, and 1.7 in the bookkeeping of each vector. A flood in which nothing can wait
 is up to 1.7 times slower than before for each vector, which skipping dry vectors has made up for in every flood but steep paving.
+
+[The figures](../docs/performance.md) show the effect of width. With AVX2 the county is 3.1 times as fast as before, and with AVX-512 2.6 to 2.7 times,
+since a wider vector has more lanes that are not due. Steep paving is 20% slower: it gains nothing from levels, and [the plan](flood-planning.md) gives it
+23% more steps. Vectors that start at any column, or that are made of two separate halves, are what I would try next.
