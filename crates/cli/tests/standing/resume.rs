@@ -101,9 +101,10 @@ fn a_run_cancelled_on_6_nodes_goes_on_with_3_and_then_11_and_redoes_nothing_save
     let on_11 = until_resharded(&cluster, 11, on_3.tasks_saved);
     assert_eq!(spread(&on_11), [2, 3, 3, 3]);
     cluster.ask("ana", "logs 1 --node 10").says(0, &[]);
-    cluster.ask("ana", "logs 1").says(0, &["3 nodes in place of 6", "11 nodes in place of 3"]);
     scene.release();
     let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
+    // Lines are committed once a second, so only an ended run's log is sure to be whole.
+    cluster.ask("ana", "logs 1").says(0, &["3 nodes in place of 6", "11 nodes in place of 3"]);
     assert_eq!((ended.count("nodes"), ended.count("recoveries")), (11, 0));
     assert!(ended.count("tasks_executed") <= list.tasks() - on_3.tasks_saved, "{}", ended.report);
 }
