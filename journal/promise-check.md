@@ -223,3 +223,30 @@ The price is that floods with only rain now read the outline too, in one task. I
 - A stopped run's lost copy was not made again, so two losses before `resume` could cost its saves. [It now is](resuming.md#repairing-a-stopped-runs-save).
 - A save that took over 120 s was abandoned even if it was getting on. Now that takes 120 s with no bytes sent to a backup and no
   acknowledgement. Writes to a node's own disk still don't count as progress, so the next save still gets twice as long.
+
+## A check of shifts, early exports and packed rims
+
+A new harness listed the promises from the brief and the manual, and gave no option of saving or recovery. It ran two task lists, a flood, an
+ensemble, and programs in Rust, Python, C and Fortran. All but the lists exported early. Each result was compared with an independent oracle
+or with `--sequential`, and so was each file that was fetched from a run under way. The faults were kills, pauses, slowness, wiped and old disks, a
+second loss in a recovery, kills during moves and drains, partitions, resets, full disks, and resumes on other node counts.
+
+Its first agents shared loopback, where nothing is packed, so they tested no packed rim. Each now has a network namespace.
+
+| | complete runs, all right | faults | early files compared | simulator seeds |
+| --- | --- | --- | --- | --- |
+| before the fix below | 117 | 338 | 10,807 | 150,000 |
+| after it | 65 | 177 | 6,935 | 750,000 |
+
+Real processes broke no promise. A storm of the checker missed some printed lines while the host's own disk was full, and the log said so. A second
+storm passed. Eight fuzz targets ran for a minute each, twice, with no failure. `series` managed only 4,000 to 7,000 inputs a time.
+
+The simulator found three faults, each of which needs a lost or old record:
+
+| seed | fault | state |
+| --- | --- | --- |
+| `shifts` 8100081113 | A new leader whose record was from before the run began dropped its one release, so a held walk waited for ever | Fixed, with a story |
+| `shifts` 8200638430 | After a third loss of the record and a crash during the search, a run with 18 tasks saved went on from 0 | Open at 9f957ee |
+| `layouts` 8200352301 | The record was found stale during the final collection, and the complete run counted 4 of its 5 tasks as done | Open at 9f957ee |
+
+A seed means something else after any change to the order of events, so replay the last two at that commit.
