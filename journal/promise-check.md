@@ -246,7 +246,7 @@ The simulator found three faults, each of which needs a lost or old record:
 | seed | fault | state |
 | --- | --- | --- |
 | `shifts` 8100081113 | A new leader whose record was from before the run began dropped its one release, so a held walk waited for ever | Fixed, with a story |
-| `shifts` 8200638430 | After a third loss of the record and a crash during the search, a run with 18 tasks saved went on from 0 | Open at 9f957ee |
-| `layouts` 8200352301 | The record was found stale during the final collection, and the complete run counted 4 of its 5 tasks as done | Open at 9f957ee |
+| `shifts` 8200638430 | After a third loss of the record and a crash during the search, a run with 18 tasks saved went on from 0 | Fixed. A held node had cut on a peer's word before it heard of the last shift, and the search wanted all parts to name one layout. It now takes the longest |
+| `layouts` 8200352301 | The record was found stale during the final collection, and the complete run counted 4 of its 5 tasks as done | Open. Only the count in the run's view is wrong |
 
 A seed means something else after any change to the order of events, so replay the last two at that commit.

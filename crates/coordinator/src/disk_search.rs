@@ -136,8 +136,8 @@ impl DiskSearch {
         saves.retain(|key, _| !ambiguous.contains(key));
         let saves = saves.into_values().map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
         let whole = saves.filter(|acks| {
-            let has_one_layout = acks.iter().all(|ack| ack.layout == acks[0].layout);
-            has_one_layout && acks.iter().map(|ack| ack.node).eq(0..layout_of(acks).nodes())
+            let layout = layout_of(acks);
+            acks.iter().all(|ack| suits(ack, &layout)) && acks.iter().map(|ack| ack.node).eq(0..layout.nodes())
         });
         whole.filter(|acks| readers_behind(&acks.iter().collect::<Vec<_>>()).is_empty()).collect()
     }
@@ -335,7 +335,16 @@ impl DiskSearch {
 fn layout_of(acks: &[Ack]) -> RunLayout {
     let named =
         acks.iter().flat_map(|ack| ack.disks.iter().copied().chain(ack.heard.iter().map(|&(reader, _)| reader)));
-    acks[0].layout.clone().unwrap_or_else(|| RunLayout::equal(named.max().map_or(1, |last| last + 1)))
+    let longest = acks.iter().filter_map(|ack| ack.layout.as_ref()).max_by_key(|layout| layout.shifts().len());
+    longest.cloned().unwrap_or_else(|| RunLayout::equal(named.max().map_or(1, |last| last + 1)))
+}
+
+/// Whether a part belongs in a save of a layout. A held node may hear of a save from a peer before it hears of the last
+/// shift, which then lies beyond its cut.
+fn suits(ack: &Ack, layout: &RunLayout) -> bool {
+    let own = layout_of(std::slice::from_ref(ack));
+    let unknown = layout.shifts().nth(own.shifts().len());
+    (ack.layout.is_none() || own.leads_to(layout)) && unknown.is_none_or(|position| ack.walked <= position)
 }
 
 fn tasks(acks: &[Ack]) -> u64 {

@@ -28,7 +28,7 @@ impl Shifts {
         self.wanted = Some(shares);
     }
 
-    /// While this holds no save begins, so that all parts of a save name one layout.
+    /// While this holds no save begins, so that no part of a save is cut beyond a shift that it doesn't name.
     pub fn is_under_way(&self) -> bool {
         self.wanted.is_some()
     }

@@ -54,13 +54,13 @@ impl Live {
         names.sort_unstable();
         let tiles = match contents().map(|part| part.tiles).sum() {
             0 => String::new(),
-            count => format!(", with the tiles {}", some_of(names.iter().map(|name| format!("{name:?}")), count)),
+            count => format!(", with the tiles {},", some_of(names.iter().map(|name| format!("{name:?}")), count)),
         };
         let (nodes, early) = missing.files.split_at(missing.files.partition_point(|&at| at < ending.parts.len()));
         let early = (!early.is_empty()).then(|| "some early exports".into());
         let nodes = Vec::from_iter(early.into_iter().chain(nodes.iter().map(|node| format!("node {node}"))));
         let nodes = some_of(nodes.iter().cloned(), nodes.len());
-        let error = format!("the results of {nodes}{tiles}, are lost: {}", missing.advice(registry));
+        let error = format!("the results of {nodes}{tiles} are lost: {}", missing.advice(registry));
         (shown.view.state, shown.view.error, shown.results_lost) = (State::Failed, Some(error.clone()), true);
         shown.view.missing_tiles.clone_from(&names);
         shown.outcome = Some(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: names });

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Report, RunLayout};
+use ledgerline_core::manifest::Ack;
+use ledgerline_core::{NodeId, SaveId};
 
 use crate::stage::Stage;
 
@@ -287,4 +288,25 @@ fn the_work_is_spread_too_if_the_leader_is_lost_with_the_machine() {
     stage.connect(5);
     stage.happen(Event::MachineLost(5));
     assert_eq!([9, 10, 11].map(|node| stage.layout().share(node) < 0.01), [false, true, true]);
+}
+
+#[test]
+fn a_save_is_found_without_its_record_although_one_part_had_not_heard_of_a_shift() {
+    for (walked, tasks) in [(30, 30), (34, 0)] {
+        let mut stage = Stage::new(3, 3, |_| {});
+        let (save, mut shifted) = (SaveId { epoch: 77, number: 1 }, RunLayout::equal(3));
+        shifted.shift(33, &RunLayout::weighted(&[1.0, 0.5, 1.0]));
+        let part = |node: NodeId| {
+            let (disks, layout) =
+                (vec![node, (node + 1) % 3], if node == 0 { RunLayout::equal(3) } else { shifted.clone() });
+            Ack { save, node, disks, layout: Some(layout), prefix: 27, walked, tasks: 10, heard: vec![] }
+        };
+        stage.on_disks = Vec::from_iter((0..3).map(part));
+        stage.nodes.clear();
+        stage.run = Coordinator::new(stage.config.clone(), None, stage.now);
+        stage.connect(3);
+        // A cut beyond a shift that its node didn't know of can't be restored.
+        assert_eq!(stage.view().tasks_saved, tasks);
+        assert_eq!(stage.nodes[&0].start.as_ref().is_some_and(|start| start.layout == shifted), tasks > 0);
+    }
 }
