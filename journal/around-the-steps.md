@@ -47,6 +47,9 @@ The changes were built in three lots, and told apart by the functions in which t
 The predictor's choice has a price. A river's speeds are smooth, and without the predictor they take a third more bytes than its depths
 do with it. A river's maps are small, and a storm's are what a client waits for.
 
+That was wrong for the largest storm, whose maps grew from 8.0 to 9.3 GB, or 4 s of fetching. A storm of 2,000 mm/h grew from 2.0 to 2.4 GB too. Where most cells
+have a speed the predictor wins, and where 39% do it loses only 6%. So speeds and hazards have it again, and only arrival times go without.
+
 ## Other codecs
 
 Bytes a cell and ns a cell for the six maps of a storm on 1,024² generated cells. The first two are from one program, and the others

@@ -58,15 +58,14 @@ impl Recorder {
 
         let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
         let record = |file: &str, line| record_map(model, basin, file.to_owned(), line, end_s);
-        // Only water that is deep enough leaves these, so under rain they are threads among zeros or nodata.
-        let patchy = |file, line| Map { is_smooth: false, ..record(file, line) };
         Ok(vec![
             water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
             Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
             crate::state::regraded::max_level(flow, &self.model, basin),
-            Map { unit: "m/s", convert: Convert::Root, ..patchy("max_speed.tif", records::SPEED2) },
-            Map { unit: "m2/s", convert: Convert::Root, ..patchy("max_hazard.tif", records::HAZARD2) },
-            Map { unit: "s", ..patchy("arrival_s.tif", records::ARRIVAL) },
+            Map { unit: "m/s", convert: Convert::Root, ..record("max_speed.tif", records::SPEED2) },
+            Map { unit: "m2/s", convert: Convert::Root, ..record("max_hazard.tif", records::HAZARD2) },
+            // Under rain, only threads among nodata have a time.
+            Map { unit: "s", is_smooth: false, ..record("arrival_s.tif", records::ARRIVAL) },
         ])
     }
 }
