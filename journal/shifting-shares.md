@@ -70,3 +70,9 @@ lengthens the replay and left only 43 to 50% saved at the worst moment. The caus
   had settled on the wrong save, was wrong. Printing what each folder held showed it at once.
 
 The measured policy for slow machines keeps its own constants, which say when a slowness is believed. Only the question of whether a change pays is now one rule.
+
+## A reshard that cost more than it could gain
+
+`fennmoor` ran on 600 nodes and 100 machines, and one was destroyed at task 2.39 million. That cost about 14 s, and 5,932 tasks were redone. But 20 s later
+six machines looked slow, and the run was resharded at 85%. It stood still for 38 s and redid 132,379 tasks, with about 33 s of work left. The rule had priced
+a reshard at one save, though it sends every tile and then saves it. It now counts two. That run was not repeated, so it is not known whether this is enough.

@@ -56,7 +56,8 @@ impl Outlook {
         let moved = (0..).zip(shares.shares()).map(part).fold(0.0, f64::max);
         // Tiles that move are not written to two disks, and work goes on meanwhile.
         let shift = (Way::Shift, self.left - self.walked, moved * self.save / 2.0 + extra);
-        let reshard = (Way::Reshard, self.left, 2.0 * self.start + self.save + redone + extra);
+        // A reshard sends all tiles to their new owners, and then saves them, before any task runs.
+        let reshard = (Way::Reshard, self.left, 2.0 * (self.start + self.save) + redone + extra);
         let net = |&(_, time, cost): &(Way, f64, f64)| gain * time - MARGIN * cost;
         let ways = [shift, reshard].into_iter().filter(|way| gain > 0.0 && net(way) > 0.0);
         ways.max_by(|a, b| net(a).total_cmp(&net(b))).map(|(way, _, cost)| (way, cost))
