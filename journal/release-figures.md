@@ -491,3 +491,10 @@ there drops unsynced writes. The judge found no promise broken in any of them.
 | a ring on 10 nodes | one of five machines cut off | It saved again and completed while the machine was still cut off |
 | the same, all on two machines | those two cut off from the other three for 55 s | The two computed to the end, and neither completed nor deleted anything. The three stalled, naming the tiles. It completed once they met again |
 | the same, on five | an owner's machine and its backup's destroyed | It stalled and then failed with exit code 3, naming the tile, and left no result |
+
+## The builds behind 0.3.0's figures
+
+[The manual's figures](../docs/performance.md) come from ec5afe0 (AVX-512 on one machine, twelve machines, forty modelers), ee99912 (losses, 100 machines) and 76c694d (AVX2).
+These give the same maps. Two later changes were not timed on a cluster: the [maps' predictor](around-the-steps.md), which should take about 1 GB from `region`'s 9.3, and
+the [price of a reshard](shifting-shares.md). `region`'s runs took 1 s to start, 43 to 46 to compute, 27 to 32 to fetch and 3 to 4 to verify. Only 300 to 320 of its 700 workers were busy, and each
+run shifted work off four or five slow machines. In one, the pace then rose from 1.9% to 3.6% a second, so a sooner shift is the next gain there.
