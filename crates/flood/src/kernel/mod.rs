@@ -85,7 +85,7 @@ struct Constants {
 }
 
 impl Constants {
-    fn new(model: &Model, work: &Work<'_>, rains: bool) -> Self {
+    fn new(model: &Model, work: &Work<'_>) -> Self {
         let dt_s = work.batch.dt_s();
         Self {
             gravity: (GRAVITY * dt_s / model.cell_m()) as f32,
@@ -98,7 +98,7 @@ impl Constants {
             rain: (work.uniform_rain_m_s * dt_s) as f32,
             film: (2.0 * model.cell_m() / dt_s) as f32 / FILM_M,
             n2: model.uniform_n2(),
-            pace: Pace::new(model, dt_s, rains),
+            pace: Pace::new(model, dt_s, work.rains),
         }
     }
 }
@@ -112,6 +112,8 @@ pub struct Work<'a> {
     steps: Range<usize>,
     /// The rate of rain, unless it comes from rasters.
     uniform_rain_m_s: f64,
+    /// Whether any rain falls on the tile.
+    rains: bool,
 }
 
 /// One block's tiles.
@@ -149,13 +151,14 @@ pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch,
     if steps.start == 0 {
         tiles.tally.signal_m_s = 0.0;
     }
-    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s };
+    let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(|rain| !is_dry(rain));
+    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s, rains };
     let water = std::mem::take(&mut tiles.water);
     let mut traces = Traces::new(&work, water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, &work, discharges);
     }
-    if rains(&work, &tiles) || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(water) {
+    if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(water) {
         let mut room = Room::new(block);
         let sheet = Sheet { block: *block, water: &mut *water, flux: room.values() };
         dispatch!(model.level, simd => Wavefront::new(simd, model, &work, sheet, (&mut tiles, &mut traces)).run());
@@ -172,10 +175,6 @@ pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch,
             Some(worst_cell(block, tiles.records, batch.end_s)).filter(|cell| cell.excess() > 1.0).unwrap_or_default();
     }
     Ok(())
-}
-
-fn rains(work: &Work<'_>, tiles: &Tiles<'_>) -> bool {
-    work.uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(|rain| !is_dry(rain))
 }
 
 fn is_dry(values: &[f32]) -> bool {

@@ -67,7 +67,6 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         sheet: Sheet<'a>,
         (tiles, traces): (&'a mut Tiles<'t>, &'a mut Traces<'w>),
     ) -> Self {
-        let rains = super::rains(work, tiles);
         Self {
             simd,
             model,
@@ -76,7 +75,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             barrels: Barrels::new(model, work, &tiles.culverts),
             tiles,
             traces,
-            constants: Constants::new(model, work, rains),
+            constants: Constants::new(model, work),
             schedule: Schedule::new(&work.block),
             sources: Sources::new(model, work),
             poured: Vec::new(),
