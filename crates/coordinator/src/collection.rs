@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use ledgerline_core::control::WalkEnd;
+
 use crate::run::Run;
-use crate::{Action, Time};
+use crate::{Action, Outcome, Time};
 
 #[derive(Default)]
 pub(crate) struct Collection {
@@ -14,6 +16,8 @@ pub(crate) struct Collection {
     /// Whether the nodes have been asked for their final counters, and then for their parts.
     counting: bool,
     collecting: bool,
+    /// The list whose parts were last asked for. They may still arrive after their nodes have been restarted.
+    list: Option<WalkEnd>,
 }
 
 impl Collection {
@@ -27,6 +31,11 @@ impl Collection {
         Some(run.record.ran_for? + until.saturating_sub(self.timed_until))
     }
 
+    /// The list that a complete run's results are of.
+    pub fn complete_list(&self, run: &Run) -> Option<WalkEnd> {
+        self.list.filter(|_| run.outcome() == Some(&Outcome::Complete))
+    }
+
     /// Brings the record's time up to date.
     pub fn record_time(&mut self, run: &mut Run) {
         run.record.ran_for = self.ran_for(run, run.now());
@@ -38,7 +47,7 @@ impl Collection {
     }
 
     pub fn node_restarted(&mut self) {
-        *self = Self { timed_until: self.timed_until, ..Self::default() };
+        *self = Self { timed_until: self.timed_until, list: self.list, ..Self::default() };
     }
 
     /// A machine may have missed the request for final counters.
@@ -56,7 +65,7 @@ impl Collection {
             run.probe();
         }
         if run.is_probed() && run.is_all(run.nodes.tally.delivered) {
-            self.collecting = true;
+            (self.collecting, self.list) = (true, run.walks.end());
             let parts = (0..run.layout().nodes()).filter_map(|node| Some((run.machine_of(node)?, run.instance(node))));
             run.outbox.push(Action::Collect(parts.collect()));
         }

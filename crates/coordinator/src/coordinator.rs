@@ -223,7 +223,7 @@ impl Coordinator {
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
-        let mut view = view::of(run, saves, stall, stall.reason(run, &self.search, partition));
+        let mut view = view::of(run, saves, stall, &self.collection, stall.reason(run, &self.search, partition));
         view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
             view.missing_tiles = stall.missing_tiles(partition);

@@ -7,6 +7,7 @@ use ledgerline_core::control::{Counters, Readout, WalkEnd};
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
+use crate::collection::Collection;
 use crate::nodes::Phase;
 use crate::record::add_counters;
 use crate::run::Run;
@@ -128,15 +129,15 @@ pub struct NodeView {
 }
 
 /// The run as it stands, but for its time and its missing tiles. `stalled` says why it is stalled, if it is.
-pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, stalled: Option<String>) -> View {
-    let walk = run.walks.end();
+pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collection, stalled: Option<String>) -> View {
+    let complete_list = collection.complete_list(run);
     let waited_for_by = waited_for_by(run);
     let nodes: Vec<NodeView> =
         run.nodes.ids().zip(&waited_for_by).map(|(node, &by)| node_view(run, saves, stall, node, by)).collect();
     let mut counters = Counters { tasks_done: run.nodes.tally.tasks_done, ..run.record.retired };
     nodes.iter().for_each(|node| add_counters(&mut counters, &node.counters));
     let (state, error) = state(run, saves, stalled);
-    if let (State::Complete, Some(end)) = (state, walk) {
+    if let Some(end) = complete_list {
         // A node may have been lost after its part was taken.
         counters.tasks_done = end.tasks;
     }
@@ -152,7 +153,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, stalled: Option<String
         missing_tiles: Vec::new(),
         error,
         progress: run.progress(),
-        walk,
+        walk: complete_list.or(run.walks.end()),
         counters,
         saves: run.record.saves,
         save_seconds: saves.last_duration().map(|cost| cost.as_secs_f64()),

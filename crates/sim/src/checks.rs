@@ -400,6 +400,9 @@ impl World {
         if view.tasks_done != self.program.tasks {
             self.violation(format!("{} of {} tasks are said to be done", view.tasks_done, self.program.tasks));
         }
+        if view.walk.is_none_or(|end| end.tasks != self.program.tasks) {
+            self.violation(format!("the report would describe the list as {:?}", view.walk));
+        }
         if self.history.faults == 0 {
             self.tally.note("runs without a fault");
             self.history.transfers.sort_unstable();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Mark, Order, Report};
+use ledgerline_core::control::{Mark, Order, Report, WalkEnd};
 
 use crate::stage::Stage;
 
@@ -137,4 +137,24 @@ fn marks_from_before_a_record_is_shown_to_be_old_are_not_held_against_the_progra
         stage.say(0, marks(2));
         assert_eq!((stage.view().state, stage.view().error), (State::Running, None));
     }
+}
+
+/// The report takes the list's size and hash from the view, and `verify` holds the results to them.
+#[test]
+fn a_collection_that_outlasts_its_record_completes_with_the_list_that_it_gathered() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    stage.connect(2);
+    let end = WalkEnd { position: 14, tasks: 12, tiles: 3, list_hash: 7, walk_hash: 8 };
+    for report in [Report::Walked(end), Report::Computed, Report::Delivered] {
+        (0..2).for_each(|node| stage.say(node, report.clone()));
+    }
+    assert!(matches!(stage.actions.last(), Some(Action::Collect(_))));
+    stage.set(1, |status| status.probe += 10);
+    stage.settle();
+    assert_eq!(stage.incarnations(), [1, 1]);
+    stage.happen(Event::Collected);
+    let view = stage.view();
+    assert_eq!((view.state, view.tasks_done, view.walk), (State::Complete, 12, Some(end)));
 }
