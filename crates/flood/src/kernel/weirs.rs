@@ -24,6 +24,7 @@ pub struct Crest {
     /// The beds before and after it.
     bed_m: [f64; 2],
     crest_m: f64,
+    cell_m: f64,
     /// Lengths of weir that it stands for, over the side of a cell, each with the breaches that it is in.
     parts: Vec<(f64, Vec<Fall>)>,
 }
@@ -38,7 +39,7 @@ struct Fall {
 
 impl Crest {
     /// `None` unless the face is in the tile, and the crest is above the terrain on both sides.
-    fn at(block: &Block, ground: Ground<'_>, face: &Face, crest_m: f64) -> Option<(usize, Crest)> {
+    fn at(model: &Model, block: &Block, ground: Ground<'_>, face: &Face, crest_m: f64) -> Option<(usize, Crest)> {
         let window = ground::window(block);
         let bed_m = face.between().map(|[col, row]| {
             let is_in_tile = window.row_range().contains(&row) && window.col_range().contains(&col);
@@ -46,7 +47,7 @@ impl Crest {
             f64::from(if is_in_tile { ground.bed[at as usize] } else { OUTSIDE })
         });
         let (col, layer) = ((face.col - window.col) as usize, if face.is_south { V } else { U });
-        let crest = Crest { col, layer, bed_m, crest_m, parts: Vec::new() };
+        let crest = Crest { col, layer, bed_m, crest_m, cell_m: model.cell_m(), parts: Vec::new() };
         (crest_m > crest.ground_m()).then_some(((face.row - window.row) as usize, crest))
     }
 
@@ -68,7 +69,7 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
     for breach in weirs.iter().flat_map(|weir| &weir.breach) {
         breach.stretches.iter().for_each(|(weir, along_m)| gaps[*weir].push((along_m, breach)));
         for (face, bank_m) in &breach.bank {
-            let Some((row, crest)) = Crest::at(block, ground, face, f64::from(*bank_m as f32)) else { continue };
+            let Some((row, crest)) = Crest::at(model, block, ground, face, f64::from(*bank_m as f32)) else { continue };
             let crest = Crest { parts: vec![(1.0, Vec::new())], ..crest };
             let fall = crest.fall(breach, true);
             banks.entry(face.between()).or_insert((row, crest)).1.parts[0].1.push(fall);
@@ -79,7 +80,7 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
         for face in &weir.faces {
             let start_m = end_m;
             end_m += face.length_m;
-            let Some((row, mut crest)) = Crest::at(block, ground, face, weir.crest_m) else { continue };
+            let Some((row, mut crest)) = Crest::at(model, block, ground, face, weir.crest_m) else { continue };
             let gap_ends_m = gaps.iter().flat_map(|(along_m, _)| [along_m.start, along_m.end]);
             let mut marks_m = Vec::from_iter(gap_ends_m.filter(|&at_m| start_m < at_m && at_m < end_m));
             marks_m.extend([start_m, end_m]);
@@ -109,8 +110,9 @@ impl Crest {
         let [behind, ahead] = sheet.in_line(self.layer, row, self.col);
         let towards_m_s = [behind, -ahead];
         let forward_m2_s = f64::from(sheet.flux[sheet.at(self.layer, row, self.col)] / spread);
+        let wait_s = f64::from(spread * steps) * self.cell_m;
         let parts = self.parts.iter().map(|(share, falls)| {
-            (*share, falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s)).fold(self.crest_m, f64::min))
+            (*share, falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s, wait_s)).fold(self.crest_m, f64::min))
         });
         [1, 0].map(|from| {
             let speed_m_s = f64::from(towards_m_s[from].max(0.0));
@@ -128,11 +130,13 @@ impl Crest {
 }
 
 impl Fall {
-    fn crest_m(&self, from_m: f64, time_s: f64) -> f64 {
+    /// The crest for a flow that starts at a time and is kept for `wait_s`. One that is falling counts as it is halfway.
+    fn crest_m(&self, from_m: f64, time_s: f64, wait_s: f64) -> f64 {
+        let halfway_s = time_s + 0.5 * wait_s;
         match self.during_s {
-            Range { end, .. } if time_s >= end => self.to_m,
-            Range { start, .. } if time_s <= start => from_m,
-            Range { start, end } => self.to_m + (end - time_s) / (end - start) * (from_m - self.to_m),
+            Range { start, .. } if time_s < start => from_m,
+            Range { end, .. } if halfway_s >= end => self.to_m,
+            Range { start, end } => self.to_m + (end - halfway_s) / (end - start) * (from_m - self.to_m),
         }
     }
 }

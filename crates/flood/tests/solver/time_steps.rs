@@ -1,5 +1,7 @@
 //! The time step changes no answer, and one that was too long leaves no trace.
 
+use ledgerline_flood::io::{Initial, Weir};
+
 use crate::structures::slanting_river;
 use crate::turned::Turned;
 use crate::*;
@@ -166,4 +168,40 @@ fn a_large_river_at_a_point_takes_few_steps_and_stays_behind_a_levee() {
     let piled = Run::of(&scenario);
     assert!(shared.number("report.json", "steps") < 0.7 * piled.number("report.json", "steps"));
     assert_within(shared.m3("outflow"), piled.m3("outflow"), 0.15);
+}
+
+const SHORT_DT_S: f64 = 0.125;
+
+/// A shallow pond behind a weir, with dry ground beyond. Its steps are so short that all its water takes eight at once.
+fn pond(turned: Turned) -> Scenario {
+    let mut scenario = turned.scenario(60.0, 0.05, |_, _| 0.0);
+    let line = [[320.0, 0.0], [320.0, 40.0]];
+    scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 320.0 { 0.4 } else { 0.0 }));
+    scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 0.4, breach: None }];
+    scenario.gauges = vec![gauge(turned.cell(325.0, 15.0))];
+    (scenario.edges, scenario.output_every_s) = (Edges::Closed, SHORT_DT_S / 8.0);
+    scenario.solver.max_dt_s = Some(SHORT_DT_S);
+    scenario
+}
+
+#[test]
+fn all_that_is_timed_starts_within_a_step_of_its_time() {
+    for (turned, late_steps) in Turned::each(64, 4, 10.0).into_iter().zip([0.5, 2.3, 4.0, 6.9]) {
+        let at_s = 40.0 + late_steps * SHORT_DT_S;
+        let check = |what: &str, change: &dyn Fn(&mut Scenario)| {
+            let mut scenario = pond(turned);
+            change(&mut scenario);
+            let wet_s = Run::of(&scenario).readings().iter().find(|row| row[1] > 0.0).unwrap()[0];
+            assert!((wet_s - at_s).abs() <= SHORT_DT_S, "{what} for {at_s} s came at {wet_s} s");
+        };
+        for lasts_s in [0.0, 0.5, 3.0, 15.0] {
+            check("a breach", &|it| it.weirs[0].breach = Some(weirs::breach(0, 10.0..20.0, at_s..at_s + lasts_s)));
+        }
+        check("rain", &|it| it.rain = vec![rain(at_s, 100.0)]);
+        check("an inflow", &|it| it.inflows = vec![turned.across(325.0, &[(at_s, 0.0), (at_s, 1.0)])]);
+        check("a level", &|it| {
+            it.levels = vec![turned.level(turned.end, &[(at_s, -1.0), (at_s, 0.2)])];
+            it.gauges = vec![gauge(turned.cell(635.0, 15.0))];
+        });
+    }
 }

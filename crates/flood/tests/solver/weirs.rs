@@ -93,6 +93,10 @@ fn a_breach_passes_the_flow_of_its_own_width_even_within_a_cell() {
 fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     let mut scenario = same_bits::metered(same_bits::storm());
     let weir = scenario.weirs.pop().unwrap();
+    // A batch ends at each of these times, also where the breach is buried.
+    let Range { start, end } = weir.breach.as_ref().unwrap().during_s;
+    scenario.snapshots_s.extend([start, end]);
+    scenario.snapshots_s.sort_by(f64::total_cmp);
     let without = Run::of(&scenario);
     let gone = breach(1, 0.0..1e4, 0.0..0.0);
     scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
