@@ -51,14 +51,36 @@ Each would refuse a right program.
 
 | value | why it differs | rule |
 | --- | --- | --- |
-| absolute paths | inputs and temporary folders lie elsewhere on each machine | not compared |
-| an integer that is an address | address space randomisation | not compared if it is aligned and mapped |
-| a generator's state | SciPy's frozen distributions hold NumPy's unseeded one | not compared, since a draw by a task is refused anyway |
+| the path of an input | each machine of a cluster mirrors the files in a folder of its own | the agent names that folder, and it is taken out of all text |
+| an integer that is an address | address space randomisation | it may differ if at every call, on every node that reads it, it points into memory that was placed at random |
+| the state of Python's and NumPy's own generators | SciPy's frozen distributions hold NumPy's unseeded one | not compared, since a draw by a task is refused anyway |
 | Numba's dispatcher | it pickles a UUID | the function inside is followed |
 | a dataclass's unused field | `__init__` and `__getstate__` name every field | such methods are not followed from an instance |
 | files, locks and other objects that can't be pickled | they are handles | only their class counts |
 
 A start time that a kernel only prints is refused, although the run would be right. Nothing tells it from one that is added to a tile.
+
+### The first rules for those were guesses
+
+Each of these gave a wrong answer with exit code 0, and now has a test.
+
+| guess | what defeated it | now |
+| --- | --- | --- |
+| text that starts with `/` is a path, and harmless | `f"/run/{os.getpid()}"`; `/data/monday` before a resume and `/data/sunday` after | as in the table. On one machine all text is compared |
+| a variable whose first value is an address holds only addresses | a later value | as in the table |
+| a large multiple of 8 may be an address, so saves ignore it | the time, rounded to an hour | saves cover it unless it is mapped, or under 1.5 GiB. A Python that is linked at a fixed address, as Debian's is, has its heap there, and a constant could be mapped on one node alone |
+| no generator's state matters | a draw from a `deepcopy` | only the process's own two are left out |
+| nothing matters below 24 levels | a linked list | deeper values are queued, and each is digested once |
+| a function is its name, the names in it and its numbers | `n + 1` against `n - 1` | its bytecode is compared too |
+| if a class's first object can't be pickled, none holds data | a `UserList` of a file, then one of a number | each object is tried |
+| what can't be pickled is a handle | views of a dict or of memory | those are followed. A library's object with both data and a lock still passes |
+| an array is its shape and its memory | a square array and its transpose | its order counts |
+
+A temporary folder in a variable is now refused. An audit hook could have told which names `tempfile` made up, but a kernel can still
+use such a name as a seed. From a function with `functools.cache` it is legal, since that is tested: the task is run again with a new one.
+
+A save holds one hash of the list and the values together, so a new digest would have refused every earlier save with a path in it. The walk
+keeps the earlier digest too, and accepts a save with either. A save of 0.3.0 resumed on 2 nodes and on 3.
 
 ## Processors
 

@@ -11,7 +11,8 @@ import random
 import sys
 import sysconfig
 import types
-from collections.abc import Iterator
+import weakref
+from collections.abc import ItemsView, Iterator, KeysView, ValuesView
 from pathlib import Path
 from typing import Any
 
@@ -28,8 +29,9 @@ _LARGEST_ARRAY, _MOST_ITEMS = 64 << 20, 100_000
 
 # The installed packages in which the script's kernels are defined.
 OWN_PACKAGES = {"__main__"}
-# Whether the first object of a library's class could be pickled. If not, it stands for a file, a lock or the like.
-_IS_DATA: dict[type, bool] = {}
+# The libraries' classes of which an object could be pickled. One that can't stands for a file, a lock or the like.
+_DATA: set[type] = set()
+_HANDLES: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
 def is_own(module: str | None) -> bool:
@@ -71,7 +73,7 @@ def is_generator(value: object) -> bool:
     return isinstance(value, random.Random)
 
 
-def parts(value: Any, local: bool) -> object:
+def parts(value: Any, local: bool, for_saves: bool = False) -> object:
     """Simpler values that say what one holds: for this node alone if `local`, or else for nodes to compare."""
     kind = type(value)
     if isinstance(value, np.ndarray):
@@ -81,11 +83,13 @@ def parts(value: Any, local: bool) -> object:
     if isinstance(value, (*_SCALARS, range)):
         return hex(value) if isinstance(value, int) else ascii(value)
     if isinstance(value, types.FunctionType):
-        constants = [it for it in value.__code__.co_consts if isinstance(it, int | float)]
-        return value.__qualname__, value.__code__.co_names, constants
+        code = value.__code__
+        if for_saves:
+            return value.__qualname__, code.co_names, [it for it in code.co_consts if isinstance(it, int | float)]
+        return value.__qualname__, code.co_names, code.co_firstlineno, code.co_code, _constants(code)
     if callable(value) and isinstance(wrapped := getattr(value, "__dict__", {}).get("__wrapped__"), types.FunctionType):
         # A wrapper such as Numba's keeps what it has compiled.
-        return wrapped.__qualname__
+        return wrapped.__qualname__ if for_saves else wrapped
     if isinstance(value, _CODE):
         return getattr(value, "__qualname__", value.__name__)
     if isinstance(value, os.PathLike):
@@ -93,23 +97,43 @@ def parts(value: Any, local: bool) -> object:
     if isinstance(value, set | frozenset | collections.deque):
         return list(value)
     if is_generator(value):
-        # A task that draws from it is refused, so it may well differ between nodes.
-        return _generator_state(value) if local else None
+        # Python and NumPy seed theirs anew in each process, and libraries hold them. A task's draw from one is refused.
+        return _generator_state(value) if local or not (for_saves or _is_the_processes(value)) else None
+    # Views can't be pickled, but are data.
+    if isinstance(value, KeysView | ValuesView | ItemsView | types.MappingProxyType) and not for_saves:
+        return dict(value) if isinstance(value, types.MappingProxyType) else list(value)
+    if isinstance(value, memoryview) and not for_saves:
+        # It may have been released.
+        with contextlib.suppress(ValueError):
+            return np.asarray(value)
     if isinstance(value, types.GeneratorType):
         frame = value.gi_frame
         return frame and [frame.f_lasti, dict(frame.f_locals)]
     if is_record(value):
         return fields(value)
+    return kind.__name__ if id(value) in _HANDLES else _pickled_parts(value)
+
+
+def _pickled_parts(value: Any) -> object:
     # Any exception can come out of pickling, and all mean that the value is no data.
     with contextlib.suppress(Exception):
-        if kind not in _IS_DATA:
-            _IS_DATA[kind] = False
+        if type(value) not in _DATA:
             pickle.dumps(value, protocol=5, buffer_callback=lambda _: None)
-            _IS_DATA[kind] = True
-        if _IS_DATA[kind]:
-            reduced = value.__reduce_ex__(4)
-            return [list(part) if isinstance(part, Iterator) else part for part in reduced[1:5]]
-    return kind.__name__
+            _DATA.add(type(value))
+        reduced = value.__reduce_ex__(4)
+        return [list(part) if isinstance(part, Iterator) else part for part in reduced[1:5]]
+    with contextlib.suppress(TypeError):
+        _HANDLES[id(value)] = value
+    return type(value).__name__
+
+
+def _constants(code: types.CodeType) -> list[object]:
+    return [it for it in code.co_consts if isinstance(it, (*_SCALARS, tuple))]
+
+
+def _is_the_processes(generator: object) -> bool:
+    owners = [sys.modules[name].random.__self__ for name in ("random", "numpy.random") if name in sys.modules]
+    return any(generator is owner or generator is getattr(owner, "_bit_generator", None) for owner in owners)
 
 
 def _generator_state(generator: Any) -> object:
@@ -132,7 +156,7 @@ def items_of(value: Any) -> Iterator[tuple[object, object]]:
 
 
 def _has_fields(value: object) -> bool:
-    return is_record(value) or _IS_DATA.get(type(value), False)
+    return is_record(value) or type(value) in _DATA
 
 
 class Snapshot:

@@ -13,7 +13,6 @@ import itertools
 import types
 import weakref
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -36,7 +35,7 @@ class _Variable:
         name, bracket, scope = label.partition(" (")
         scope, closing, path = scope.partition(")")
         self.shown = f"`{name}{path}`{bracket}{scope}{closing}"
-        self.trail, self.is_address = Trail(), False
+        self.trail = Trail()
         # The names of the first function that changed it, and of the first that broke rule 2 if any task reads it.
         self.changer: str | None = None
         self.overwriter: str | None = None
@@ -130,11 +129,8 @@ class State:
                 variable.twins.append(twin)
                 for other in [twin, *twin.twins]:
                     other.twins.append(variable)
-            may_be_address = _may_be_address(place.value)
-            variable.is_address = may_be_address and _is_mapped(place.value)
             if compare and not variable.twins:
-                digest = 0 if may_be_address else outer.slot.digest(False)
-                self.session.compare_value(f"the variable {variable.shown}", digest)
+                self.session.compare_value(f"the variable {variable.shown}", *outer.slot.digests_for_saves())
         return outer
 
     def script_reads(self, outers: list[_Outer], through_functions: bool = True) -> list[_Outer]:
@@ -192,11 +188,13 @@ class State:
             if function.witness:
                 function.witness[0].last_probe(function.witness[1])
         for variable in variables if _process.ON_NODE else ():
-            if variable.latest and not variable.is_address:
+            if variable.latest:
                 # The script may have used the name for something else since.
                 if variable.latest.slot.is_as_called():
-                    variable.trail.add(variable.latest.slot.digest(True))
+                    variable.trail.add(variable.latest.slot.digest())
                 readers = [(reader.name, variable in reader.cleared) for reader in variable.readers if reader.runs]
+                # Addresses may differ. But if it is none on any node that reads it, all nodes' values are compared.
+                readers = [] if variable.trail.has_only_addresses() else readers
                 what = f"the variable {variable.shown}"
                 self.session.compare_variable(what, variable.trail.digest(), bool(variable.changer), readers)
 
@@ -240,7 +238,7 @@ class Watcher:
         # A function that is defined anew for each call must not pay for large arrays each time.
         if _process.ON_NODE and (is_first or not self._pure) and (calls or _is_power(self._function.calls)):
             for outer in self._read:
-                outer.variable.trail.add(outer.slot.digest(True))
+                outer.variable.trail.add(outer.slot.digest())
         return max(8 * calls, 8)
 
     def _discover(self, compare: bool) -> None:
@@ -266,7 +264,8 @@ class Watcher:
             if name not in state.samples:
                 state.samples.add(name)
                 what = f"what `{name}` computes (by the machine's processor and packages)"
-                state.session.compare_value(what, _processor.sample(name))
+                sample = _processor.sample(name)
+                state.session.compare_value(what, sample, sample)
 
     def run(self, *args: Any) -> Any:
         """Runs one of this node's tasks."""
@@ -343,11 +342,11 @@ class Watcher:
             return
         with self._undone():
             with_changes = self._outcome(args)
-            once = [(outer, outer.slot.value(), outer.slot.digest(True)) for outer in changed]
+            once = [(outer, outer.slot.value(), outer.slot.digest()) for outer in changed]
             self._outcome(args)
             for outer, value, digest in once:
                 # Work space and a cache are as they were after a task is repeated. A count is not.
-                if outer.slot.value() is value and outer.slot.digest(True) != digest:
+                if outer.slot.value() is value and outer.slot.digest() != digest:
                     outer.variable.overwriter = self._function.name
                     _refuse_overwritten(outer.variable)
         with self._undone():
@@ -435,14 +434,3 @@ def _is_layout(step: dis.Instruction) -> bool:
 def _is_power(count: int) -> bool:
     """Whether it is 1, 16, 256 and so on."""
     return count.bit_count() == 1 and count.bit_length() % 4 == 1
-
-
-def _may_be_address(value: object) -> bool:
-    return type(value) is int and 1 << 22 <= value < 1 << 48 and value % 8 == 0
-
-
-def _is_mapped(address: Any) -> bool:
-    """Whether it points into this process's memory, as a C library's handle does. That differs between nodes."""
-    with Path("/proc/self/maps").open() as lines:
-        spans = [[int(end, 16) for end in line.split()[0].split("-")] for line in lines]
-    return any(start <= address < end for start, end in spans)

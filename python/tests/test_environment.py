@@ -147,3 +147,54 @@ def test_machines_with_different_packages_do_not_share_a_run(scene, script, clus
     python.write_text(f'#!/bin/sh\n{choose}\nexec {sys.executable} "$@"\n')
     python.chmod(0o755)
     assert "friction 2.0" in scene.command("submit", "--python", python, "--nodes", 2, "--wait", script, code=1)
+
+
+PATHS = """
+    import os, pathlib, sys
+
+    given, here = sys.argv[1], pathlib.Path(__file__).resolve().parent
+    names = {{"url": f"file://{{os.getcwd()}}/rate", "for C": os.fsencode(here / "rate")}}
+    key = {key}
+
+    @ll.kernel
+    def add(x: ll.Update):
+        for path in (given, here / "rate", names["url"][7:], names["for C"]):
+            x += int(open(path).read())
+        x += len(key[-3:])
+
+    with ll.Flow() as flow:
+        y = flow.array("y", 2, tile=1)
+        add.map(y)
+        flow.export(y)
+"""
+
+
+@pytest.fixture
+def linked_cluster(scene):
+    """Puts the agents' folders behind a link, so that a node's paths have two spellings."""
+    (scene.folder / "disks").mkdir()
+    (scene.folder / "cluster").symlink_to("disks")
+
+
+def test_paths_of_a_runs_files_count_as_alike_and_no_others_do(scene, linked_cluster, cluster):
+    (scene.folder / "rate").write_text("5")
+    submit = ["submit", "--nodes", 2, "--out", "out", scene.folder / "model.py", scene.folder / "rate"]
+    scene.script(PATHS.format(key="'/run/1'"))
+    scene.command(*submit)
+    assert ll.load("out")["y"].tolist() == [23] * 2
+    for key in ("f'/run/{os.getpid()}'", "f'{here}/{os.getpid()}'"):
+        scene.script(PATHS.format(key=key))
+        assert "`key` differs between nodes" in scene.command(*submit, code=1)
+
+
+@pytest.mark.parametrize("values", [("'/data/monday'", "'/data/sunday'"), (1_800_000_000, 1_800_003_600)])
+def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
+    module = Path(os.environ["PYTHONPATH"]).parent / f"{scene.folder.name}-day"
+    read = f"day = eval(open({str(module)!r}).read())\n\n@ll.kernel"
+    script.write_text(script.read_text().replace("@ll.kernel", read).replace("x += rate", "x += len(str(day))"))
+    module.write_text(str(values[0]))
+    interrupt_locally(scene, script)
+    module.write_text(str(values[1]))
+    assert "`day`" in scene.command(*RUN, script, code=1)
+    module.write_text(str(values[0]))
+    assert "going on from the saves" in scene.command(*RUN, script)

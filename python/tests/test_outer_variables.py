@@ -1,10 +1,12 @@
 """What tasks read outside their tiles is the same on every node, or the run fails and names it."""
 
+import random
 import textwrap
 from pathlib import Path
 
 import numpy as np
 import pytest
+from ledgerline._native import Slot, Trail
 from test_program_order import both_ways, kernel, program
 
 NODES = "--nodes", 3
@@ -12,6 +14,8 @@ STEPS = "for t in range(30):\n    step.map(y)"
 RAIN = (
     "class Rain:\n    def __init__(self): self.amount = time.time()\n    def fall(self, h: ll.Update): h += self.amount"
 )
+# True on the first node to get there.
+FIRST = "(lambda f: (f.write(b'.'), f.tell())[1] == 1)(open('count', 'ab', 0))"
 
 # What is set up, what the block does before each call, how the kernel reads the value, and the name in the error.
 DIFFERENT = {
@@ -27,6 +31,35 @@ DIFFERENT = {
     "a clock": ("began = time.time_ns()", "", "began % 7", "began"),
     "a dict": ("rates = {'a': [os.getpid()]}", "", "rates['a'][0]", "rates"),
     "text": ("import uuid\nhost = uuid.uuid1().hex", "", "ord(host[5])", "host"),
+    "text like a path": ("key = f'/run/{os.getpid()}'", "", "int(key[5:])", "key"),
+    "a path": (
+        "import pathlib\npath = pathlib.Path(tempfile.mkdtemp(dir='.')).absolute()",
+        "",
+        "len(path.name)",
+        "path",
+    ),
+    "a path at one call": ("", "key = f'/{os.getpid() * (t == 21)}'", "int(key[1:])", "key"),
+    "a number like an address": ("n = (1 << 22) + 8 * (os.getpid() % 9999)", "", "n", "n"),
+    "a number that was an address": ("one = np.ones(1)", "n = os.getpid() if t else one.ctypes.data", "n % 8", "n"),
+    "a deep value": (
+        "chain = [os.getpid()]\nfor _ in range(50_000): chain = [chain]\n"
+        "def last(link):\n    while isinstance(link, list): link = link[0]\n    return link",
+        "",
+        "last(chain) if h[0] == 0 else 0",
+        "chain",
+    ),
+    "a choice of function": (f"way = (lambda n: n + 1) if {FIRST} else (lambda n: n - 1)", "", "way(1)", "way"),
+    "an array's order": (f"a = np.tri(2).T if {FIRST} else np.tri(2)", "", "a[0, 1]", "a"),
+    "a generator's copy": ("import copy\nrng = np.random.default_rng()", "", "copy.deepcopy(rng).random()", "rng"),
+    "a read-only dict": ("rates = types.MappingProxyType({'a': os.getpid()})", "", "rates['a']", "rates"),
+    "a dict's values": ("rates = {'a': os.getpid()}.values()", "", "sum(rates)", "rates"),
+    "a view of memory": ("noise = memoryview(os.urandom(8))", "", "noise[0]", "noise"),
+    "data after a handle of its class": (
+        "import collections\nboth = [collections.UserList([sys.stderr]), collections.UserList([os.getpid()])]",
+        "",
+        "both[1][0]",
+        "both",
+    ),
     "an attribute": ("c = types.SimpleNamespace(n=os.getpid(), rate=1)", "", "c.n", "c.n"),
     "a class": ("class Setup:\n    seed = os.getpid()", "", "Setup().seed", "Setup.seed"),
     "objects in a list": (f"{RAIN}\nrains = [Rain()]", "", "rains[0].amount", "rains"),
@@ -204,10 +237,18 @@ LEGAL = {
         "calls, spent, log = 0, {'s': 0}, []",
         "global calls\ncalls += 1\nspent['s'] += time.time()\nlog.append(os.getpid())\nh += 1",
     ),
-    "a temporary file": (
-        "import pathlib\npath = pathlib.Path(tempfile.mkdtemp(dir='.')).absolute() / 'one'\npath.write_text('1')",
-        "h += int(path.read_text())",
+    "the script's own path": ("here = os.path.abspath(__file__)", "h += os.path.exists(here)"),
+    "a temporary folder from a remembering function": (
+        "import pathlib\n@functools.cache\ndef scratch(): return pathlib.Path(tempfile.mkdtemp(dir='.')).absolute()",
+        "(scratch() / 'one').write_text('1')\nh += int((scratch() / 'one').read_text())",
     ),
+    "a number like an address": ("n = 5_000_000", "h += n > 0"),
+    "a long ring": (
+        "ring = [types.SimpleNamespace(rate=1) for _ in range(99)]\n"
+        "for a, b in zip(ring, ring[1:] + ring): a.next = b\nring = ring[:1]",
+        "h += ring[0].rate",
+    ),
+    "the process's generators, unused": ("kit = [1, np.random.rand.__self__, random.random.__self__]", "h += kit[0]"),
     "an address": (
         "import ctypes\none = np.ones(1)\nat = one.ctypes.data",
         "h += ctypes.c_double.from_address(at).value",
@@ -278,3 +319,10 @@ def test_processors_that_round_differently_are_refused_if_kernels_can_tell(scene
         assert "what `exp` computes" in scene.fail(*NODES, script)
     else:
         np.testing.assert_array_equal(scene.run(*NODES, script)["y"], 1)
+
+
+def test_the_saves_of_0_3_0_still_match():
+    deep = eval("[" * 30 + "]" * 30)
+    values = ["/a", ["/b", 1.5, "c"], random.Random(1), {1: 2}.keys(), deep, 1_800_000_000]
+    saved = [5, 8366554603996613573, 4, 7324775334623920752, 18070870375487512050, 0]
+    assert [Slot(value, [], Trail()).digests_for_saves()[1] for value in values] == saved

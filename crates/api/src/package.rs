@@ -22,6 +22,9 @@ pub const MAX_FILES: usize = 10_000;
 /// a package without it, from an earlier release, get all of their agent's.
 pub const HELD_BACK: &str = "LEDGERLINE_HELD_BACK";
 
+/// Tells a program the folder under which its machine mirrors the files. Python's nodes compare paths without it.
+const MIRROR_ENV: &str = "LEDGERLINE_MIRROR";
+
 /// What to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Package {
@@ -161,6 +164,7 @@ impl Package {
         }
         let mut command = ledgerline_host::command_under(self.python.as_deref(), &mirror(&self.files[0].path));
         command.args(self.args.iter().map(argument)).envs(self.env.iter().cloned()).current_dir(mirror(&self.folder));
+        command.env(MIRROR_ENV, root);
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }

@@ -6,7 +6,8 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::Values;
 
 const ADVICE: &str = "Every node runs the program, and must get the same value, also after a restart. So it can't come \
-     from a clock, an unseeded generator, the process or the machine, or from what kernels leave in variables";
+     from a clock, an unseeded generator, a temporary file's name, the process or the machine, or from what \
+     kernels leave in variables";
 
 /// The first digest of a value, and the first node that has reported another.
 #[derive(Default)]

@@ -148,7 +148,8 @@ pub(crate) struct Reached {
     pub position: Position,
     pub hash: u64,
     pub list_hash: Option<u64>,
-    pub values_hash: u64,
+    /// What a save's hash may differ by, since earlier releases covered less of the values.
+    pub lacking: [u64; 3],
     pub tasks: u64,
     pub tiles: u32,
     pub ended: bool,
@@ -253,6 +254,7 @@ pub struct Walk {
     data_hash: u64,
     /// Of what [`Walk::note_value`] was given, or 0.
     values_hash: u64,
+    earlier_values_hash: u64,
     next_stop: Position,
     read_bytes: usize,
     saved_walked: Position,
@@ -302,6 +304,7 @@ impl Walk {
             placement_hash: 0,
             data_hash: 0,
             values_hash: 0,
+            earlier_values_hash: 0,
             next_stop: 1,
             read_bytes: 0,
             saved_walked: restored.map_or(0, |cut| cut.walked),
@@ -468,9 +471,10 @@ impl Walk {
         self.data_hash = absorb(self.data_hash, digest);
     }
 
-    /// Like [`Walk::note_data`], for a value that older saves don't cover.
-    pub fn note_value(&mut self, digest: u64) {
+    /// Like [`Walk::note_data`], for a value that older saves don't cover, or cover by the digest `earlier`.
+    pub fn note_value(&mut self, digest: u64, earlier: u64) {
         self.values_hash = absorb(self.values_hash, digest);
+        self.earlier_values_hash = absorb(self.earlier_values_hash, earlier);
     }
 
     /// Whether [`Walk::stop`] is due. Check after every task and read.
@@ -491,12 +495,12 @@ impl Walk {
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
-        // Release 0.1.0 saved no hash of the data, and 0.2.0 none of the values.
+        // Release 0.1.0 saved no hash of the data.
         let (data, values) = (self.data_hash, self.values_hash);
         let is_as_saved = if self.saved_in_any_layout {
-            [values, 0].contains(&(self.saved_hash ^ self.list_hash ^ data))
+            self.lacking().contains(&(self.saved_hash ^ self.list_hash ^ data ^ values))
         } else {
-            [0, values, values ^ data].contains(&(self.saved_hash ^ hash))
+            self.lacking().contains(&(self.saved_hash ^ hash)) || self.saved_hash ^ hash == values ^ data
         };
         Stop {
             mark: (next_mark(position - 1) == position).then_some(hash),
@@ -630,9 +634,14 @@ impl Walk {
         absorb(self.list_hash, self.placement_hash) ^ self.data_hash ^ self.values_hash
     }
 
+    /// Release 0.2.0 saved no hash of the values, and the saves of 0.3.0 have the earlier one.
+    fn lacking(&self) -> [u64; 3] {
+        [0, self.values_hash, self.values_hash ^ self.earlier_values_hash]
+    }
+
     fn publish<K>(&self, batch: &mut Batch<K>) {
         let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
-        let (list_hash, values_hash) = (Some(self.list_hash ^ self.data_hash ^ self.values_hash), self.values_hash);
-        batch.reached = Reached { position, hash, list_hash, values_hash, tasks, tiles, ended: false };
+        let (list_hash, lacking) = (Some(self.list_hash ^ self.data_hash ^ self.values_hash), self.lacking());
+        batch.reached = Reached { position, hash, list_hash, lacking, tasks, tiles, ended: false };
     }
 }

@@ -4,8 +4,10 @@
 mod call;
 mod cell;
 mod compiled;
+mod digest;
 mod grid;
 mod kernel;
+mod own;
 mod session;
 mod tiles;
 mod total;

@@ -363,9 +363,9 @@ impl Session {
         })
     }
 
-    fn compare_value(&self, what: &str, digest: u64) -> PyResult<()> {
+    fn compare_value(&self, what: &str, digest: u64, earlier: u64) -> PyResult<()> {
         self.walker.quickly(|flow| {
-            flow.compare_value(what, digest);
+            flow.compare_value(what, digest, earlier);
             Ok(())
         })
     }

@@ -1,22 +1,15 @@
-//! Digests of the outer variables that a task's function names. `ledgerline._state` says what they are used for.
+//! Follows the outer variables that a task's function names. `ledgerline._state` says what their digests are used for.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use ledgerline::Arg;
-use ledgerline::raw::{digest_of, fold_bytes};
-use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use parking_lot::Mutex;
-use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use smallvec::SmallVec;
+use pyo3::types::{PyDict, PyFloat, PyInt, PyString};
 
-/// Work is counted in units of about 2 ns: an item, 64 bytes of an array, and a call into Python.
-const ITEM: u64 = 4;
-const BYTES_A_UNIT: usize = 64;
-const PYTHON_CALL: u64 = 1024;
+use crate::digest::{Purpose, digest, digest_and_cost, is_function};
+use crate::own;
 
 /// What a node spends on a variable at each call that it passes.
 const AT_A_CALL: u64 = 128;
@@ -25,121 +18,8 @@ const AT_A_NEW_VALUE: u64 = 16384;
 /// What it spends on a variable before a task of its own, and again after, on average.
 const AT_A_TASK: u64 = 4096;
 
-/// How many words of a large array a glance takes.
-const SAMPLES: usize = 8;
-
-/// The deepest nesting that is followed.
-const DEPTH: usize = 24;
-
-/// What a digest is for.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    /// To compare with other nodes at every call. It covers what this much work pays for, and samples larger arrays.
-    Glance(u64),
-    /// To compare with other nodes.
-    Whole,
-    /// The same, without the contents of arrays, which may be work space that has yet to be written.
-    WithoutArrays,
-    /// To notice a change on this node.
-    Local,
-}
-
-struct Digester {
-    purpose: Purpose,
-    cost: u64,
-    /// The addresses of the containers that it is inside.
-    inside: SmallVec<[usize; 8]>,
-}
-
-impl Digester {
-    fn new(purpose: Purpose) -> Self {
-        Self { purpose, cost: 0, inside: SmallVec::new() }
-    }
-
-    fn pays(&mut self, cost: u64) -> bool {
-        self.cost += cost;
-        !matches!(self.purpose, Purpose::Glance(most) if self.cost > most)
-    }
-
-    fn digest(&mut self, value: &Bound<PyAny>) -> PyResult<u64> {
-        if let Ok(float) = value.cast::<PyFloat>() {
-            return Ok(float.value().fold(1));
-        } else if let Some(int) = value.cast_exact::<PyInt>().ok().and_then(|int| int.extract::<i64>().ok()) {
-            return Ok(int.fold(2));
-        } else if let Ok(flag) = value.cast_exact::<PyBool>() {
-            return Ok(flag.is_true().fold(3));
-        } else if value.is_none() {
-            return Ok(4);
-        } else if let Some(text) = value.cast::<PyString>().ok().and_then(|text| text.to_str().ok()) {
-            // The folders of a run's inputs, and temporary ones, have other paths on each machine.
-            let is_path = text.starts_with('/') && self.purpose != Purpose::Local;
-            return Ok(if is_path { 5 } else { self.bytes(text.as_bytes()) });
-        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
-            return Ok(self.bytes(bytes.as_bytes()));
-        }
-        let address = value.as_ptr().addr();
-        if self.inside.len() == DEPTH || self.inside.contains(&address) {
-            return Ok(6);
-        }
-        self.inside.push(address);
-        let digest = self.composite(value);
-        self.inside.pop();
-        digest
-    }
-
-    fn composite(&mut self, value: &Bound<PyAny>) -> PyResult<u64> {
-        static PARTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        if let Ok(items) = value.cast::<PyTuple>() {
-            return self.items(items.len(), || items.iter());
-        } else if let Ok(items) = value.cast::<PyList>() {
-            return self.items(items.len(), || items.iter());
-        } else if let Ok(items) = value.cast::<PyDict>() {
-            // Python code may run between the items, and change the dict.
-            let flat = || items.iter().flat_map(<[_; 2]>::from).collect::<Vec<_>>().into_iter();
-            return self.items(2 * items.len(), flat);
-        } else if let Ok(array) = value.cast::<PyUntypedArray>() {
-            let shape = array.shape().fold(7);
-            if self.purpose == Purpose::WithoutArrays {
-                return Ok(shape);
-            }
-            let size = array.len() * array.dtype().itemsize();
-            if let Some(bytes) = plain_bytes(array, size) {
-                return Ok(self.bytes(bytes).fold(shape));
-            }
-            self.cost += (size / BYTES_A_UNIT * 16) as u64;
-        }
-        if !self.pays(PYTHON_CALL) {
-            return Ok(8);
-        }
-        let parts = PARTS.import(value.py(), "ledgerline._contents", "parts")?;
-        self.digest(&parts.call1((value, self.purpose == Purpose::Local))?)
-    }
-
-    fn bytes(&mut self, bytes: &[u8]) -> u64 {
-        match bytes.len() {
-            len if !self.pays((len / BYTES_A_UNIT) as u64) => bytes
-                .chunks(len.div_ceil(SAMPLES).max(8))
-                .fold(0, |hash, part| fold_bytes(hash, &part[..part.len().min(8)])),
-            ..=64 => fold_bytes(9, bytes),
-            _ => digest_of(bytes),
-        }
-    }
-
-    fn items<'py, I>(&mut self, len: usize, items: impl FnOnce() -> I) -> PyResult<u64>
-    where
-        I: Iterator<Item = Bound<'py, PyAny>>,
-    {
-        if !self.pays(len as u64 * ITEM) {
-            return Ok(len.fold(10));
-        }
-        items().try_fold(len.fold(10), |hash, item| Ok(self.digest(&item)?.fold(hash)))
-    }
-}
-
-fn is_function(value: &Bound<PyAny>) -> PyResult<bool> {
-    static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    Ok(value.get_type().is(FUNCTION.import(value.py(), "types", "FunctionType")?))
-}
+/// A Python that is linked at a fixed address has its heap below this. There a plain number may be mapped on one node alone.
+const LOW_HEAP: usize = 3 << 29;
 
 /// Whether it is of the common kinds that can't change.
 fn is_constant(value: &Bound<PyAny>) -> PyResult<bool> {
@@ -147,27 +27,14 @@ fn is_constant(value: &Bound<PyAny>) -> PyResult<bool> {
     Ok(is_number || value.is_exact_instance_of::<PyString>() || is_function(value)?)
 }
 
-/// An array's memory, if it is one run of numbers without padding, and no large part of a mapped file.
-fn plain_bytes<'a>(array: &'a Bound<PyUntypedArray>, size: usize) -> Option<&'a [u8]> {
-    let dtype = array.dtype();
-    let is_plain = b"biufcSUMm".contains(&dtype.kind()) && !b"gG".contains(&dtype.char());
-    let is_in_memory = || {
-        let mut owner = array.clone().into_any();
-        while owner.is_instance_of::<PyUntypedArray>() {
-            owner = owner.getattr(intern!(array.py(), "base")).ok()?;
-        }
-        owner.is_none().then_some(())
-    };
-    let is_exact = array.is_exact_instance_of::<PyUntypedArray>();
-    (is_exact && is_plain && array.is_contiguous() && size > 0 && (size <= 1 << 18 || is_in_memory().is_some()))
-        // SAFETY: a contiguous array's items are these bytes, and it outlives the slice.
-        .then(|| unsafe { std::slice::from_raw_parts((*array.as_array_ptr()).fields.data.cast(), size) })
-}
-
 /// A digest of all the values that a variable has had at calls.
 #[pyclass(frozen, module = "ledgerline._native")]
 #[derive(Default)]
-pub struct Trail(AtomicU64);
+pub struct Trail {
+    digest: AtomicU64,
+    /// Whether any was no address.
+    has_data: AtomicBool,
+}
 
 #[pymethods]
 impl Trail {
@@ -177,11 +44,15 @@ impl Trail {
     }
 
     fn add(&self, digest: u64) {
-        self.0.store(digest.fold(self.digest()), Relaxed);
+        self.digest.store(digest.fold(self.digest()), Relaxed);
     }
 
     fn digest(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.digest.load(Relaxed)
+    }
+
+    fn has_only_addresses(&self) -> bool {
+        self.digest() != 0 && !self.has_data.load(Relaxed)
     }
 }
 
@@ -227,8 +98,18 @@ impl Slot {
     }
 
     /// For nodes to compare.
-    fn digest(&self, py: Python, arrays: bool) -> PyResult<u64> {
-        Digester::new(if arrays { Purpose::Whole } else { Purpose::WithoutArrays }).digest(&self.value(py))
+    fn digest(&self, py: Python) -> PyResult<u64> {
+        digest(&self.value(py), Purpose::Whole)
+    }
+
+    /// For saves, and as the saves of 0.3.0 have it. What may be an address waits for the run's end.
+    fn digests_for_saves(&self, py: Python) -> PyResult<(u64, u64)> {
+        let value = self.value(py);
+        match own::as_pointer(&value) {
+            Some(address) if address < LOW_HEAP || own::is_placed_at_random(address) => Ok((0, 0)),
+            Some(_) => Ok((digest(&value, Purpose::Saves)?, 0)),
+            None => Ok((digest(&value, Purpose::Saves)?, digest(&value, Purpose::EarlierSaves)?)),
+        }
     }
 
     /// Whether it has the object that it had at the last call.
@@ -239,9 +120,13 @@ impl Slot {
 
     /// Whether the value has changed since the last look.
     fn look(&self, py: Python) -> PyResult<bool> {
-        let (value, mut digester) = (self.value(py), Digester::new(Purpose::Local));
-        let digest = if is_function(&value)? { value.as_ptr().addr() as u64 } else { digester.digest(&value)? };
-        self.cost.store(digester.cost, Relaxed);
+        let value = self.value(py);
+        let (digest, cost) = if is_function(&value)? {
+            (value.as_ptr().addr() as u64, 0)
+        } else {
+            digest_and_cost(&value, Purpose::Local)?
+        };
+        self.cost.store(cost, Relaxed);
         Ok(self.last.swap(digest, Relaxed) != digest)
     }
 
@@ -264,11 +149,15 @@ impl Slot {
         let is_new = !self.at_call.lock().as_ref().is_some_and(|last| last.is(&value));
         if is_new {
             let _last = self.at_call.lock().replace(value.clone().unbind());
+            let has_data = &self.trail.get().has_data;
+            if !has_data.load(Relaxed) && !own::as_pointer(&value).is_some_and(own::is_placed_at_random) {
+                has_data.store(true, Relaxed);
+            }
         }
         let mut digest = self.constant.load(Relaxed);
         if is_new || digest == 0 {
             let most = if is_new && !self.is_settled.load(Relaxed) { AT_A_NEW_VALUE } else { AT_A_CALL };
-            digest = Digester::new(Purpose::Glance(most)).digest(&value)?;
+            digest = self::digest(&value, Purpose::Glance(most))?;
             self.constant.store(if is_constant(&value)? { digest } else { 0 }, Relaxed);
         }
         self.trail.get().add(digest);

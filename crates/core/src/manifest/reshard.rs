@@ -107,9 +107,8 @@ impl Reshard {
             }
         }
         batch.clear();
-        let Reached { position, list_hash, values_hash, tasks, ended, .. } = batch.reached;
-        // Release 0.2.0 saved no hash of the values.
-        let is_as_saved = list_hash.is_some_and(|hash| [0, values_hash].contains(&(hash ^ self.check.1)));
+        let Reached { position, list_hash, lacking, tasks, ended, .. } = batch.reached;
+        let is_as_saved = list_hash.is_some_and(|hash| lacking.contains(&(hash ^ self.check.1)));
         if !self.is_cut && tasks >= self.last_task && self.read_bytes >= self.longest_log.log_bytes() {
             self.cut_at(batch.reached);
         }

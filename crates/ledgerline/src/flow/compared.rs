@@ -50,9 +50,10 @@ impl Compared {
 
 impl Flow {
     /// Fails the run, naming `what`, unless all nodes and all their starts give this digest for it. Every node must
-    /// make this call at the same place in the list, and only once for each `what`.
-    pub fn compare_value(&mut self, what: &str, digest: u64) {
-        self.walk.note_value(what.fold(digest));
+    /// make this call at the same place in the list, and only once for each `what`. The saves of 0.3.0 have
+    /// `earlier` for it.
+    pub fn compare_value(&mut self, what: &str, digest: u64, earlier: u64) {
+        self.walk.note_value(what.fold(digest), what.fold(earlier));
         self.compared.saved.push(what.into());
         self.compared.add(what.into(), digest);
     }

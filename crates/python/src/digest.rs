@@ -1,0 +1,182 @@
+//! The digest of any Python value. `ledgerline._contents` takes apart the kinds that are not known here.
+
+use std::collections::HashSet;
+
+use ledgerline::Arg;
+use ledgerline::raw::{digest_of, fold_bytes};
+use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use smallvec::SmallVec;
+
+use crate::own;
+
+/// Work is counted in units of about 2 ns: an item, 64 bytes of an array, and a call into Python.
+const ITEM: u64 = 4;
+const BYTES_A_UNIT: usize = 64;
+const PYTHON_CALL: u64 = 1024;
+
+/// How many words of a large array a glance takes.
+const SAMPLES: usize = 8;
+
+/// What is nested deeper is digested afterwards, so that the stack stays small.
+const DEPTH: usize = 24;
+
+/// What a digest is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// To compare with other nodes at every call. It covers what this much work pays for, and samples larger arrays.
+    Glance(u64),
+    /// To compare with other nodes.
+    Whole,
+    /// For saves, and to compare at once. It leaves out the contents of arrays, which may be work space that has yet to
+    /// be written, and bytecode, which another Python changes.
+    Saves,
+    /// The same as the saves of 0.3.0 have it, without absolute paths.
+    EarlierSaves,
+    /// To notice a change on this node.
+    Local,
+}
+
+pub fn digest(value: &Bound<PyAny>, purpose: Purpose) -> PyResult<u64> {
+    Ok(digest_and_cost(value, purpose)?.0)
+}
+
+pub fn digest_and_cost(value: &Bound<PyAny>, purpose: Purpose) -> PyResult<(u64, u64)> {
+    let mut digester = Digester { purpose, cost: 0, inside: SmallVec::new(), deep: Vec::new(), is_deep: None };
+    let mut digest = digester.digest(value)?;
+    if !digester.deep.is_empty() && purpose != Purpose::EarlierSaves {
+        digester.inside.resize(DEPTH, 0);
+        let mut done = 0;
+        while let Some(value) = digester.deep.get(done).cloned() {
+            digest = digester.composite(&value)?.fold(digest);
+            done += 1;
+        }
+    }
+    Ok((digest, digester.cost))
+}
+
+struct Digester<'py> {
+    purpose: Purpose,
+    cost: u64,
+    /// The addresses of the containers that it is inside.
+    inside: SmallVec<[usize; 8]>,
+    /// The values below [`DEPTH`], each once, and their addresses.
+    deep: Vec<Bound<'py, PyAny>>,
+    is_deep: Option<HashSet<usize>>,
+}
+
+impl<'py> Digester<'py> {
+    fn is_for_saves(&self) -> bool {
+        matches!(self.purpose, Purpose::Saves | Purpose::EarlierSaves)
+    }
+
+    fn pays(&mut self, cost: u64) -> bool {
+        self.cost += cost;
+        !matches!(self.purpose, Purpose::Glance(most) if self.cost > most)
+    }
+
+    fn digest(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
+        if let Ok(float) = value.cast::<PyFloat>() {
+            return Ok(float.value().fold(1));
+        } else if let Some(int) = value.cast_exact::<PyInt>().ok().and_then(|int| int.extract::<i64>().ok()) {
+            return Ok(int.fold(2));
+        } else if let Ok(flag) = value.cast_exact::<PyBool>() {
+            return Ok(flag.is_true().fold(3));
+        } else if value.is_none() {
+            return Ok(4);
+        } else if let Some(text) = value.cast::<PyString>().ok().and_then(|text| text.to_str().ok()) {
+            let is_left_out = self.purpose == Purpose::EarlierSaves && text.starts_with('/');
+            return Ok(if is_left_out { 5 } else { self.text(text.as_bytes()) });
+        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+            return Ok(self.text(bytes.as_bytes()));
+        }
+        let address = value.as_ptr().addr();
+        if self.inside.contains(&address) {
+            return Ok(6);
+        } else if self.inside.len() == DEPTH {
+            self.deep.extend(self.is_deep.get_or_insert_default().insert(address).then(|| value.clone()));
+            return Ok(6);
+        }
+        self.inside.push(address);
+        let digest = self.composite(value);
+        self.inside.pop();
+        digest
+    }
+
+    fn composite(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
+        static PARTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if let Ok(items) = value.cast::<PyTuple>() {
+            return self.items(items.len(), || items.iter());
+        } else if let Ok(items) = value.cast::<PyList>() {
+            return self.items(items.len(), || items.iter());
+        } else if let Ok(items) = value.cast::<PyDict>() {
+            // Python code may run between the items, and change the dict.
+            let flat = || items.iter().flat_map(<[_; 2]>::from).collect::<Vec<_>>().into_iter();
+            return self.items(2 * items.len(), flat);
+        } else if let Ok(array) = value.cast::<PyUntypedArray>() {
+            let shape = array.shape().fold(7);
+            if self.is_for_saves() {
+                return Ok(shape);
+            }
+            let size = array.len() * array.dtype().itemsize();
+            if let Some(bytes) = plain_bytes(array, size) {
+                return Ok(self.bytes(bytes).fold(array.is_c_contiguous().fold(shape)));
+            }
+            self.cost += (size / BYTES_A_UNIT * 16) as u64;
+        }
+        if !self.pays(PYTHON_CALL) {
+            return Ok(8);
+        }
+        let parts = PARTS.import(value.py(), "ledgerline._contents", "parts")?;
+        self.digest(&parts.call1((value, self.purpose == Purpose::Local, self.is_for_saves()))?)
+    }
+
+    fn text(&mut self, text: &[u8]) -> u64 {
+        self.bytes(&own::without_mirror(text))
+    }
+
+    fn bytes(&mut self, bytes: &[u8]) -> u64 {
+        match bytes.len() {
+            len if !self.pays((len / BYTES_A_UNIT) as u64) => bytes
+                .chunks(len.div_ceil(SAMPLES).max(8))
+                .fold(0, |hash, part| fold_bytes(hash, &part[..part.len().min(8)])),
+            ..=64 => fold_bytes(9, bytes),
+            _ => digest_of(bytes),
+        }
+    }
+
+    fn items<I>(&mut self, len: usize, items: impl FnOnce() -> I) -> PyResult<u64>
+    where
+        I: Iterator<Item = Bound<'py, PyAny>>,
+    {
+        if !self.pays(len as u64 * ITEM) {
+            return Ok(len.fold(10));
+        }
+        items().try_fold(len.fold(10), |hash, item| Ok(self.digest(&item)?.fold(hash)))
+    }
+}
+
+pub fn is_function(value: &Bound<PyAny>) -> PyResult<bool> {
+    static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    Ok(value.get_type().is(FUNCTION.import(value.py(), "types", "FunctionType")?))
+}
+
+/// An array's memory, if it is one run of numbers without padding, and no large part of a mapped file.
+fn plain_bytes<'a>(array: &'a Bound<PyUntypedArray>, size: usize) -> Option<&'a [u8]> {
+    let dtype = array.dtype();
+    let is_plain = b"biufcSUMm".contains(&dtype.kind()) && !b"gG".contains(&dtype.char());
+    let is_in_memory = || {
+        let mut owner = array.clone().into_any();
+        while owner.is_instance_of::<PyUntypedArray>() {
+            owner = owner.getattr(intern!(array.py(), "base")).ok()?;
+        }
+        owner.is_none().then_some(())
+    };
+    let is_exact = array.is_exact_instance_of::<PyUntypedArray>();
+    (is_exact && is_plain && array.is_contiguous() && size > 0 && (size <= 1 << 18 || is_in_memory().is_some()))
+        // SAFETY: a contiguous array's items are these bytes, and it outlives the slice.
+        .then(|| unsafe { std::slice::from_raw_parts((*array.as_array_ptr()).fields.data.cast(), size) })
+}
