@@ -1,11 +1,11 @@
-//! What earlier releases left on users' disks. Each one's `make.sh`, in `fixtures`, made the files.
+//! What earlier releases left on users' disks. The `make.sh` scripts in `fixtures` made the files.
 
 mod support;
 
 use support::Scene;
 
-fn each_release() -> [(&'static str, Scene); 2] {
-    ["0.1.0", "0.2.0"].map(|release| (release, Scene::with_files_of(release)))
+fn each_release() -> [(&'static str, Scene); 3] {
+    ["0.1.0", "0.2.0", "0.3.0"].map(|release| (release, Scene::with_files_of(release)))
 }
 
 /// Resumes the task list, which has at least 20 tasks saved.
@@ -28,10 +28,11 @@ fn a_task_list_goes_on_from_its_old_saves() {
 }
 
 #[test]
-fn a_save_of_version_2_goes_on_with_another_node_count() {
-    let scene = Scene::with_files_of("0.2.0");
-    resume_tasks(&scene, 2);
-    scene.ledgerline("verify --recompute out tasks list.jsonl").says(0, &["digests"]);
+fn a_save_of_version_2_or_later_goes_on_with_another_node_count() {
+    for (_, scene) in &each_release()[1..] {
+        resume_tasks(scene, 2);
+        scene.ledgerline("verify --recompute out tasks list.jsonl").says(0, &["digests"]);
+    }
 }
 
 #[test]
@@ -52,8 +53,10 @@ fn old_results_are_verified_as_far_as_they_can_be() {
         let files = if release == "0.1.0" { "not checked: the bytes of its files" } else { "checksums match" };
         verify(tasks).says(0, &["verified 3 tiles", files]);
         verify(&format!("--recompute {tasks}")).says(0, &["digests"]);
+        let before = scene.files("flood-results");
         verify(flood).says(0, &["partly verified", files, "not checked: the list hash"]);
         verify(&format!("--recompute {flood}")).says(2, &[&format!("release {release}"), "can't recompute"]);
+        assert!(scene.files("flood-results") == before);
 
         std::fs::write(scene.path("tasks-results/data/1.bin"), [0; 256]).unwrap();
         verify(tasks).says(1, &["data/1.bin has other bytes"]);
@@ -64,9 +67,9 @@ fn old_results_are_verified_as_far_as_they_can_be() {
 
 #[test]
 fn an_old_floods_inputs_are_still_compared() {
-    Scene::with_files_of("0.2.0")
-        .ledgerline("verify flood-results flood long.toml")
-        .says(0, &["not checked", "long.toml"]);
+    for (_, scene) in &each_release()[1..] {
+        scene.ledgerline("verify flood-results flood long.toml").says(0, &["not checked", "long.toml"]);
+    }
 }
 
 #[test]

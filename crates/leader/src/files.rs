@@ -242,7 +242,9 @@ impl Leader {
                 Ok(_) if copies + 1 == wanted => return Ok(pinned),
                 Ok(_) => copies += 1,
                 Err(error) => {
-                    trouble = format!("{}: {error}", home.profile.name);
+                    if homes.len() >= COPIES {
+                        trouble = format!("{}: {error}", home.profile.name);
+                    }
                     let holders: Vec<_> = self.live.lock().files.holders(blob).take(TRIES).collect();
                     holders.into_iter().for_each(|holder| self.doubt(holder));
                 }

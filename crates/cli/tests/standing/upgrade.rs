@@ -1,4 +1,4 @@
-//! Disks that earlier releases wrote, under today's agents. `make-format-2.sh` and `0.2.0/make.sh`, in `fixtures`, made them.
+//! Disks that earlier releases wrote, under today's agents. `make-format-2.sh` and `make.sh`, in `fixtures`, made them.
 
 use std::fs;
 use std::path::Path;
@@ -22,13 +22,41 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
 
 #[test]
 fn a_registry_of_format_3_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
-    let scene = Scene::with_files_of("0.2.0");
-    let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
-    has_all_it_had(&scene, &mut cluster);
+    for release in ["0.2.0", "0.3.0"] {
+        let scene = Scene::with_files_of(release);
+        let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
+        has_all_it_had(&scene, &mut cluster);
 
-    cluster.ask("ana", "resume 3 --out out").says(0, &[]);
-    assert_eq!(scene.files("out")["tiles.jsonl"], scene.files("cluster")["tiles.jsonl"]);
-    assert!(cluster.ask("ana", "logs 3").output.contains("from the last save, of 2"));
+        cluster.ask("ana", "resume 3 --out out").says(0, &[]);
+        assert_eq!(scene.files("out")["tiles.jsonl"], scene.files("cluster")["tiles.jsonl"]);
+        assert!(cluster.ask("ana", "logs 3").output.contains("from the last save, of 2"));
+    }
+}
+
+/// Run 1 was cancelled, and run 2 was under way.
+#[test]
+fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left_whole() {
+    for release in ["0.2.0", "0.3.0"] {
+        let scene = Scene::new();
+        let disks = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{release}/floods.tar.gz"));
+        fs::create_dir(scene.path("cluster")).unwrap();
+        assert!(
+            Command::new("tar").arg("-xzf").arg(disks).current_dir(scene.path("cluster")).status().unwrap().success()
+        );
+        let folders = ["m0/runs/1/node-1", "m0/runs/2/node-1", "m1/runs/1/node-0", "m1/runs/2/node-0"];
+        let saves = || folders.map(|folder| scene.files(&format!("cluster/{folder}/saves")));
+        let before = saves();
+        assert!(before.iter().all(|files| files.len() >= 4));
+
+        let cluster = StandIn::on_disks(&scene, 2, "UNUSED=", OPTIONS);
+        let why = [&format!("submitted with release {release}"), "neither continue those saves nor recompute"];
+        // The fixture lacks the old command, for its size.
+        cluster.ask("ana", "wait 2").says(1, &["no machine has a copy"]);
+        for run in [1, 2] {
+            cluster.ask("ana", &format!("resume {run}")).says(2, &why);
+        }
+        assert!(saves() == before);
+    }
 }
 
 /// Runs 1 to 3 had ended: complete, failed and cancelled. Run 4 was under way, and run 5 waited.

@@ -253,14 +253,13 @@ fn members_continue_their_namesakes() {
     assert_refused(days.run(Some(&first), 3600, &members(["10", "50"])), r#"in member "r50""#);
 }
 
-#[test]
-fn a_state_of_version_1_is_continued() {
-    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/kept-v1");
+/// Continues a state that an earlier release kept, twice. Returns the notes of the first time.
+fn continue_old(fixture: &str) -> String {
+    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture);
     let text = |file: &str| std::fs::read_to_string(kept.join(file)).unwrap();
     let (days, longer) = (Days::new(), text("first.toml").replace("duration_s = 900", "duration_s = 1800"));
     let (last, whole) =
         (days.solve(&format!("continue_from = {kept:?}\n{longer}")).unwrap(), days.solve(&longer).unwrap());
-    assert!(last.notes().contains("an earlier release"));
     assert_within(last.m3("inflow"), 9000.0, 1e-9);
     last.assert_balanced();
     assert!(last.bytes("gauges.csv").starts_with(text("gauges.csv").rsplit_once("\n900,").unwrap().0.as_bytes()));
@@ -268,6 +267,18 @@ fn a_state_of_version_1_is_continued() {
         let errors = last.map(map).into_iter().zip(whole.map(map)).map(|(last, whole)| last - whole);
         assert!(rmse(errors) < 0.002, "{map}");
     }
+    assert!((last.m3("infiltration") - whole.m3("infiltration")).abs() <= 0.01 * whole.m3("infiltration"));
     let third = format!("continue_from = {:?}\n{}", last.0.path(), longer.replace("= 1800", "= 2700"));
     assert_within(days.solve(&third).unwrap().m3("inflow"), 13500.0, 1e-9);
+    last.notes()
+}
+
+#[test]
+fn a_state_of_version_1_is_continued() {
+    assert!(continue_old("kept-v1").contains("an earlier release"));
+}
+
+#[test]
+fn a_state_of_version_2_is_continued_with_its_soil_and_its_culvert() {
+    continue_old("kept-v2");
 }
