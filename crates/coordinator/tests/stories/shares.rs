@@ -292,7 +292,7 @@ fn the_work_is_spread_too_if_the_leader_is_lost_with_the_machine() {
 
 #[test]
 fn a_save_is_found_without_its_record_although_one_part_had_not_heard_of_a_shift() {
-    for (walked, tasks) in [(30, 30), (34, 0)] {
+    for (walked, tasks) in [(30, 30), (33, 30), (34, 0)] {
         let mut stage = Stage::new(3, 3, |_| {});
         let (save, mut shifted) = (SaveId { epoch: 77, number: 1 }, RunLayout::equal(3));
         shifted.shift(33, &RunLayout::weighted(&[1.0, 0.5, 1.0]));

@@ -74,3 +74,16 @@ fn a_run_with_no_water_computes_nothing() {
     assert_eq!((run.m3("stored"), run.number("report.json", "cell_updates")), (0.0, 0.0));
     assert!(run.map("arrival_s.tif").iter().all(|time_s| time_s.is_nan()));
 }
+
+/// The test of skipping takes such rain for a run that skips nothing.
+#[test]
+fn the_least_rain_has_every_cell_updated_once_in_each_cycle() {
+    let mut scenario = scenario(Grid::new(70, 90, 10.0), 400.0, noise);
+    // A film in one cell gives the ledger something to balance.
+    let film = |cell: Cell| if (cell.row, cell.col) == (5, 5) { 1e-5 } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), film));
+    (scenario.rain, scenario.solver.max_dt_s) = (vec![rain(0.0, 1e-60)], Some(1.0));
+    let run = Run::of(&scenario);
+    assert_eq!(run.number("report.json", "steps"), 400.0);
+    assert_eq!(run.number("report.json", "cell_updates"), 400.0 / 8.0 * 70.0 * 90.0);
+}
