@@ -5,6 +5,8 @@ pub(crate) const US_FOOT_M: f64 = 1200.0 / 3937.0;
 const CUBIC_FOOT_M3: f64 = FOOT_M * FOOT_M * FOOT_M;
 /// The most words in one unit, as in `cubic feet per 15 min`.
 const UNIT_WORDS_MAX: usize = 5;
+/// Areas, which a discharge may be divided by.
+const AREAS: &str = "km km2 sq sqkm sqmi square ha hectare acre mi mi2 m2";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Dimension {
@@ -55,6 +57,8 @@ pub(crate) fn split_factor(text: &str) -> Option<(f64, &str)> {
 pub(crate) struct Label {
     pub units: Vec<Unit>,
     pub words: Vec<String>,
+    /// A unit goes on in a way that is not understood, as in `cfs-days` or `mm/h*32`.
+    is_compound: bool,
 }
 
 impl Label {
@@ -69,7 +73,10 @@ impl Label {
                 unit(&rest[..count].concat()).filter(|_| !is_preposition).map(|unit| (unit, count))
             });
             match longest {
-                Some((unit, _)) => label.units.push(unit),
+                Some((unit, count)) => {
+                    label.units.push(unit);
+                    label.is_compound |= rest.get(count).is_some_and(|next| continues_a_unit(next));
+                }
                 None => label.words.extend(split_datum(word, &mut label.units)),
             }
             rest = &rest[longest.map_or(1, |(_, count)| count)..];
@@ -80,7 +87,8 @@ impl Label {
 
     /// Its unit, if it names exactly one and nothing multiplies or divides that.
     pub fn unit(&self) -> Option<Unit> {
-        self.units.first().copied().filter(|_| self.units.len() == 1 && !self.has_factor() && !self.has("per"))
+        let is_whole = !self.is_compound && !self.has_factor() && !self.has("per");
+        self.units.first().copied().filter(|_| self.units.len() == 1 && is_whole)
     }
 
     /// Whether it has any of some words, which are parted by spaces.
@@ -92,7 +100,8 @@ impl Label {
     pub fn has_factor(&self) -> bool {
         let word = |at: usize| self.words.get(at).map_or("", String::as_str);
         let is_factor = |at: usize| {
-            let digits = word(at).trim_start_matches('x').trim_end_matches(['s', 'x']);
+            let digits = word(at).replace('.', "");
+            let digits = digits.trim_start_matches('x').trim_end_matches(['s', 'x']);
             let is_round =
                 !digits.is_empty() && digits != "1" && digits.trim_start_matches('1').bytes().all(|b| b == b'0');
             let is_power = digits.split_once('e').is_some_and(|(a, b)| match a {
@@ -101,24 +110,57 @@ impl Label {
             });
             let is_a_name = is_among(word(at.wrapping_sub(1)), "gauge gage station site node section reach no km")
                 || is_among(word(at + 1), "y yr yrs year years ari");
-            (is_round && !digits.starts_with("11") || is_power) && !is_a_name
+            let is_fraction = word(at).trim_start_matches('x').starts_with("0.");
+            (is_round && !digits.starts_with("11") || is_power || is_fraction) && !is_a_name
         };
         (0..self.words.len()).any(is_factor)
             || self.has("k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
     }
 }
 
+/// Whether a word that follows a unit multiplies or divides it.
+fn continues_a_unit(word: &str) -> bool {
+    let is_times = word.strip_prefix('x').is_some_and(|rest| rest.chars().all(|c| c.is_ascii_digit() || c == '.'));
+    is_times || time_s(word).is_some() || is_among(word, AREAS)
+}
+
 pub(crate) fn is_among(word: &str, list: &str) -> bool {
     list.split(' ').any(|known| known == word)
 }
 
-/// Runs of letters and digits, in lower case. A slash is the word `per`.
-pub(crate) fn words(text: &str) -> Vec<String> {
+/// Signs and spellings that mean something, though they are no plain words.
+const SPELT_OUT: [(&str, &str); 15] = [
     // A superscript 3 from a Windows code page has become the replacement character.
-    let text = text.to_lowercase().replace(char::REPLACEMENT_CHARACTER, "³").replace("10³", "1000 ");
-    let text = text.replace("a.s.l", " asl").replace("a.o.d", " aod");
-    let text = text.replace("10⁶", "1e6 ").replace('³', "3").replace('²', "2").replace('¹', "1").replace('/', " per ");
-    text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_owned).collect()
+    ("\u{fffd}", "³"),
+    ("10³", "1000 "),
+    ("10⁶", "1e6 "),
+    ("³", "3"),
+    ("²", "2"),
+    ("¹", "1"),
+    ("a.s.l", " asl"),
+    ("a.o.d", " aod"),
+    ("/", " per "),
+    ("%", " percent "),
+    ("(in)", " inch "),
+    ("(\")", " inch "),
+    ("(')", " ft "),
+    ("**", "^"),
+    ("×", "*"),
+];
+
+/// Runs of letters and digits, in lower case. A number keeps its decimal mark, as a point, and a star before it is `x`.
+pub(crate) fn words(text: &str) -> Vec<String> {
+    let text = SPELT_OUT.iter().fold(text.to_lowercase(), |text, (sign, word)| text.replace(sign, word));
+    let is_digit = |c: char| c.is_ascii_digit();
+    let mut plain = String::new();
+    for (at, c) in text.char_indices() {
+        match c {
+            '.' | ',' if plain.ends_with(is_digit) && text[at + 1..].starts_with(is_digit) => plain.push('.'),
+            '*' if text[at + 1..].trim_start().starts_with(is_digit) => plain += " x ",
+            _ => plain.push(if c.is_alphanumeric() { c } else { ' ' }),
+        }
+    }
+    plain.split_whitespace().map(str::to_owned).collect()
 }
 
 /// Takes the metre off a word such as `mAOD`, which leaves its datum.
@@ -148,7 +190,7 @@ fn rate((top, bottom): (&str, &str)) -> Option<Unit> {
     let amount = amount(top)?;
     let period_s = match bottom.strip_prefix("per") {
         Some(period) => {
-            let (count, name) = period.split_at(period.find(|c: char| !c.is_ascii_digit())?);
+            let (count, name) = period.split_at(period.find(|c: char| !c.is_ascii_digit() && c != '.')?);
             time_s(name)? * if count.is_empty() { 1.0 } else { count.parse().ok().filter(|count| *count > 0.0)? }
         }
         None => time_s(bottom.strip_suffix('1').unwrap_or(bottom))?,

@@ -31,6 +31,16 @@ struct AsciiGrid {
     index: OnceLock<Result<Vec<u64>>>,
 }
 
+/// What one pass over the values finds.
+struct Scan {
+    index: Vec<u64>,
+    count: usize,
+    /// The most values on one line, and how many lines have any.
+    longest: usize,
+    lines: usize,
+    has_both_marks: bool,
+}
+
 pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
     let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
     let mut start = Vec::new();
@@ -67,7 +77,7 @@ fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(is_gap).filter(|word| !word.is_empty())
 }
 
-/// These grids never group thousands, so a comma is a decimal mark, as ArcGIS writes it in much of Europe.
+/// A comma is a decimal mark, as ArcGIS writes it in much of Europe.
 fn number(word: &[u8]) -> Option<f64> {
     let word = str::from_utf8(word).ok()?;
     word.parse().or_else(|_| word.replacen(',', ".", 1).parse()).ok()
@@ -83,7 +93,9 @@ fn parse_header(start: &[u8]) -> (HashMap<&'static str, &[u8]>, u64) {
             let name = String::from_utf8_lossy(word).to_lowercase().replace("centre", "center");
             let name = if name == "nodata" { "nodata_value" } else { &name };
             let Some(key) = KEYS.into_iter().find(|key| *key == name) else { break };
-            keys.insert(key, words.next().unwrap_or_default());
+            let value = words.next().unwrap_or_default();
+            // A second number, as in `cellsize 10 20` or `xllcorner 500 000`, leaves the key with no one value.
+            keys.insert(key, if words.next().and_then(number).is_some() { &[] } else { value });
         }
         length += line.len();
     }
@@ -96,8 +108,12 @@ fn grid(keys: &HashMap<&str, &[u8]>) -> Result<Grid, String> {
         let count = get(key).filter(|count| count.fract() == 0.0 && (1.0..=i32::MAX.into()).contains(count));
         count.map(|count| count as usize).ok_or(format!("the header needs `{key}`, a whole number above 0"))
     };
-    let size =
-        |key| get("cellsize").or(get(key)).filter(|size| *size > 0.0).ok_or("the header needs a `cellsize` above 0");
+    let size = |key| {
+        get("cellsize")
+            .or(get(key))
+            .filter(|size| *size > 0.0)
+            .ok_or("the header needs a `cellsize`, one number above 0")
+    };
     let corner = |axis: char, size: f64| {
         let from_centre = get(&format!("{axis}llcenter")).map(|centre| centre - 0.5 * size);
         get(&format!("{axis}llcorner")).or(from_centre).ok_or(format!("the header needs `{axis}llcorner`, a number"))
@@ -134,31 +150,45 @@ impl AsciiGrid {
     }
 
     fn index(&self) -> Result<Vec<u64>> {
-        let (index, count) = self.scan().map_err(|error| Error::unreadable(&self.path, error))?;
+        let Scan { index, count, longest, lines, has_both_marks } =
+            self.scan().map_err(|error| Error::unreadable(&self.path, error))?;
         let Grid { rows, cols, .. } = self.grid;
-        if count != rows * cols {
-            return Err(Error::in_file(
-                &self.path,
-                format_args!(
-                    "the header promises {rows} rows of {cols}, which is {} values, but {count} follow it. Values are \
-                     parted by spaces, and a missing one is written as the header's NODATA_value",
-                    rows * cols
-                ),
-            ));
-        }
-        Ok(index)
+        let what = if count != rows * cols {
+            format!(
+                "the header promises {rows} rows of {cols}, which is {} values, but {count} follow it. Values are \
+                 parted by spaces, and a missing one is written as the header's NODATA_value",
+                rows * cols
+            )
+        } else if (lines, longest) == (cols, rows) && rows != cols && rows.min(cols) > 1 {
+            format!(
+                "the header promises {rows} rows of {cols}, but {cols} lines of {rows} follow it. Swap `ncols` and `nrows`, or write a row on each line"
+            )
+        } else if has_both_marks {
+            "its values have both points and commas. Write them with one decimal mark, and none for thousands"
+                .to_owned()
+        } else {
+            return Ok(index);
+        };
+        Err(Error::in_file(&self.path, what))
     }
 
-    /// The index, and how many values there are.
-    fn scan(&self) -> io::Result<(Vec<u64>, usize)> {
+    fn scan(&self) -> io::Result<Scan> {
         let mut reader = BufReader::with_capacity(1 << 18, &self.file);
         io::Seek::seek(&mut reader, io::SeekFrom::Start(self.header_bytes))?;
         let (mut index, mut count, mut position, mut in_gap) = (Vec::new(), 0, self.header_bytes, true);
+        let (mut longest, mut lines, mut counted, mut marks) = (0, 0, 0, [false; 2]);
+        let mut end_line = |count: usize| {
+            (longest, lines, counted) = (longest.max(count - counted), lines + usize::from(counted < count), count);
+        };
         while let chunk @ [_, ..] = reader.fill_buf()? {
+            marks = [marks[0] || chunk.contains(&b'.'), marks[1] || chunk.contains(&b',')];
             for byte in chunk {
                 let starts = in_gap & !is_gap(byte);
                 if starts & (count % INDEX_STEP == 0) {
                     index.push(position);
+                }
+                if matches!(byte, b'\n' | b'\r') {
+                    end_line(count);
                 }
                 count += usize::from(starts);
                 in_gap = is_gap(byte);
@@ -168,7 +198,8 @@ impl AsciiGrid {
             reader.consume(length);
         }
         index.push(position);
-        Ok((index, count))
+        end_line(count);
+        Ok(Scan { index, count, longest, lines, has_both_marks: marks == [true; 2] })
     }
 
     fn not_a_number(&self, word: &[u8], place: usize) -> Error {

@@ -44,7 +44,9 @@ impl Measure {
         if let Some(period) = ["um/", "µm/", "μm/"].into_iter().find_map(|start| text.strip_prefix(start)) {
             return self.size(&format!("mm/{period}")).map(|size| size / 1000.0);
         }
-        let unit = Unit::given(text).or_else(|| Label::read(text).unit());
+        // Other words may follow a unit, as in `m NAP`, but a number before it is a factor.
+        let has_number = text.trim_start().starts_with(|c: char| c.is_ascii_digit());
+        let unit = Unit::given(text).or_else(|| Label::read(text).unit().filter(|_| !has_number));
         let size_as = |dimension| unit.filter(|unit| unit.dimension == dimension).map(|unit| unit.size);
         let text = text.to_lowercase().replace('³', "3").replace("⁻¹", "-1");
         let bare = text.replace(|c: char| c.is_whitespace() || "^*()[]{}".contains(c), "");

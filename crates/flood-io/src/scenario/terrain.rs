@@ -155,7 +155,10 @@ impl Heights {
             let col = at % window.cols;
             let beside = [at.checked_sub(window.cols), Some(at + window.cols)].into_iter();
             let beside = beside.chain([(col > 0).then(|| at - 1), (col + 1 < window.cols).then_some(at + 1)]);
+            let unit_m = (self.to_m * self.source.notes.scale.unwrap_or(1.0)).abs();
             let cliff_m = match is_suspect(&self.source, stored) {
+                // In millimetres, even -32768 is no deep pit.
+                true if stored.abs() >= 9999.0 => (0.5 * stored.abs() * unit_m).min(50.0),
                 true => (2.0 * self.cell_m).clamp(50.0, 900.0),
                 false => (10.0 * self.cell_m).max(1000.0),
             };

@@ -90,7 +90,9 @@ impl Quantity {
 
     /// Whether a heading has nothing but this quantity's names, and perhaps one of its units.
     fn understands(&self, label: &Label) -> bool {
+        let may_be_inches = label.has("in") && label.units.is_empty() && self.takes(Unit::M);
         label.words.iter().all(|word| is_among(word, self.names) || is_among(word, NEUTRAL))
+            && !may_be_inches
             && label.units.len() <= 1
             && label.units.iter().all(|unit| self.takes(*unit))
     }
@@ -202,6 +204,8 @@ impl Quantity {
         let is_hourly = times_s.array_windows().all(|[a, b]| b - a == 3600.0);
         let why = if let Some(text) = other {
             format!("the file says `{text:.80}`")
+        } else if label.has(RUNNING) {
+            "it holds totals".to_owned()
         } else if self.is_rain() && !label.words.is_empty() && !label.has("rate intensity") && !is_hourly {
             "it may hold rates or totals".to_owned()
         } else {

@@ -167,7 +167,17 @@ fn find(sheet: &Sheet, wanted: &Value) -> Result<usize, String> {
         found.next().filter(|_| found.next().is_none())
     };
     let found = match wanted {
-        Value::Integer(number) => only(&|column| column as i64 + 1 == *number),
+        Value::Integer(number) => {
+            let found = only(&|column| column as i64 + 1 == *number);
+            let headed = only(&|column| sheet.names[column] == number.to_string());
+            if let Some((found, _)) = found.zip(headed).filter(|(found, headed)| found != headed) {
+                let counted = sheet.list([found]);
+                return Err(format!(
+                    "{number} may be the heading \"{number}\" or count to {counted}. Give a heading in quotes"
+                ));
+            }
+            found
+        }
         // The unit may be left off, as `Flow` for `Flow (cfs)`.
         Value::String(name) if !words(name).is_empty() => only(&|column| sheet.names[column] == *name)
             .or_else(|| only(&|column| words(&sheet.names[column]) == words(name)))
@@ -248,7 +258,7 @@ impl Reading<'_> {
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
         if times.unit_s.is_none() {
-            points::check_rows_are_whole(&points, run)?;
+            points::check_rows_are_whole(&points, quantity, run)?;
         }
         self.convert(points, column, unit)
     }
@@ -258,10 +268,13 @@ impl Reading<'_> {
         let rows = &self.sheet.rows;
         let values = self.sheet.cells(column).map(|cell| if numbers::is_number(cell) { cell } else { "0" });
         let mut cells: Vec<&str> = values.collect();
+        // Beside 850, a 1.250 may be in the thousands.
+        let has_hundreds = cells.iter().any(|cell| cell.len() == 3 && cell.bytes().all(|byte| byte.is_ascii_digit()));
         if time.is_numeric() {
             cells.extend(self.sheet.cells(time.columns[0]));
         }
-        let mut values = numbers::read(&cells, self.sheet.has_semicolons).map_err(|Unreadable { index, what }| {
+        let commas_likely = self.sheet.separator == ';' || (has_hundreds && self.sheet.separator != ',');
+        let mut values = numbers::read(&cells, commas_likely).map_err(|Unreadable { index, what }| {
             Fault::new(
                 rows[index % rows.len()].line,
                 format_args!("{}: {what}", [self.quantity.key, "the time"][index / rows.len()]),

@@ -7,7 +7,7 @@ pub(super) struct Unreadable {
 }
 
 /// Reads all cells with a decimal point, or all with a decimal comma: whichever fits. If both fit and disagree, it
-/// refuses, unless nothing suggests commas: neither a cell nor, as `commas_likely`, the file's separator.
+/// refuses, unless nothing suggests commas: neither a cell nor, as `commas_likely`, the rest of the file.
 pub(super) fn read(cells: &[&str], commas_likely: bool) -> Result<Vec<f64>, Unreadable> {
     let all = |decimal, group| -> Result<Vec<f64>, usize> {
         cells.iter().enumerate().map(|(index, cell)| number(cell, decimal, group).ok_or(index)).collect()

@@ -8,6 +8,8 @@ const LATEST_BEGINNING_S: f64 = 7.0 * 86_400.0;
 
 /// No water level rises or falls further.
 const SWING_MAX_M: f64 = 500.0;
+/// Nor does it fall further between two readings, and rise again.
+const DROP_MAX_M: f64 = 15.0;
 
 /// One (time, value) of a series, with the line that it came from. A missing value is NaN.
 #[derive(Clone, Copy)]
@@ -85,15 +87,23 @@ pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
     let is_far = |value: f64| match quantity.unit == Unit::M {
         true if least > most => value.abs() >= 9999.0 || value <= -99.0,
         true => (least - value).max(value - most) * unit.size > if value < 0.0 { 5.0 } else { 20.0 },
-        false => {
-            value < 0.0
-                || (value >= 999.0 && value > 10.0 * most && (most > 0.0 || value >= 9999.0 || unit != Unit::M3_S))
-        }
+        false if value >= 999.0 => value > 2.0 * most && (most > 0.0 || value >= 9999.0 || unit != Unit::M3_S),
+        // 99.99 is a usual one for rain in inches.
+        false => value < 0.0 || (value.fract() != 0.0 && most > 0.0 && value > 10.0 * most),
     };
     let mut sorted: Vec<f64> = plain().filter(|value| !value.is_nan()).collect();
     sorted.sort_by(f64::total_cmp);
     let median = sorted.get(sorted.len() / 2).filter(|_| quantity.unit == Unit::M);
     let is_wild = |value: f64| median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M);
+    // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it from afar and come back.
+    let runs = Vec::from_iter(points.chunk_by(|a, b| a.value == b.value).map(|run| (run[0].value, run.len())));
+    let mut first = 0;
+    for [(before, count), (value, zeros), (after, _)] in runs.array_windows() {
+        first += count;
+        if quantity.unit == Unit::M && *value == 0.0 && before.min(*after) * unit.size > DROP_MAX_M {
+            points[first..][..*zeros].iter_mut().for_each(|point| point.value = f64::NAN);
+        }
+    }
     for point in points {
         if is_wild(point.value) || (is_marker(point.value) && is_far(point.value)) {
             point.value = f64::NAN;
@@ -101,17 +111,30 @@ pub(super) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
     }
 }
 
-/// Refuses a hole in a record that is otherwise regular: what happened in it is not known. So is a part of the run
-/// before or after the record, unless the record is at 0 there.
-pub(super) fn check_rows_are_whole(points: &[Point], run: &Run) -> Result<(), Fault> {
-    let mut steps: Vec<f64> = points.array_windows().map(|[a, b]| b.time_s - a.time_s).collect();
+/// The median time between rows, or 0 for one row.
+pub(super) fn usual_step_s(times_s: impl Iterator<Item = f64>) -> f64 {
+    let mut steps = Vec::from_iter(Vec::from_iter(times_s).array_windows().map(|[a, b]| b - a));
     steps.sort_by(f64::total_cmp);
-    let usual = steps.get(steps.len() / 2).copied().unwrap_or_default();
-    let is_regular = steps.len() >= 10 && 10 * steps.iter().filter(|step| **step == usual).count() >= 8 * steps.len();
-    let end = |point: &Point, time_s| (point.value != 0.0).then_some(Point { time_s, ..*point });
+    steps.get(steps.len() / 2).copied().unwrap_or_default()
+}
+
+/// Refuses a hole in a record that is otherwise regular: what happened in it is not known. So is a part of the run
+/// before or after any record, unless no water comes there.
+pub(super) fn check_rows_are_whole(points: &[Point], quantity: &Quantity, run: &Run) -> Result<(), Fault> {
+    let steps = || points.array_windows().map(|[a, b]| b.time_s - a.time_s);
+    let usual = usual_step_s(points.iter().map(|point| point.time_s));
+    let is_regular = steps().len() >= 10 && 10 * steps().filter(|step| *step == usual).count() >= 8 * steps().len();
+    let most_s = match steps().reduce(f64::max) {
+        _ if is_regular && usual > 0.0 => 4.0 * usual,
+        // A few rows of rain are a storm, with dry weather around it.
+        Some(longest) if !quantity.is_rain() => longest,
+        _ => return Ok(()),
+    };
+    let end =
+        |point: &Point, time_s| (point.value != 0.0 || quantity.unit == Unit::M).then_some(Point { time_s, ..*point });
     let (first, last) = (end(&points[0], run.from_s), end(&points[points.len() - 1], run.duration_s));
     let bounds: Vec<Point> = first.into_iter().chain(needed(points, run).0.iter().copied()).chain(last).collect();
-    match bounds.array_windows().find(|[a, b]| is_regular && usual > 0.0 && b.time_s - a.time_s > 4.0 * usual) {
+    match bounds.array_windows().find(|[a, b]| b.time_s - a.time_s > most_s) {
         Some([a, b]) => {
             let what = format!("the rows are {usual} s apart, but there is none from {} s to {} s", a.time_s, b.time_s);
             Err(Fault::new(b.line, what + ". Fill in the gap, or check `start` and `duration_s`"))

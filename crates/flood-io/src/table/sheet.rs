@@ -28,7 +28,7 @@ pub(super) struct Sheet {
     pub line: usize,
     /// At least one.
     pub rows: Vec<Row>,
-    pub has_semicolons: bool,
+    pub separator: char,
 }
 
 impl Sheet {
@@ -60,12 +60,21 @@ impl Sheet {
             let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
             return Err(Fault::new(row.line, what + ". Head every column, and write decimals with a point"));
         }
+        // Nothing shows which cell is blank, unless only columns of text are lacking.
+        let has_values = |column: &usize| data.iter().any(|row| is_value(row.cell(*column)));
+        if separator == ' '
+            && let Some(last) = (0..headings.len()).rfind(has_values)
+            && let Some(row) = data.iter().find(|row| last >= 2 && row.cells.len() <= last)
+        {
+            let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
+            return Err(Fault::new(row.line, what + ". Spaces can't show which is missing, so write it as NaN"));
+        }
         let notes = titles.iter().chain(asides).chain(&comments).map(|row| lines[row.line - 1].trim());
         // Spreadsheets name their separator, and Markdown fences a table.
         let is_text =
             |note: &&str| note.contains(char::is_alphanumeric) && !note.starts_with("sep=") && !note.starts_with("```");
         let notes = notes.filter(is_text).map(str::to_owned).collect();
-        Ok(Sheet { notes, headings, names, line, rows: data, has_semicolons: separator == ';' })
+        Ok(Sheet { notes, headings, names, line, rows: data, separator })
     }
 
     pub fn columns(&self) -> std::ops::Range<usize> {

@@ -126,6 +126,12 @@ impl TimeColumn<'_> {
                 return Ok(Times { seconds: seconds?, unit_s: None });
             }
         }
+        let is_clock = |cell: &&str| cell.len() == 4 && cell.starts_with('0') && cell.parse::<u16>().is_ok();
+        let clock = self.sheet.cells(self.columns[0]).find(is_clock);
+        if let Some(cell) = clock.filter(|_| unit_s.is_none_or(|unit_s| unit_s == 3600.0)) {
+            let fix = "Write hours and minutes from the start as in 1:30, or a number with no zeros before it";
+            return Err(Fault::new(self.sheet.line, format_args!("`{cell}` may be a time of day. {fix}")));
+        }
         if unit_s.is_none()
             && let Some(why) = self.doubt_of_seconds(numbers, is_steady)
         {
@@ -165,7 +171,8 @@ impl TimeColumn<'_> {
             |row: &super::sheet::Row| self.columns.iter().map(|&column| row.cell(column)).collect::<Vec<_>>().join(" ");
         let cells: Vec<String> = self.sheet.rows.iter().map(text).collect();
         if self.request.time_format.is_none() && dates::clock_s(&cells[0]).is_some() {
-            if self.unit_s()? != Some(3600.0) {
+            let is_elapsed = self.request.time_unit.is_some() || dates::clock_s(&cells[0]) == Some(0.0);
+            if self.unit_s()? != Some(3600.0) || !is_elapsed {
                 let what = "may be a time of day. If it is hours and minutes from the start, give the time_unit \"h\"";
                 return Err(self.doubt(format_args!("`{}` {what}", cells[0])));
             }

@@ -2,10 +2,15 @@
 //!
 //! It comes from the date, a column of zones, the scenario, or a heading that is understood whole.
 
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use std::cell::LazyCell;
+
+use jiff::SignedDuration;
+use jiff::civil::DateTime;
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 
 use super::dates::{self, Start, Written};
 use super::headings::{DATE_WORDS, TIME_WORDS};
+use super::points::usual_step_s;
 use super::sheet::{Row, Sheet};
 use super::times::TimeColumn;
 use super::{Fault, Run};
@@ -78,6 +83,13 @@ impl TimeColumn<'_> {
             Ok([first?, second?])
         };
         let moments = sheet.rows.iter().zip(dates).map(moments).collect::<Result<Vec<_>, _>>()?;
+        if needs_zone
+            && common.is_none()
+            && let Some(clock) = change_of_clocks(dates, &moments, self.run)
+        {
+            let what = format!("its rows skip or repeat an hour at {clock}, when some places change their clocks");
+            return Err(Fault::of_zone(sheet.line, format_args!("{what}. {GIVE_A_ZONE}")));
+        }
         in_order(&moments, self.run).map_err(|row| {
             let fix = "The rows don't pass through that hour twice, so write its offset after it, as in +01:00";
             Fault::new(
@@ -122,6 +134,33 @@ impl TimeColumn<'_> {
             None => Ok(headed),
         }
     }
+}
+
+/// A time in the run at which the rows' step is an hour longer or shorter than usual, just as in some zone's record.
+fn change_of_clocks(dates: &[Written], moments: &[[f64; 2]], run: &Run) -> Option<DateTime> {
+    let mut rows = Vec::from_iter(moments.iter().map(|moment| moment[0]).zip(dates.iter().map(|date| date.clock)));
+    if rows[0].0 > rows[rows.len() - 1].0 {
+        rows.reverse();
+    }
+    let usual_s = usual_step_s(rows.iter().map(|row| row.0));
+    let zones = LazyCell::new(|| {
+        let all = TimeZoneDatabase::bundled();
+        Vec::from_iter(all.available().filter_map(|name| all.get(name.as_str()).ok()))
+    });
+    rows.array_windows().find_map(|&[(from_s, from), (to_s, to)]| {
+        let (clock, is_skipped) = match to_s - from_s - usual_s {
+            _ if to_s <= 0.0 || from_s >= run.duration_s || !(0.0..=3600.0).contains(&usual_s) => return None,
+            3600.0 => (from.checked_add(SignedDuration::from_secs_f64(usual_s)).ok()?, true),
+            -3600.0 => (to, false),
+            _ => return None,
+        };
+        let changes = |zone: &TimeZone| match zone.to_ambiguous_timestamp(clock).offset() {
+            AmbiguousOffset::Gap { .. } => is_skipped,
+            AmbiguousOffset::Fold { .. } => !is_skipped,
+            AmbiguousOffset::Unambiguous { .. } => false,
+        };
+        zones.iter().any(changes).then_some(clock)
+    })
 }
 
 fn is_another_offset(one: &TimeZone, other: &TimeZone) -> bool {

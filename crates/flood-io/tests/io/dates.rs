@@ -167,3 +167,36 @@ fn pairs_in_the_scenario_may_have_dates() {
     assert_refused(Folder::new().scenario(&pairs), "it has dates");
     assert_refused(Folder::new().scenario("rain_mm_h = [[1714564800, 5]]"), "long after the run");
 }
+
+#[test]
+fn a_short_record_must_cover_the_run_too() {
+    let record = |rows: [(&str, u32); 3], heading: &str| {
+        format!("time,{heading}\n{}", String::from_iter(rows.map(|(at, value)| format!("2024-05-01 {at},{value}\n"))))
+    };
+    for (rows, gap) in [
+        ([("12:00", 1), ("12:05", 2), ("12:15", 3)], "none from 900 s to 3600 s"),
+        ([("12:45", 1), ("12:50", 2), ("13:00", 3)], "none from 0 s to 2700 s"),
+    ] {
+        assert_refused(read(&from(NOON, FLOW), record(rows, "m3_s"), ""), gap);
+    }
+    let ends_at_0 = [("12:00", 1), ("12:05", 2), ("12:15", 0)];
+    read(&from(NOON, FLOW), record(ends_at_0, "m3_s"), "").unwrap();
+    assert_refused(read(&from(NOON, LEVEL), record(ends_at_0, "level_m"), ""), "none from 900 s");
+}
+
+#[test]
+fn dates_with_no_zone_may_not_pass_through_a_change_of_the_clocks() {
+    for (day, times, start) in [
+        ("2024-03-31", ["00:00", "00:30", "02:00", "02:30", "03:00"], "00:00:00Z"),
+        ("2024-10-27", ["00:00", "01:00", "01:00", "02:00", "03:00"], "00:30:00+01:00"),
+    ] {
+        let rows = |day: &str| String::from_iter((1..).zip(times).map(|(m3_s, at)| format!("{day} {at},{m3_s}\n")));
+        let on = |day: &str, start: &str, keys| {
+            read(&from(&format!("{day}T{start}"), FLOW), format!("time,m3_s\n{}", rows(day)), keys)
+        };
+        assert_refused(on(day, &start[..8], ""), "skip or repeat an hour");
+        on("2024-06-12", &start[..8], "").unwrap();
+        let points = on(day, start, "time_zone = 'Europe/London'").unwrap();
+        assert_eq!(points[4] - points[2], points[2] - points[0]);
+    }
+}

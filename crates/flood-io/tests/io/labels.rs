@@ -104,7 +104,7 @@ fn depths_and_rain_follow_their_labels() {
             unit,
         );
     }
-    for unit in ["mm", "dBZ"] {
+    for unit in ["mm", "dBZ", "mm/h*32", "32*mm/h"] {
         assert_refused(
             mm_h(with_unit(on_flat(), "r.tif", 2.0, unit, ""), "'r.tif'"),
             r#"{ file = "r.tif", unit = "?" }"#,
@@ -300,4 +300,26 @@ fn the_nodata_value_of_land_cover_may_be_a_class() {
         assert_refused(with("3 = 0.03"), "`manning` is nodata (0) at x = 115, y = 215");
     }
     assert_refused(folder.scenario("rain_mm_h = [[0, 'c.tif']]"), "gdal_translate -a_nodata none ");
+}
+
+#[test]
+fn a_marker_is_no_height_in_a_small_unit_either() {
+    let head = "ncols 3\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 10\n";
+    let in_mm = |cells: &str| Folder::new().with("t.asc", format!("{head}{cells}")).scenario("vertical_unit = 'mm'");
+    for cells in ["2000 -9999 2000", "2000 -32768 2000", "2000 65535 2000"] {
+        assert_refused(in_mm(cells), "It looks like nodata");
+    }
+    in_mm("-9000 -9999 -11000").unwrap();
+}
+
+#[test]
+fn an_ascii_grid_whose_numbers_are_in_doubt_is_refused() {
+    for (right, wrong, words) in [
+        ("ncols 3\nnrows 2", "ncols 2\nnrows 3", "Swap `ncols` and `nrows`"),
+        ("cellsize 10", "cellsize 10 20", "`cellsize`, one number"),
+        ("xllcorner 100", "xllcorner 100 000", "needs `xllcorner`"),
+        ("1 2 3", "1,020 2 3", "both points and commas"),
+    ] {
+        assert_refused(Folder::new().with("t.asc", TERRAIN.replace(right, wrong)).scenario(""), words);
+    }
 }

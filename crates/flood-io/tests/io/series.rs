@@ -43,6 +43,7 @@ fn series_as_people_and_spreadsheets_save_them() {
         "Time (h)    Flow (m3/s)\n0.0    0\n0.5    1250.75\n2.0    3\n",
         "Time [min] Flow [m^3 s-1]\n0 0\n30 1250.75\n120 3\n",
         "Elapsed time (h)   River flow (cumecs)\n--------   -----\n0 0\n0.5 1250.75\n2 3\n",
+        "time_s  m3_s  stage_m  flag\n0  0  1  E\n1800  1250.75  2\n7200  3  1\n",
         "Time    Flow\n(h)     (m3/s)\n0 0\n0.5 1250.75\n2 3\n",
         "Zeit [h];Abfluss [m³/s]\n0;0\n0,5;1250,75\n2;3\n",
         "The 100 year flood, after a 24 hour storm\ntime_s,flow_m3s\n0,0\n1800,1250.75\n7200,3\n",
@@ -75,6 +76,10 @@ fn the_usual_units_are_converted() {
         (LEVEL, "Stage (ft)|WSE (feet NAVD88)|Verified (ft)", 0.3048),
         (RAIN, "Rain mm/h|intensity|Rain in mm per hour|precip (mm h-1)|mm/hr", 1.0),
         (RAIN, "Rain (in/hr)|rain_in_h|Intensity (inches per hour)", 25.4),
+        (RAIN, "Rain (mm/0.5h)|Rain (mm/0,5 h)", 2.0),
+        (RAIN, "Rain (mm/2.5min)", 24.0),
+        (LEVEL, "Level (in) observed|Stage (\")", 0.0254),
+        (LEVEL, "Stage (')", 0.3048),
         (RAIN, "Rain (mm/day)", 1.0 / 24.0),
         (RAIN, "Rain (mm/15min)|Rain (mm / 15 min)", 4.0),
         (RAIN, "pr (kg m-2 s-1)|Rain (mm/s)", 3600.0),
@@ -109,6 +114,10 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (FLOW, "Caudal en pies cúbicos\ntime_s,flow", "unit = 'cfs'", CFS),
         (FLOW, "# Converted from cfs\ntime_s,m3_s", "unit = 'm3/s'", 1.0),
         (FLOW, "time_s,Q 100 yr (m3/s)", "column = 2", 1.0),
+        (FLOW, "time_s,Gauge 10 (m3/s)", "column = 2", 1.0),
+        (FLOW, "time_s,Flow (%)", "unit = '2 m3/s'", 2.0),
+        (FLOW, "time_s,\"Flow (1,000 cfs)\"", "unit = '1000 cfs'", 1000.0 * CFS),
+        (LEVEL, "time_s,level_in_observed", "column = 2, unit = 'in'", 0.0254),
         (FLOW, "time_s,Seepage (m3/s)", "column = 'Seepage'", 1.0),
         (LEVEL, "time_s,Air gap (m)", "column = 2", 1.0),
         (FLOW, "Flows in thousands\ntime_s,flow", "unit = '1000 m3/s'", 1000.0),
@@ -158,6 +167,30 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
     let stations = "station,time_s,m3_s\nupper,0,1\nlower,10,20\nupper,1800,2\nlower,1810,30\n";
     assert_refused(read(FLOW, stations, ""), r#"{ file = "q.csv", rows = { "station" = "upper" } }"#);
     assert_reads(FLOW, stations, "rows = { station = 'upper' }", &[0.0, 1.0, 1800.0, 2.0]);
+}
+
+#[test]
+fn a_part_of_a_unit_is_not_taken_for_the_whole() {
+    for (key, heading) in [
+        (RAIN, "Rain (mm/h*32)"),
+        (RAIN, "Rain (%)"),
+        (RAIN, "precip_in_total"),
+        (RAIN, "Cumulative rain"),
+        (FLOW, "Flow (m3/s) x 2"),
+        (FLOW, "Flow (cfs-days)"),
+        (FLOW, "q (l s-1 km-2)"),
+        (FLOW, "q (l/(s·km²))"),
+    ] {
+        assert_refused(read(key, format!("time_h,{heading}\n0,1\n1,0\n"), "column = 2"), r#"unit = "?""#);
+    }
+}
+
+#[test]
+fn a_number_that_is_also_a_heading_names_no_column() {
+    let periods = "time_h,2,5,10,25\n0,2,5,10,25\n";
+    assert_refused(read(FLOW, periods, "column = 5, unit = 'm3/s'"), r#"may be the heading "5" or count to "25""#);
+    assert_reads(FLOW, periods, "column = '5', unit = 'm3/s'", &[0.0, 5.0]);
+    assert_reads(FLOW, periods, "column = 2, unit = 'm3/s'", &[0.0, 2.0]);
 }
 
 #[test]
@@ -232,13 +265,18 @@ fn markers_of_missing_values_are_never_values() {
     for (key, markers) in [
         (LEVEL, "-9999 -8888 -999 -99 -99.9 -88.8 -88 -77.7 -9.99 99.99 999 9999 -32768 32767 -999999 NaN"),
         (FLOW, "-9999 9999 999.9 99999 999999 65535"),
-        (RAIN, "-99.9 999.9 9999"),
+        (RAIN, "-99.9 99.99 999.9 9999"),
     ] {
         for marker in markers.split(' ') {
             assert_refused(read(key, format!("0,1\n1200,{marker}\n2400,1\n"), ""), &format!(": `{marker}` "));
         }
     }
 
+    assert_refused(read(FLOW, "0,1500\n1200,9999\n2400,1600\n", ""), "`9999` marks");
+    assert_refused(read(LEVEL, "0,31.2\n1200,0\n1800,0\n2400,31.3\n", ""), "line 2: level_m: `0` marks");
+    for csv in ["0,0\n1200,31\n2400,0\n", "0,2\n1200,0\n2400,2\n"] {
+        read(LEVEL, csv, "").unwrap();
+    }
     assert_refused(read(FLOW, "0,1\n1200,9.97e36\n2400,1\n", ""), "must be from 0 to");
     assert_reads(LEVEL, "0,99\n1800,99.9\n3600,101\n", "", &[0.0, 99.0, 1800.0, 99.9, 3600.0, 101.0]);
     assert_reads(FLOW, "0,500\n1800,999\n", "", &[0.0, 500.0, 1800.0, 999.0]);
@@ -261,6 +299,10 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("time_s,m3_s,note\n0,1,\"dry\n600,2\n1200,3\n", "line 2: a quote here is not closed"),
         ("time_s,m3_s\n0,1\ntime_s,m3_s\n0,2\n", "line 3: the time: `time_s` is not a number"),
         ("time_s,m3_s\n00:00,1\n00:10,2\n", "line 1: `00:00` may be a time of day"),
+        ("Time (hrs),m3_s\n06:00,1\n07:00,2\n", "line 1: `06:00` may be a time of day"),
+        ("Time (hrs),m3_s\n0000,1\n0030,2\n0100,2\n", "line 1: `0000` may be a time of day"),
+        ("time_s  m3_s  stage_m\n0  10  1.5\n600      1.7\n", "line 3: 2 cells where 3 are expected"),
+        ("time_s\tm3_s\n0\t850\n600\t1.250\n", "line 3: m3_s: `1.250` could be 1.25 or 1250"),
         ("time (ms),m3_s\n0,1\n3600000,2\n", "their heading is `time (ms)`"),
         ("day,hour,flow\n1,0,5\n1,1,6\n", "line 1: can't tell which column holds the time"),
         ("day,m3_s\n122,5\n123,6\n", "line 2: `m3_s` begins at 10540800 s, long after the run"),

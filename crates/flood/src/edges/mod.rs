@@ -15,7 +15,7 @@ mod ring;
 use std::ops::Range;
 
 use ledgerline::{Flow, Read, Result, bad_input};
-use ledgerline_flood_io::{Cell, Edge, Scenario, Window};
+use ledgerline_flood_io::{Cell, Edge, Scenario, Series, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::MOST_READ_BYTES;
@@ -84,8 +84,10 @@ impl Edges {
     fn of(scenario: &Scenario) -> Result<Self> {
         let inflows = scenario.inflows.iter().map(|inflow| inlets::of(scenario, inflow));
         let mut edges = Self { inflows: inflows.collect::<Result<_>>()?, ..Self::default() };
-        for level in &scenario.levels {
+        for (number, level) in (1..).zip(&scenario.levels) {
             let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;
+            let lowest_m = feet.iter().flatten().map(|foot| foot.bed_m).reduce(f64::min);
+            check_datum(number, &level.level_m, lowest_m)?;
             edges.levels.push(feet.iter().flatten().map(|foot| (foot.cell.row, foot.cell.col)).collect());
         }
         if !has_free(scenario) {
@@ -122,6 +124,18 @@ impl Edges {
     pub fn source_cells(&self) -> impl Iterator<Item = Cell> {
         let levels = self.levels.iter().flatten().map(|&(row, col)| Cell { row, col });
         self.inflows.iter().flatten().map(Inlet::cell).chain(levels)
+    }
+}
+
+/// Refuses a level that changes, and yet is too low to matter. One that is constant may be meant as a free fall.
+fn check_datum(number: usize, level_m: &Series, lowest_m: Option<f64>) -> Result<()> {
+    let (peak_m, changes) = (level_m.peak(), level_m.points().array_windows().any(|[a, b]| a.1 != b.1));
+    match lowest_m.filter(|lowest_m| changes && peak_m < lowest_m - REACH_M) {
+        None => Ok(()),
+        Some(lowest_m) => Err(bad_input(format!(
+            "[[level]] number {number} rises to {peak_m:.2} m, and the lowest ground along it is at {lowest_m:.2} m. \
+             If it is a stage over a gauge's zero, give that zero's height as `offset_m`"
+        ))),
     }
 }
 

@@ -116,6 +116,9 @@ fn no_water_leaves_where_its_river_enters() {
         scenario.inflows = vec![turned.point(inside_m, 60.0, 100.0)];
         let notes = assert_flows_through(turned, &scenario, 0.02).notes();
         assert!(notes.contains(&format!("by a wall on the {} edge, from", name(turned.start))), "{notes}");
+        // The banks are just as high as a wall reaches.
+        let wall = notes.rsplit("by a wall").next().unwrap();
+        assert!(wall.contains("= 0 to 120") || wall.contains("= 10 to 110"), "{notes}");
 
         scenario.inflows = vec![turned.point(35.0, 60.0, 100.0)];
         scenario.boundaries = vec![turned.boundary(turned.start, Edges::Free)];
@@ -253,6 +256,15 @@ fn a_level_or_a_lake_that_may_cover_an_outlet_is_refused() {
 }
 
 #[test]
+fn a_stage_that_is_far_under_the_terrain_is_refused() {
+    let level =
+        |level_m: &str| written(&format!("edges = 'closed'\n[[level]]\nedge = 'east'\nlevel_m = {level_m}"), 2.0);
+    assert!(format!("{:#}", level("[[0, -99], [600, -97]]").unwrap_err()).contains("`offset_m`"));
+    level("-99").unwrap();
+    level("[[0, -9], [600, -7]]").unwrap();
+}
+
+#[test]
 fn a_tributary_near_the_outlet_does_not_close_it() {
     for (turned, x) in reaches().into_iter().flat_map(|turned| [(turned, 900.0), (turned, 995.0)]) {
         let mut scenario = reach(turned, |_, _| 0.0);
@@ -291,7 +303,9 @@ fn a_boundary_overrides_the_edges_along_its_stretch() {
     for turned in reaches() {
         let mut scenario = reach(turned, |_, _| 0.0);
         (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
-        assert!(!assert_flows_through(turned, &scenario, 0.002).notes().contains("wall"));
+        let run = assert_flows_through(turned, &scenario, 0.002);
+        let left = format!(r#"["{:.0} m³ left by the {} edge"#, run.m3("outflow"), name(turned.end));
+        assert!(run.notes().starts_with(&left) && run.json("report.json")["notes"][1].is_null(), "{}", run.notes());
 
         (scenario.edges, scenario.boundaries) = (Edges::Free, vec![turned.boundary(turned.end, Edges::Closed)]);
         assert_eq!(Run::of(&scenario).m3("outflow"), 0.0);
