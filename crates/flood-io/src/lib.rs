@@ -6,6 +6,7 @@
 mod basin;
 mod error;
 mod grid;
+mod markers;
 mod output;
 mod raster;
 mod scenario;
@@ -13,6 +14,7 @@ mod series;
 mod table;
 mod text;
 mod units;
+mod words;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};

@@ -1,5 +1,7 @@
 //! Units as people write them in headings, comments and the labels of rasters.
 
+use crate::words::{is_among, words};
+
 pub(crate) const FOOT_M: f64 = 0.3048;
 pub(crate) const US_FOOT_M: f64 = 1200.0 / 3937.0;
 const CUBIC_FOOT_M3: f64 = FOOT_M * FOOT_M * FOOT_M;
@@ -124,45 +126,6 @@ fn continues_a_unit(word: &str) -> bool {
     is_times || time_s(word).is_some() || is_among(word, AREAS)
 }
 
-pub(crate) fn is_among(word: &str, list: &str) -> bool {
-    list.split(' ').any(|known| known == word)
-}
-
-/// Signs and spellings that mean something, though they are no plain words.
-const SPELT_OUT: [(&str, &str); 15] = [
-    // A superscript 3 from a Windows code page has become the replacement character.
-    ("\u{fffd}", "³"),
-    ("10³", "1000 "),
-    ("10⁶", "1e6 "),
-    ("³", "3"),
-    ("²", "2"),
-    ("¹", "1"),
-    ("a.s.l", " asl"),
-    ("a.o.d", " aod"),
-    ("/", " per "),
-    ("%", " percent "),
-    ("(in)", " inch "),
-    ("(\")", " inch "),
-    ("(')", " ft "),
-    ("**", "^"),
-    ("×", "*"),
-];
-
-/// Runs of letters and digits, in lower case. A number keeps its decimal mark, as a point, and a star before it is `x`.
-pub(crate) fn words(text: &str) -> Vec<String> {
-    let text = SPELT_OUT.iter().fold(text.to_lowercase(), |text, (sign, word)| text.replace(sign, word));
-    let is_digit = |c: char| c.is_ascii_digit();
-    let mut plain = String::new();
-    for (at, c) in text.char_indices() {
-        match c {
-            '.' | ',' if plain.ends_with(is_digit) && text[at + 1..].starts_with(is_digit) => plain.push('.'),
-            '*' if text[at + 1..].trim_start().starts_with(is_digit) => plain += " x ",
-            _ => plain.push(if c.is_alphanumeric() { c } else { ' ' }),
-        }
-    }
-    plain.split_whitespace().map(str::to_owned).collect()
-}
-
 /// Takes the metre off a word such as `mAOD`, which leaves its datum.
 fn split_datum(word: &str, units: &mut Vec<Unit>) -> Option<String> {
     const DATUMS: &str = "aod od odn asl amsl msl ahd nap ngf nn nhn ünn üm asd ald bdat cd acd";
@@ -238,23 +201,4 @@ pub(crate) fn time_s(word: &str) -> Option<f64> {
         "d" | "day" | "days" | "tage" | "jours" => Some(86_400.0),
         _ => None,
     }
-}
-
-/// Whether a number is of the kind that stands for a missing one: all nines, or the end of an integer type's range.
-pub(crate) fn is_like_a_marker(value: f64) -> bool {
-    const NINES: [f64; 14] =
-        [9.99, 9.999, 99.0, 99.9, 99.99, 99.999, 999.0, 999.9, 999.99, 999.999, 9999.0, 9999.9, 9999.99, 9999.999];
-    const ENDS: [f64; 10] = [
-        32_767.0,
-        32_768.0,
-        65_535.0,
-        99_999.0,
-        99_999.9,
-        999_999.0,
-        9_999_999.0,
-        1e8,
-        2_147_483_648.0,
-        4_294_967_296.0,
-    ];
-    NINES.iter().chain(&ENDS).any(|marker| *marker as f32 == value.abs() as f32)
 }

@@ -3,7 +3,8 @@
 use std::fmt::{self, Display};
 
 use super::source::Source;
-use crate::units::{Dimension, Label, Unit, is_among, time_s};
+use crate::units::{Dimension, Label, Unit, time_s};
+use crate::words::is_among;
 
 /// What a raster's values measure.
 #[derive(Clone, Copy, PartialEq)]

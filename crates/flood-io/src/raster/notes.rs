@@ -2,7 +2,7 @@
 
 use roxmltree::{Document, Node};
 
-use crate::units::is_among;
+use crate::words::is_among;
 
 /// Items of metadata that may name the unit of the values.
 const UNIT_ITEMS: &str = "unit units unittype z_unit z_units zunits vertical_unit vertical_units grib_unit";

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::crs::Crs;
 use super::notes::Notes;
 use crate::Error;
-use crate::units::is_among;
+use crate::words::is_among;
 
 /// New cells must be nodata and not 0, in a type that can hold the marker. Heights stay as they are.
 const WARP: &str = "gdalwarp -overwrite -novshift -ot Float32 -dstnodata -9999";

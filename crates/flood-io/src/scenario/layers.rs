@@ -7,9 +7,9 @@ use toml::{Spanned, Value};
 use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, number, with_unit};
 use super::{Rain, Requirement, Soil, SoilLaw};
+use crate::markers::is_like_a_marker;
 use crate::raster::{Measure, Source};
 use crate::table::RAIN;
-use crate::units::is_like_a_marker;
 use crate::{Field, Raster, Result, Window};
 
 /// Metres a second in one millimetre an hour.

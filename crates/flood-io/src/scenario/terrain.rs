@@ -8,8 +8,8 @@ use toml::{Spanned, Value};
 use super::Requirement;
 use super::document::BasinKeys;
 use super::inputs::{Inputs, with_unit};
+use crate::markers::is_like_a_marker;
 use crate::raster::{Distortion, Measure, Remedy, Source};
-use crate::units::is_like_a_marker;
 use crate::{Error, Raster, Result, Window};
 
 const SIDE_MAX: f64 = 1_000_000.0;

@@ -4,7 +4,8 @@
 
 use super::sheet::Sheet;
 use super::{Request, numbers};
-use crate::units::{self, Dimension, Label, Unit, is_among, words};
+use crate::units::{self, Dimension, Label, Unit};
+use crate::words::{is_among, words};
 
 /// What a series measures, and how its column may be headed. Lists of words are parted by spaces.
 pub(crate) struct Quantity {

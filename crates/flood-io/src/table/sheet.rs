@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::headings::names_time;
 use super::{Fault, dates, numbers};
-use crate::units::words;
+use crate::words::words;
 
 /// A heading may be followed by rows of units or of formats.
 const UNIT_ROWS_MAX: usize = 3;

@@ -8,7 +8,8 @@ use super::headings::{DATE_WORDS, elapsed, names_time};
 use super::sheet::Sheet;
 use super::zones::is_zones;
 use super::{Fault, Request, Run};
-use crate::units::{self, Label, words};
+use crate::units::{self, Label};
+use crate::words::words;
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.

@@ -14,7 +14,7 @@ use super::points::usual_step_s;
 use super::sheet::{Row, Sheet};
 use super::times::TimeColumn;
 use super::{Fault, Run};
-use crate::units::{is_among, words};
+use crate::words::{is_among, words};
 
 const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;
 /// The other words that a heading of dates may have.

@@ -7,7 +7,8 @@ use proj4wkt::parser::{Attribute, Processor, parse};
 use super::projection::Projection;
 use super::system::{Crs, Datum, Kind, Vertical, exact_m, names_feet};
 use super::tags;
-use crate::units::{Label, is_among};
+use crate::units::Label;
+use crate::words::is_among;
 
 const PROJECTED: &str = "PROJCS PROJCRS PROJECTEDCRS";
 const GEOGRAPHIC: &str = "GEOGCS GEOGCRS GEOGRAPHICCRS GEODCRS GEODETICCRS";

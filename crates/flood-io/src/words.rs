@@ -1,0 +1,41 @@
+//! Text as plain words, so that case and punctuation make no difference to what it says.
+
+/// Whether a word is in a list, whose words are parted by spaces.
+pub(crate) fn is_among(word: &str, list: &str) -> bool {
+    list.split(' ').any(|known| known == word)
+}
+
+/// Signs and spellings that mean something, though they are no plain words.
+const SPELT_OUT: [(&str, &str); 15] = [
+    // A superscript 3 from a Windows code page has become the replacement character.
+    ("\u{fffd}", "³"),
+    ("10³", "1000 "),
+    ("10⁶", "1e6 "),
+    ("³", "3"),
+    ("²", "2"),
+    ("¹", "1"),
+    ("a.s.l", " asl"),
+    ("a.o.d", " aod"),
+    ("/", " per "),
+    ("%", " percent "),
+    ("(in)", " inch "),
+    ("(\")", " inch "),
+    ("(')", " ft "),
+    ("**", "^"),
+    ("×", "*"),
+];
+
+/// Runs of letters and digits, in lower case. A number keeps its decimal mark, as a point, and a star before it is `x`.
+pub(crate) fn words(text: &str) -> Vec<String> {
+    let text = SPELT_OUT.iter().fold(text.to_lowercase(), |text, (sign, word)| text.replace(sign, word));
+    let is_digit = |c: char| c.is_ascii_digit();
+    let mut plain = String::new();
+    for (at, c) in text.char_indices() {
+        match c {
+            '.' | ',' if plain.ends_with(is_digit) && text[at + 1..].starts_with(is_digit) => plain.push('.'),
+            '*' if text[at + 1..].trim_start().starts_with(is_digit) => plain += " x ",
+            _ => plain.push(if c.is_alphanumeric() { c } else { ' ' }),
+        }
+    }
+    plain.split_whitespace().map(str::to_owned).collect()
+}
