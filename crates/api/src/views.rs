@@ -1,0 +1,196 @@
+//! Runs, machines and the cluster as people see them.
+
+use std::net::SocketAddr;
+use std::time::SystemTime;
+
+use ledgerline_coordinator::{Outcome, View};
+use ledgerline_core::NodeId;
+use ledgerline_results::Provenance;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::RunId;
+use crate::options::Size;
+
+/// A run as people see it. The times are by the leader's clock, and are only for show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunView {
+    /// Its number.
+    pub id: RunId,
+    /// Its name.
+    pub name: String,
+    /// Who submitted it.
+    pub owner: String,
+    /// How many nodes it has.
+    pub nodes: NodeId,
+    /// What each of them takes.
+    pub node_size: Size,
+    /// When it was confirmed, or last resumed.
+    pub submitted: SystemTime,
+    /// When it left the queue.
+    pub started: Option<SystemTime>,
+    /// When it ended.
+    pub ended: Option<SystemTime>,
+    /// Why it is still in the queue.
+    pub waiting: Option<String>,
+    /// How it ended.
+    pub outcome: Option<Outcome>,
+    /// Whether it has failed or been cancelled, and can be resumed.
+    pub resumable: bool,
+    /// What it was made from. A list of runs leaves this out.
+    pub provenance: Option<Box<Provenance>>,
+    /// Whether all its nodes' parts can be read, while it waits for their copies. It may yet fail, or make them again.
+    pub is_delivered: bool,
+    /// How many early parts of its results are safe.
+    pub early_parts: usize,
+    /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
+    pub results_lost: bool,
+    /// A message that names its input files that are out of reach, if there are any.
+    pub inputs_lost: Option<String>,
+    /// What the program of a complete run has reported as `notes`. A list of runs leaves these out.
+    pub notes: Vec<String>,
+    /// Where it stands, or last stood.
+    pub view: View,
+}
+
+impl RunView {
+    /// `queued`, `cancelled`, `lost`, or one of the states that `status` gives.
+    pub fn state(&self) -> String {
+        match (&self.outcome, self.started) {
+            _ if self.results_lost => "lost".into(),
+            (Some(Outcome::Cancelled), _) => "cancelled".into(),
+            (None, None) => "queued".into(),
+            _ => format!("{:?}", self.view.state).to_lowercase(),
+        }
+    }
+
+    /// The object that `status --json` prints, with the fields that a queued run adds.
+    pub fn to_json(&self) -> Value {
+        let mut object = json!(self.view);
+        let fields = [
+            ("run", json!(self.id)),
+            ("name", json!(self.name)),
+            ("owner", json!(self.owner)),
+            ("state", json!(self.state())),
+            ("node_count", json!(self.nodes)),
+            ("waiting", json!(self.waiting)),
+            ("early_parts", json!(self.early_parts)),
+            ("inputs_lost", json!(self.inputs_lost)),
+            ("notes", json!(self.notes)),
+            ("resumable", json!(self.resumable)),
+            ("submitted", json!(unix_seconds(self.submitted))),
+            ("started", json!(self.started.map(unix_seconds))),
+            ("ended", json!(self.ended.map(unix_seconds))),
+            ("fraction", json!(self.view.fraction())),
+            ("seconds_left", json!(self.view.seconds_left())),
+            ("exit_code", json!(self.outcome.as_ref().map(|outcome| outcome.exit_code()))),
+        ];
+        for (key, value) in fields {
+            object[key] = value;
+        }
+        object
+    }
+
+    /// Its `report.json`, once it has ended. The total time runs from its submission to its end.
+    pub fn report(&self) -> Option<ledgerline_results::Report> {
+        let mut report = ledgerline_host::drive::report(&self.view, self.nodes.into(), self.outcome.as_ref()?);
+        report.total_seconds = self.ended?.duration_since(self.submitted).unwrap_or_default().as_secs_f64();
+        report.extra.extend((!self.notes.is_empty()).then(|| ("notes".into(), json!(self.notes))));
+        Some(report)
+    }
+}
+
+/// A time as it is written in JSON.
+pub fn unix_seconds(time: SystemTime) -> f64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}
+
+/// A line of a run's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// When the leader heard it.
+    pub at: SystemTime,
+    /// Whether the program printed it. Otherwise it says what happened to the run.
+    pub printed: bool,
+    /// The text, without a line end.
+    pub text: String,
+}
+
+/// What is wanted of a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    /// It takes work.
+    Active,
+    /// Its nodes, files and vote go to other machines. It stays a member.
+    Draining,
+    /// It is draining, and leaves once it is empty or silent.
+    Leaving,
+    /// It has left. Its agent stops, and joins afresh if it is started again.
+    Left,
+}
+
+/// The cluster as people see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterView {
+    /// The machines that have not left, by name.
+    pub machines: Vec<MachineView>,
+    /// How many programs, inputs, and parts of saves and results have fewer copies than the machines that are up and
+    /// active could give them, or fewer than two.
+    pub short_of_copies: u64,
+    /// The modelers who are shut out.
+    pub revoked: Vec<String>,
+    /// How many leaders the registry has had.
+    #[serde(rename = "reign")]
+    pub leaders: u64,
+    /// What this leader has handled.
+    pub load: Load,
+}
+
+/// A machine as people see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineView {
+    /// Its name.
+    pub name: String,
+    /// Its agent's address.
+    pub address: SocketAddr,
+    /// The release with which its agent last joined.
+    pub release: String,
+    /// What is wanted of it.
+    pub standing: Standing,
+    /// Whether its agent is connected to the leader.
+    pub up: bool,
+    /// Whether it has a vote in the registry.
+    pub voter: bool,
+    /// Whether it leads the registry.
+    pub leader: bool,
+    /// Whether no run, file or vote depends on it.
+    pub empty: bool,
+    /// What it offers.
+    pub size: Size,
+    /// What runs have taken of that.
+    pub used: Size,
+    /// Roughly how many bytes its disk has free, once it has said.
+    pub disk_free: Option<u64>,
+    /// How long it may stay silent before its nodes restart elsewhere.
+    pub silence_seconds: f64,
+}
+
+/// The registry's load since this leader took over.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// How long ago that was.
+    pub seconds: f64,
+    /// Changes committed.
+    pub commits: u64,
+    /// Their size.
+    pub commit_bytes: u64,
+    /// Batches of messages from agents, heartbeats included.
+    pub frames_in: u64,
+    /// The messages in them.
+    pub messages_in: u64,
+    /// Messages to agents.
+    pub messages_out: u64,
+    /// Clients' requests.
+    pub requests: u64,
+}
