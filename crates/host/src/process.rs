@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc;
 
-use rustix::process::{Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
 use socket2::{Domain, Socket, Type};
 use tokio::process::{Child, Command};
 use tokio::sync::{Semaphore, oneshot};
@@ -121,9 +121,27 @@ pub(super) fn die_with_parent(command: &mut std::process::Command) {
 
 /// Whether a signal has stopped this process.
 pub(super) fn is_stopped(pid: u32) -> bool {
-    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
-    // The state follows the name, which is in brackets and may hold any byte.
-    stat.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T"))
+    state_and_parent(pid).is_some_and(|(state, _)| state == 'T')
+}
+
+fn state_and_parent(pid: u32) -> Option<(char, u32)> {
+    let stat = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
+    // They follow the name, which is in brackets and may hold any byte.
+    let mut fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?.split_whitespace();
+    fields.next()?.parse().ok().zip(fields.next()?.parse().ok())
+}
+
+/// The children of a process that has one thread. Only a kernel with `CONFIG_PROC_CHILDREN` lists them.
+pub(super) fn children() -> Vec<Pid> {
+    let listed = std::fs::read_to_string("/proc/thread-self/children");
+    let pids = listed.map_or_else(|_| search_children(), |it| it.split_whitespace().flat_map(str::parse).collect());
+    pids.into_iter().filter_map(|pid| Pid::from_raw(pid as i32)).collect()
+}
+
+fn search_children() -> Vec<u32> {
+    let pids =
+        std::fs::read_dir("/proc").into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| state_and_parent(pid).is_some_and(|(_, parent)| parent == std::process::id())).collect()
 }
 
 /// Raises this process's limit on open files, which its nodes inherit, as far as allowed. Returns the limit.
@@ -131,4 +149,17 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(maximum.unwrap_or(u64::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_finds_a_child_and_not_its_parent() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        let found = search_children();
+        child.wait().unwrap();
+        assert!(found.contains(&child.id()) && !found.contains(&std::process::id()));
+    }
 }

@@ -6,7 +6,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
@@ -24,7 +24,7 @@ use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, Wait
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 
-use super::process::die_with_parent;
+use super::process::{children, die_with_parent};
 use super::{Exec, Machine};
 
 /// The name under which the command's own executable is a supervisor.
@@ -54,8 +54,7 @@ pub(super) struct Descriptors {
 /// A program under a supervisor. Dropping this kills it and its descendants.
 pub struct Supervised {
     supervisor: tokio::process::Child,
-    /// Brings the program's status, if the supervisor must stay behind for another user's processes, or else one byte
-    /// once it has killed them all.
+    /// Brings the program's status, if the supervisor must stay behind for another user's processes.
     socket: tokio::net::UnixStream,
     ended: Option<ExitStatus>,
     /// The program's own process id.
@@ -97,18 +96,11 @@ impl Supervised {
         }
         let mut raw = [0; 4];
         // The bytes stay in the socket, so this can be cancelled and called again.
-        let mut peek = || Ok(rustix::net::recv(&self.socket, &mut raw, RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0);
-        let (status, has_reported) = tokio::select! {
-            status = self.supervisor.wait() => (status?, matches!(peek(), Ok(1..))),
-            Ok(4) = self.socket.async_io(Interest::READABLE, &mut peek) => {
-                (ExitStatus::from_raw(i32::from_ne_bytes(raw)), true)
-            }
+        let peek = || Ok(rustix::net::recv(&self.socket, &mut raw, RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0);
+        let status = tokio::select! {
+            status = self.supervisor.wait() => status?,
+            Ok(4) = self.socket.async_io(Interest::READABLE, peek) => ExitStatus::from_raw(i32::from_ne_bytes(raw)),
         };
-        // If the supervisor itself was killed, this still reaches the descendants that stayed in the program's group.
-        // Otherwise the group is gone, and its number may be another's by now.
-        if !has_reported && let Some(group) = Pid::from_raw(self.pid as i32) {
-            let _ = rustix::process::kill_process_group(group, Signal::KILL);
-        }
         Ok(*self.ended.insert(status))
     }
 
@@ -160,10 +152,13 @@ pub fn supervise() -> io::Result<u8> {
     let Request { host, exec } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
     let started = start(exec.command(), sockets.into_iter().flatten());
-    let reply: Reply = started.as_ref().copied().map_err(|error| (error.raw_os_error(), error.to_string()));
+    let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
+    let reply: Reply = started.as_ref().map(|(pid, _)| *pid).map_err(|error| (error.raw_os_error(), error.to_string()));
     // If the write fails the host is dead, and the loop below notices that.
     let _ = frame::write(&mut &socket, &reply);
-    let Some(program) = started.ok().and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(1) };
+    let Ok((Some(program), group)) = started.map(|(pid, group)| (Pid::from_raw(pid as i32), group)) else {
+        return Ok(1);
+    };
 
     let status = loop {
         match rustix::process::wait(WaitOptions::NOHANG)? {
@@ -177,8 +172,8 @@ pub fn supervise() -> io::Result<u8> {
             rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
         }
     };
-    kill_descendants(program, || drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
-    let _ = (&socket).write_all(&[0]);
+    drop(group);
+    kill_descendants(|| drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
     Ok(end_like(status))
 }
 
@@ -191,19 +186,40 @@ fn start(mut command: Command, sockets: impl Iterator<Item = (OwnedFd, i32)>) ->
     Ok(command.spawn()?.id())
 }
 
+/// A pipe whose closing makes the kernel kill a process group, also when this process is itself killed.
+///
+/// The kernel remembers the group and not its number, which is free for another group once this one is empty.
+struct Tripwire {
+    _ends: [OwnedFd; 2],
+}
+
+impl Tripwire {
+    fn for_group(leader: u32) -> io::Result<Self> {
+        use nix::libc::{F_SETFL, F_SETOWN, O_ASYNC, SIGKILL, fcntl};
+        const F_SETSIG: i32 = 10;
+        let (reader, writer) = io::pipe()?;
+        let ends: [OwnedFd; 2] = [reader.into(), writer.into()];
+        // Whichever end is closed first, the other sends the signal.
+        for end in &ends {
+            for (command, value) in [(F_SETOWN, -(leader as i32)), (F_SETSIG, SIGKILL), (F_SETFL, O_ASYNC)] {
+                // SAFETY: the descriptor is open, and these commands take a number.
+                nix::errno::Errno::result(unsafe { fcntl(end.as_raw_fd(), command, value) })?;
+            }
+        }
+        Ok(Self { _ends: ends })
+    }
+}
+
 /// Kills this process's children until it has none. Each one's death makes its own children this process's.
 ///
 /// It calls `only_foreign` once if all that are left belong to another user, and can't be killed.
-fn kill_descendants(program: Pid, only_foreign: impl FnOnce()) {
-    let _ = rustix::process::kill_process_group(program, Signal::KILL);
+fn kill_descendants(only_foreign: impl FnOnce()) {
     let (mut last_death, mut only_foreign) = (Instant::now(), Some(only_foreign));
     loop {
         match rustix::process::wait(WaitOptions::NOHANG) {
             Ok(Some(_)) => last_death = Instant::now(),
             Ok(None) => {
-                let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
-                let children = children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
-                let kills = Vec::from_iter(children.map(|child| {
+                let kills = Vec::from_iter(children().into_iter().map(|child| {
                     let _ = rustix::process::kill_process_group(child, Signal::KILL);
                     rustix::process::kill_process(child, Signal::KILL)
                 }));
