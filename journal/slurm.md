@@ -22,7 +22,11 @@ same way, and need no shared folder.
 That input also ends the cluster. Slurm answers a signal to `srun` by killing its tasks, which would leave their folders behind.
 When the input closes, each task stops its agent and deletes its folder.
 
-Cores and memory come from Slurm's variables and not from the machine, since a site need not enforce them with cgroups.
+Cores and memory come from Slurm and not from the machine, since a site need not enforce them with cgroups. Memory first came from two of the job's
+variables, which missed `--mem-per-gpu`. It now comes from `scontrol show job --details`, which has each machine's share however it was asked for.
+
+Slurm's commands read some ninety variables as options, and a job's own settings arrive that way. To remove the ones that had bitten would have
+been a list without an end. They now get only those that say where Slurm is and which job this is.
 
 ## The test
 

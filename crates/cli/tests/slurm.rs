@@ -45,6 +45,36 @@ fn a_job_gets_a_cluster_of_just_its_allocation_and_leaves_nothing_behind() {
     assert_eq!(scene.names("tmp"), [""; 0]);
 }
 
+/// The cores and MiB for tiles that each agent of such a job offers.
+fn sizes(options: &str) -> Vec<[u64; 2]> {
+    let scene = Scene::new();
+    sbatch(&scene, options, "./ledgerline cluster status --json >status").says(0, &["a cluster is up"]);
+    let status: Value = serde_json::from_slice(&fs::read(scene.path("status")).unwrap()).unwrap();
+    let size = |it: &Value| [it["size"]["cores"].as_u64().unwrap(), it["size"]["memory"].as_u64().unwrap() >> 20];
+    status["machines"].as_array().unwrap().iter().map(size).collect()
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_job_may_count_its_tasks_and_memory_by_the_gpu() {
+    assert_eq!(sizes("--nodes=2 --gpus=4 --ntasks-per-gpu=2 --mem-per-gpu=512M"), [[4, 768]; 2]);
+    assert_eq!(sizes("--nodes=2 --gpus-per-node=2 --cpus-per-gpu=1 --mem-per-gpu=256M"), [[2, 384]; 2]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn machines_may_have_unequal_shares_of_a_job() {
+    assert_eq!(sizes("--nodes=2 --ntasks=5 --mem-per-cpu=256M"), [[4, 768], [1, 192]]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_users_defaults_for_slurms_commands_dont_reach_the_agents_step() {
+    for default in ["SLURM_STDOUTMODE=steps.log", "SRUN_CPUS_PER_TASK=9", "SINFO_PARTITION=other"] {
+        assert_eq!(sizes(&format!("--nodes=2 --mem=1G --export=ALL,{default}")), [[1, 768]; 2], "{default}");
+    }
+}
+
 #[test]
 #[ignore = "needs root and Slurm"]
 fn a_run_outlasts_a_machine_that_slurm_takes_away() {

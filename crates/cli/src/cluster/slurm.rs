@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::BufRead;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::time::Duration;
@@ -33,6 +33,22 @@ use crate::signals::Stop;
 /// How long the agents have to stop and delete their folders, before `srun` is killed.
 const STOPPING: Duration = Duration::from_secs(30);
 
+/// How the variables begin that tell Slurm's commands where Slurm is, and which job this is. Its others are options in
+/// disguise: the job's own, which are not those of the agents' step, and the user's defaults.
+const NOT_OPTIONS: [&str; 11] = [
+    "SLURM_CONF",
+    "SLURM_CLUSTER_NAME",
+    "SLURM_WORKING_CLUSTER",
+    "SLURM_JWT",
+    "SLURM_SACK_",
+    "SLURM_SPANK_",
+    "SLURM_NETWORK",
+    "SLURM_NODE_ALIASES",
+    "SLURM_JOB_",
+    "SLURM_ARRAY_",
+    "SLURM_SUBMIT_",
+];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The command to run, such as `ledgerline submit --out results flood basin.toml`, or a script of several
@@ -47,6 +63,8 @@ pub struct Args {
 struct Briefing {
     /// By Slurm's names for the machines.
     addresses: BTreeMap<String, SocketAddr>,
+    /// The job's MiB on each, if Slurm counts memory.
+    memory: BTreeMap<String, u64>,
     credentials: String,
     policy: Vec<String>,
 }
@@ -61,6 +79,7 @@ impl Briefing {
 pub async fn run(args: Args) -> Result<()> {
     let mut stop = Stop::new()?;
     let (job, hosts) = (variable("SLURM_JOB_ID")?, allocation().await?);
+    let memory = memory_of(&job).await?;
     let (scratch, admin) = (Scratch::new()?, Credentials::new_cluster()?);
     let credentials = scratch.path().join("admin.pem");
     admin.save(&credentials)?;
@@ -70,7 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
     let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
     let work = async {
-        let briefing = brief(&mut input, output, &hosts, &admin, &args.policy).await;
+        let briefing = brief(&mut input, output, &hosts, memory, &admin, &args.policy).await;
         let cluster = briefing.with_context(|| format!("see {log}"))?.seeds();
         let mut command = Command::new(&args.command[0]);
         command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", cluster.join(","));
@@ -112,14 +131,47 @@ fn variable(name: &str) -> Result<String> {
     std::env::var(name).map_err(|_| bad_input(format!("{name} is not set: run this under sbatch or salloc")))
 }
 
+/// One of Slurm's commands, with no options but those that it is given.
+fn slurm(program: &str) -> Command {
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars_os() {
+        let begins = |start: &&str| name.as_encoded_bytes().starts_with(start.as_bytes());
+        if ["SLURM", "SRUN_", "SINFO_", "SCONTROL_"].iter().any(begins) && !NOT_OPTIONS.iter().any(begins) {
+            command.env_remove(name);
+        }
+    }
+    command
+}
+
+async fn ask(program: &str, words: &[&str]) -> Result<String> {
+    let answer = slurm(program).args(words).stderr(Stdio::inherit()).output().await.context(program.to_owned())?;
+    anyhow::ensure!(answer.status.success(), "`{program} {}` has failed", words.join(" "));
+    Ok(String::from_utf8_lossy(&answer.stdout).into_owned())
+}
+
+/// The MiB that the job has on each machine, however it or the site's defaults asked for them.
+async fn memory_of(job: &str) -> Result<BTreeMap<String, u64>> {
+    let shown = ask("scontrol", &["show", "job", "--details", job]).await?;
+    // One member's number shows all of an array's members.
+    let own = shown.split("\n\n").find(|record| record.starts_with(&format!("JobId={job} "))).unwrap_or_default();
+    let mut memory = BTreeMap::new();
+    for line in own.lines().filter_map(|line| line.trim_start().strip_prefix("Nodes=")) {
+        let mut words = line.split(' ');
+        let (machines, mebibytes) = (words.next(), words.find_map(|word| word.strip_prefix("Mem=")?.parse().ok()));
+        if let (Some(machines), Some(mebibytes @ 1..)) = (machines, mebibytes) {
+            let names = ask("scontrol", &["show", "hostnames", machines]).await?;
+            memory.extend(names.lines().map(|name| (name.to_owned(), mebibytes)));
+        }
+    }
+    Ok(memory)
+}
+
 /// The allocation's machines, each with the address at which Slurm itself reaches it.
 async fn allocation() -> Result<BTreeMap<String, IpAddr>> {
-    let mut sinfo = Command::new("sinfo");
-    sinfo.args(["--all", "--noheader", "--Node", "--format=%N %o", "--nodes", &variable("SLURM_JOB_NODELIST")?]);
-    let listed = sinfo.stderr(Stdio::inherit()).output().await.context("sinfo")?;
-    anyhow::ensure!(listed.status.success(), "sinfo can't list the allocation's machines");
+    let machines = variable("SLURM_JOB_NODELIST")?;
+    let listed = ask("sinfo", &["--all", "--noheader", "--Node", "--format=%N %o", "--nodes", &machines]).await?;
     let mut hosts = BTreeMap::new();
-    for (name, host) in String::from_utf8(listed.stdout)?.lines().filter_map(|line| line.trim().split_once(' ')) {
+    for (name, host) in listed.lines().filter_map(|line| line.trim().split_once(' ')) {
         let address = agent::one_address(&crate::connect::address(host).map_err(anyhow::Error::msg)?).await?;
         hosts.insert(name.to_owned(), address.ip());
     }
@@ -141,7 +193,7 @@ async fn allocation() -> Result<BTreeMap<String, IpAddr>> {
 
 /// One task on each machine, with all that the job has there. The step goes on when a task or a machine is lost.
 fn srun(machines: usize) -> Result<Command> {
-    let mut srun = Command::new("srun");
+    let mut srun = slurm("srun");
     srun.args([format!("--nodes={machines}"), format!("--ntasks={machines}")]);
     srun.args(["--ntasks-per-node=1", "--whole", "--overlap", "--cpu-bind=none", "--mpi=none", "--export=ALL"]);
     srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=all", "--label", "--job-name=ledgerline"]);
@@ -156,6 +208,7 @@ async fn brief(
     input: &mut ChildStdin,
     output: ChildStdout,
     hosts: &BTreeMap<String, IpAddr>,
+    memory: BTreeMap<String, u64>,
     admin: &Credentials,
     policy: &Policy,
 ) -> Result<Briefing> {
@@ -171,7 +224,8 @@ async fn brief(
         }
     }
     tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
-    let briefing = Briefing { addresses, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words() };
+    let briefing =
+        Briefing { addresses, memory, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words() };
     input.write_all((serde_json::to_string(&briefing)? + "\n").as_bytes()).await?;
     Ok(briefing)
 }
@@ -180,7 +234,10 @@ async fn brief(
 pub async fn task() -> Result<()> {
     let mut stop = Stop::new()?;
     let name = variable("SLURMD_NODENAME")?;
-    crate::text::say(format!("{name} {}", free_addresses().next().context("no port is free")?.port()))?;
+    // The agent will listen on an address that is not known yet.
+    let is_free_on_all = |port: &u16| TcpListener::bind((Ipv4Addr::UNSPECIFIED, *port)).is_ok();
+    let port = free_addresses().map(|address| address.port()).find(is_free_on_all).context("no port is free")?;
+    crate::text::say(format!("{name} {port}"))?;
     let (sender, mut lines) = tokio::sync::mpsc::unbounded_channel();
     std::thread::spawn(move || {
         std::io::stdin().lock().lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
@@ -192,7 +249,7 @@ pub async fn task() -> Result<()> {
     let scratch = Scratch::new()?;
     let credentials = scratch.path().join("machine.pem");
     Credentials::from_pem(&briefing.credentials)?.save(&credentials)?;
-    let Size { cores, memory } = allotted_size();
+    let Size { cores, memory } = allotted_size(briefing.memory.get(&name).copied());
     let mut agent = Command::new(std::env::current_exe()?);
     agent.arg("agent").arg("--dir").arg(scratch.path().join("agent")).arg("--credentials").arg(credentials);
     agent.args([format!("--name={name}"), format!("--listen={}", briefing.addresses[&name])]);
@@ -215,10 +272,9 @@ pub async fn task() -> Result<()> {
 }
 
 /// What Slurm has given the job on this machine, whether or not it enforces that.
-fn allotted_size() -> Size {
-    let number = |name| std::env::var(name).ok()?.parse::<u64>().ok().filter(|&number| number > 0);
+fn allotted_size(mebibytes: Option<u64>) -> Size {
     let machine = Size::of_this_machine();
-    let cores = number("SLURM_CPUS_ON_NODE").map_or(machine.cores, |cores| cores as u32);
-    let mebibytes = number("SLURM_MEM_PER_NODE").or(number("SLURM_MEM_PER_CPU").map(|each| each * u64::from(cores)));
+    let cores = variable("SLURM_CPUS_ON_NODE").ok().and_then(|cores| cores.parse().ok()).filter(|&cores| cores > 0);
+    let cores = cores.unwrap_or(machine.cores);
     Size { cores, memory: mebibytes.map_or(machine.memory, |all| machine.memory.min(Size::for_tiles(all << 20))) }
 }
