@@ -1,4 +1,8 @@
-"""The flood solver's benchmarks. Rates are in millions of cell updates a second, over run_seconds."""
+"""The flood solver's benchmarks.
+
+A rate is the grid's cells times the steps, in millions a second of run_seconds. That is the work of a solver that
+updates every cell at every step, so it can be compared with one's. Ledgerline updates fewer: see `cell_updates`.
+"""
 
 import json
 import sys
@@ -26,8 +30,20 @@ def scenario(bench: Bench, name: str, terrain: str, duration_s: int, rest: str =
     return ["flood", path]
 
 
-def rate(result: Result) -> float:
-    return float(result.report["cell_updates"]) / result.seconds / 1e6
+def rate(result: Result, cells: int) -> float:
+    return cells * float(result.report["steps"]) / result.seconds / 1e6
+
+
+def updated(result: Result, cells: int) -> str:
+    """The share of those cell steps in which a depth was really updated."""
+    return f"{result.report['cell_updates'] / cells / result.report['steps']:.0%}"
+
+
+def cells_of(terrain: Path) -> int:
+    import rasterio
+
+    with rasterio.open(terrain) as source:
+        return int(source.height * source.width)
 
 
 def check_volume(out: Path) -> None:
@@ -42,7 +58,7 @@ def check_volume(out: Path) -> None:
 def valley(bench: Bench) -> None:
     """A two-hour storm on a valley that one machine holds easily."""
     terrain = json.dumps(str(bench.terrain)) if bench.terrain else generated(bench, 975, 714)
-    what = scenario(bench, "valley", terrain, 7200)
+    what, cells = scenario(bench, "valley", terrain, 7200), cells_of(bench.terrain) if bench.terrain else 975 * 714
     one_core = replace(bench, cores=bench.cores[:1])
     avx2 = replace(one_core, env={**bench.env, "LEDGERLINE_SIMD": "avx2"})
     results = bench.alternate(
@@ -56,10 +72,11 @@ def valley(bench: Bench) -> None:
     )
     check_volume(bench.out)
     name = bench.terrain.name if bench.terrain else "a generated valley"
-    header(f"A storm on {name}, saving on", "case", "steps", "run_seconds", "total_seconds", "rate", "over 1 node")
-    one_node = median(map(rate, results["1 node"]))
+    title = f"A storm on {name}, saving on, with {updated(results['one core'][0], cells)} of the cell steps computed"
+    header(title, "case", "steps", "run_seconds", "total_seconds", "million cell steps a second", "over 1 node")
+    one_node = median(rate(run, cells) for run in results["1 node"])
     for case, runs in results.items():
-        rates = [rate(run.checked(results["one core"][0])) for run in runs]
+        rates = [rate(run.checked(results["one core"][0]), cells) for run in runs]
         times = [spread([run.report[key] for run in runs]) for key in ("run_seconds", "total_seconds")]
         row(case, runs[0].report["steps"], *times, spread(rates), figure(median(rates) / one_node))
     if bench.peers and bench.terrain:
@@ -86,12 +103,14 @@ def wide(bench: Bench) -> None:
     for runs in results.values():
         for run in runs:
             run.checked(runs[0])
-    core, nodes = ([rate(run) for run in results[case]] for case in ("core", "storm"))
+    cells = {"core": 64 * 512, "storm": 8192 * 8192}
+    core, nodes = ([rate(run, cells[case]) for run in results[case]] for case in cells)
     whole, ends = ([run.report["total_seconds"] for run in results[case]] for case in ("storm", "ends"))
     header("A storm on 8,192 x 8,192 cells, on 24 nodes, saving on", "measure", "figure")
-    row("one core's rate in cache", spread(core))
-    row("the rate of 24 nodes", spread(nodes))
-    row("its share of 24 such cores", f"{median(nodes) / median(core) / 24:.0%}")
+    row("million cell steps a second on one core, in cache", spread(core))
+    row("the same on 24 nodes", spread(nodes))
+    row("the cell steps that each computed", " and ".join(updated(results[case][0], cells[case]) for case in cells))
+    row("the nodes' rate as a share of 24 such cores'", f"{median(nodes) / median(core) / 24:.0%}")
     row("total_seconds", spread(whole))
     row("total_seconds of a one-second storm: start, terrain, maps and stop", spread(ends))
 
@@ -106,7 +125,7 @@ def river(bench: Bench) -> None:
     loads = [[node["counters"]["busy_micros"] for node in status["nodes"]] for _, status in runs]
     header("*river* on 12 nodes of one worker, saving on", "measure", "figure")
     row("steps", reference.report["steps"])
-    row("cells computed in a step", figure(reference.report["cell_updates"] / reference.report["steps"]))
+    row("depths updated in a step", figure(reference.report["cell_updates"] / reference.report["steps"]))
     row("seconds on one core", figure(reference.report["total_seconds"]))
     row("seconds on the nodes", spread(seconds))
     row("times one core", figure(reference.report["total_seconds"] / median(seconds)))

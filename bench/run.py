@@ -41,7 +41,7 @@ def arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.getrandbits(31), help="repeat an earlier run's inputs (default: new ones)")
     add("--peers", type=Path, metavar="DIR", help="a folder with the peers' drivers")
     add("--rivals", nargs="+", choices=runtime_tables.RIVALS, default=["tcp", "tcp-pruned"], help="which peers run")
-    add("--terrain", type=Path, metavar="FILE", help="a real terrain for the tables valley and mpi")
+    add("--terrain", type=Path, metavar="FILE", help="a real terrain for the tables valley and mpi. It needs rasterio")
     add("--command", type=Path, metavar="FILE", help="time this ledgerline binary (default: build the checkout's)")
     args = parser.parse_args()
     if unknown := set(args.tables) - set(GROUPS | TABLES):
