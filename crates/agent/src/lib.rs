@@ -4,6 +4,7 @@
 //! while that member leads, so does this agent.
 
 mod executable;
+mod founding;
 mod output;
 mod parts;
 mod room;
@@ -48,9 +49,6 @@ const LEADER_WAIT: Duration = Duration::from_millis(500);
 const REVOKED_WAIT: Duration = Duration::from_secs(5);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
-/// How long to wait before founding a cluster. If this disk was wiped, a cluster that still runs can enrol it
-/// meanwhile.
-const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 /// Where a voter notes how far its disk has got. It is in memory, so no image of the disk includes it.
 const BOOKMARKS: &str = "/dev/shm";
 
@@ -270,18 +268,17 @@ impl Agent {
             }
         }
         seeds.retain(|&seed| seed != address);
-        let alone = seeds.is_empty();
         let (id, bookmarks, trust_disk) = (machine_id(name), BOOKMARKS.into(), self.config.trust_disk);
         let dialer = self.dialer.clone();
-        let config = ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds };
+        let config = ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds: seeds.clone() };
         let group = Group::open(config).await?;
         self.group.send_replace(Some(group.clone()));
-        if founding {
-            log("founding a cluster, unless an agent of --join knows of one. All of them must answer first");
-            sleep(if alone { FOUNDING_DELAY } else { Duration::ZERO }).await;
-            group.found().await?;
-        }
-        let mut status = group.status();
+        let found = async { if founding { founding::found(self, &group, &seeds).await } else { Ok(()) } };
+        tokio::try_join!(found, self.lead_when_elected(&group)).map(|((), never)| never)
+    }
+
+    async fn lead_when_elected(&self, group: &Group<Registry>) -> io::Result<std::convert::Infallible> {
+        let (id, mut status) = (machine_id(&self.profile.name), group.status());
         loop {
             let changed = status.wait_for(|status| status.leading || status.stopped.is_some()).await;
             if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {

@@ -26,7 +26,8 @@ const WELCOME_LIMIT: Duration = Duration::from_secs(5);
 /// How often the machine's files are listed, which is how the leader learns of lost and unwanted ones.
 const INVENTORY: Duration = Duration::from_secs(30);
 /// How often a machine that has no leader says so.
-const COMPLAINT: Duration = Duration::from_secs(10);
+pub const COMPLAINT: Duration = Duration::from_secs(10);
+pub const ADVICE: &str = "If the disks of all that cluster's voters are gone, empty every agent's --dir to start anew";
 
 /// Stays in session until the machine leaves the cluster or is refused.
 pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
@@ -77,7 +78,14 @@ async fn find_leader(agent: &Agent) -> SocketAddr {
                 log(error);
                 sleep(COMPLAINT).await;
             }
-            Err(_) => log(format_args!("still looking for the leader: {}", search.trouble)),
+            Err(_) => {
+                log(format_args!("still looking for the leader: {}", search.trouble));
+                if let Memory { cluster: Some(_), voters } = agent.memory.borrow().clone() {
+                    log(format_args!(
+                        "this machine's folder belongs to a cluster with the voters {voters:?}. {ADVICE}"
+                    ));
+                }
+            }
         }
         known = search.known;
     }

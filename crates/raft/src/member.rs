@@ -15,7 +15,8 @@ use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::disk::{Disk, Trust};
+use crate::disk::{Disk, Trust, random_id};
+use crate::log::Log;
 use crate::machine::Replica;
 use crate::network::{MESSAGE_LIMIT, Network, Refusal, Request, Rpc};
 use crate::recovery::Recovery;
@@ -86,17 +87,21 @@ impl<M: Machine> Local<M> {
         loop {
             let raft = self.start().await?;
             let erased = self.running.borrow().as_ref().expect("it has just started").1.erased();
-            let (id, answers) = tokio::select! {
+            let recovered = tokio::select! {
                 failed = self.report(&raft) => return failed,
                 never = crate::compaction::keep_short(&raft, &self.disk, &self.config.dir, erased) => never,
                 never = self.replace_lost_disks(&raft) => never,
-                needed = recovery.until_needed() => needed,
-                outdated = recovery.until_outdated(self.status.subscribe()) => outdated,
+                needed = recovery.until_needed() => Some(needed),
+                outdated = recovery.until_outdated(self.status.subscribe()) => Some(outdated),
+                () = recovery.until_forsaken() => None,
             };
             self.running.send_replace(None);
             self.status.send_replace(Status::default());
             raft.shutdown().await?;
-            recovery.restore(id, &answers).await?;
+            match recovered {
+                Some((id, answers)) => _ = recovery.restore(id, &answers).await?,
+                None => self.disk.restore(random_id()?, Log::default()).await?,
+            }
         }
     }
 
@@ -211,14 +216,17 @@ impl<M: Machine> Local<M> {
                 Request::Raft { machine, group, .. } if machine != self.config.id || !self.disk.join(group) => {
                     return Err(io::Error::other("the request is for another machine, or another group"));
                 }
-                Request::Raft { id, .. } if id != self.disk.id() => {
-                    self.network.called_by_former_id.notify_one();
-                    link.send(&Err::<(), _>(Refusal::OtherDisk)).await?;
+                Request::Raft { id, rpc, .. } => {
+                    self.network.called.notify_one();
+                    match self.raft() {
+                        _ if id != self.disk.id() => {
+                            self.network.called_by_former_id.notify_one();
+                            link.send(&Err::<(), _>(Refusal::OtherDisk)).await?;
+                        }
+                        Ok(raft) if *raft.node_id() == id => answer(&raft, *rpc, &mut link).await?,
+                        _ => reply(&mut link, None::<()>).await?,
+                    }
                 }
-                Request::Raft { id, rpc, .. } => match self.raft() {
-                    Ok(raft) if *raft.node_id() == id => answer(&raft, *rpc, &mut link).await?,
-                    _ => reply(&mut link, None::<()>).await?,
-                },
             }
         }
     }

@@ -66,14 +66,16 @@ pub(crate) struct Network {
     refusals: Arc<Mutex<HashMap<RaftId, Refusal>>>,
     /// The members that have called. An old disk may know of none of them.
     pub callers: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    /// Signalled when the disk's group calls.
+    pub called: Arc<Notify>,
     /// Signalled when a call is for this machine, but for a disk that it no longer has.
     pub called_by_former_id: Arc<Notify>,
 }
 
 impl Network {
     pub fn new(own: Member, dialer: Dialer, disk: Disk) -> Self {
-        let (idle, refusals, callers, called_by_former_id) = Default::default();
-        Self { own, dialer, disk, idle, refusals, callers, called_by_former_id }
+        let (idle, refusals, callers, called, called_by_former_id) = Default::default();
+        Self { own, dialer, disk, idle, refusals, callers, called, called_by_former_id }
     }
 
     pub async fn ask(&self, address: SocketAddr) -> Option<Summary> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::network::Network;
@@ -125,6 +125,20 @@ impl Recovery<'_> {
             let answers = self.ask().await;
             if !answers.is_voter() && answers.best().is_some_and(|(_, best)| best.purged > answers.own.purged) {
                 return (answers.own.id, answers);
+            }
+        }
+    }
+
+    /// Returns once a group has called this empty disk, sent it nothing, and then fallen silent. The disk is then free
+    /// for another group, as it would be after a restart.
+    pub async fn until_forsaken(&self) {
+        loop {
+            let claimed = self.disk.group().is_some();
+            let is_silent = timeout(GRACE, self.network.called.notified()).await.is_err();
+            if self.disk.summary().membership.is_some() {
+                return std::future::pending().await;
+            } else if claimed && is_silent {
+                return;
             }
         }
     }

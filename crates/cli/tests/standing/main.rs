@@ -4,6 +4,7 @@ mod commands;
 mod copies;
 mod deploying;
 mod faults;
+mod founding;
 mod full_disks;
 mod hosting;
 mod machines;

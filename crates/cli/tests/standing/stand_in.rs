@@ -72,20 +72,34 @@ impl<'a> StandIn<'a> {
 
     /// Starts `count` agents on the disks that are already in `cluster/m0` and so on. `env` is added to their environment.
     pub fn on_disks(scene: &'a Scene, count: usize, env: &str, options: &str) -> Self {
+        let mut cluster = Self::on_loopback(scene, count, env, |_, all| format!("--join {} {options}", all[0]));
+        (0..count).for_each(|machine| cluster.restart(machine));
+        cluster
+    }
+
+    /// `count` agents that have yet to be started. All are given each other, and the first `--found`.
+    pub fn founding(scene: &'a Scene, count: usize, options: &str) -> Self {
+        let found = |number| if number == 0 { "--found" } else { "" };
+        Self::on_loopback(scene, count, "", |number, all| {
+            format!("--join {} {} {options}", all.join(","), found(number))
+        })
+    }
+
+    /// `options` is given an agent's number, and the addresses of all.
+    fn on_loopback(scene: &'a Scene, count: usize, env: &str, options: impl Fn(usize, &[String]) -> String) -> Self {
         make_credentials(scene);
         let listeners = Vec::from_iter((0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
         let addresses = Vec::from_iter(listeners.into_iter().map(|listener| listener.local_addr().unwrap()));
+        let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
         let machine = |(number, &address)| {
-            let (name, first) = (format!("m{number}"), addresses[0]);
+            let name = format!("m{number}");
             let agent = format!("env {env} {COMMAND} agent --name {name} --dir cluster/{name} --listen {address}");
-            let agent = format!("{agent} --join {first} --credentials cluster/machine.pem {options}");
-            let command = agent.split(' ').map(String::from).collect();
+            let agent = format!("{agent} --credentials cluster/machine.pem {}", options(number, &all));
+            let command = agent.split_whitespace().map(String::from).collect();
             Machine { dir: scene.path("cluster").join(&name), name, address, pid: 0, command }
         };
         let machines = addresses.iter().enumerate().map(machine).collect();
-        let mut cluster = Self { scene, machines, enter: Vec::new(), processes: Vec::new() };
-        (0..count).for_each(|machine| cluster.restart(machine));
-        cluster
+        Self { scene, machines, enter: Vec::new(), processes: Vec::new() }
     }
 
     /// `ledgerline` with these arguments, and the credentials of `user`.
@@ -142,6 +156,12 @@ impl<'a> StandIn<'a> {
         let agent = Run::start(self.scene, self.spell(self.machines[machine].command.iter().map(String::as_str)));
         self.machines[machine].pid = agent.pid();
         self.processes.push(agent);
+    }
+
+    /// Waits until an agent that [`StandIn::restart`] has started logs these words.
+    pub fn until_said(&mut self, machine: usize, words: &str) {
+        let agent = self.processes.iter_mut().find(|it| it.pid() == self.machines[machine].pid).unwrap();
+        wait_for(words, || agent.output().contains(words).then_some(()));
     }
 
     pub fn runs(&self) -> usize {

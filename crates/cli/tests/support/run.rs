@@ -149,7 +149,7 @@ impl<'a> Run<'a> {
         ended
     }
 
-    fn output(&mut self) -> String {
+    pub fn output(&mut self) -> String {
         let mut bytes = Vec::new();
         self.output.rewind().and_then(|()| self.output.read_to_end(&mut bytes)).unwrap();
         String::from_utf8_lossy(&bytes).into_owned()
