@@ -247,6 +247,9 @@ The simulator found three faults, each of which needs a lost or old record:
 | --- | --- | --- |
 | `shifts` 8100081113 | A new leader whose record was from before the run began dropped its one release, so a held walk waited for ever | Fixed, with a story |
 | `shifts` 8200638430 | After a third loss of the record and a crash during the search, a run with 18 tasks saved went on from 0 | Fixed. A held node had cut on a peer's word before it heard of the last shift, and the search wanted all parts to name one layout. It now takes the longest |
-| `layouts` 8200352301 | The record was found stale during the final collection, and the complete run counted 4 of its 5 tasks as done | Open. Only the count in the run's view is wrong |
+| `layouts` 8200352301 | The record was found stale during the final collection, and the complete run counted 4 of its 5 tasks as done | Fixed, with a story. It was more than the count: the report would have had 0 tasks and 0 tiles, which no result fits. The collection now keeps the list's end |
+
+Second copies now go to the next machine with nodes, so pausing idle machines no longer held a part at one copy. A second test of the
+final collection shuts an owner's port, and asserts that no other disk has the part before it is wiped.
 
 A seed means something else after any change to the order of events, so replay the last two at that commit.

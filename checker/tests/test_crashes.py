@@ -7,12 +7,14 @@ from pathlib import Path
 import pytest
 
 from ..lists import Json
+from ..network import AGENT_PORT, Network
 from ..stand_in import StandIn, is_alive, send, wait_for
-from .trial import machine_of, trial
+from .trial import Trial, machine_of, trial
 
 # With this, a frozen process holds things up for as long as a test needs.
 PATIENT = "--silence=600"
 RECOVERIES = pytest.mark.parametrize("recovery", ["replay", "roll-back"])
+VICTIMS = pytest.mark.parametrize("victim", ["owner", "leader", "all"])
 
 
 def restarted(view: Json, node: Json) -> bool:
@@ -148,7 +150,7 @@ def test_more_is_lost_during_a_recovery(cluster: StandIn, recovery: str) -> None
         run.until_saved()
 
 
-@pytest.mark.parametrize("victim", ["owner", "leader", "all"])
+@VICTIMS
 def test_a_machine_is_lost_during_the_final_collection(cluster: StandIn, victim: str) -> None:
     cluster.options.append(PATIENT)
     cluster.cores = {3: 0, 4: 0}
@@ -157,11 +159,43 @@ def test_a_machine_is_lost_during_the_final_collection(cluster: StandIn, victim:
         # These two run no nodes. A part's second copy goes to a machine that does, but most third ones go there.
         cluster.pause(*cluster.cores)
         run.release()
-        part = Path(owner["dir"]) / "part"
-        run.until("a part that its agent has taken", lambda _: part.exists() and part.stat().st_nlink > 1)
-        if victim == "all":
-            cluster.kill(*cluster.all)
-        else:
-            cluster.wipe(cluster.leader() if victim == "leader" else machine_of(owner))
-        cluster.wake(*cluster.all)
-        cluster.start(*cluster.all)
+        until_taken(run, owner)
+        lose(cluster, victim, owner)
+
+
+@VICTIMS
+def test_a_machine_is_lost_while_a_part_has_one_copy(cluster: StandIn, net: Network, victim: str) -> None:
+    cluster.options.append(PATIENT)
+    with trial(cluster, load=False) as run:
+        leader = cluster.leader()
+        owner = next(node for node in run.until_saved()["nodes"] if machine_of(node) != leader)
+        # Its agent still reaches the leader, but no other can copy from it.
+        net.block_ports(machine_of(owner), str(AGENT_PORT))
+        run.release()
+        part = until_taken(run, owner).read_bytes()
+
+        def holders() -> list[int]:
+            files = ((n, file) for n in cluster.all for file in (cluster.reach(n) / "files/v1").iterdir())
+            return [n for n, file in files if file.stat().st_size == len(part) and file.read_bytes() == part]
+
+        assert wait_for("the part to be held", holders) == [machine_of(owner)]
+        run.until("an answer", lambda view: view["state"] == "running")
+        lose(cluster, victim, owner)
+        cluster.heal()
+        ended = run.until("its end", lambda view: view["state"] == "complete")
+        assert victim != "owner" or ended["recoveries"], "the part was not made again"
+
+
+def until_taken(run: Trial, node: Json) -> Path:
+    part = Path(node["dir"]) / "part"
+    run.until("a part that its agent has taken", lambda _: part.exists() and part.stat().st_nlink > 1)
+    return part
+
+
+def lose(cluster: StandIn, victim: str, owner: Json) -> None:
+    if victim == "all":
+        cluster.kill(*cluster.all)
+    else:
+        cluster.wipe(cluster.leader() if victim == "leader" else machine_of(owner))
+    cluster.wake(*cluster.all)
+    cluster.start(*cluster.all)
