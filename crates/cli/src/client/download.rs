@@ -17,8 +17,8 @@ use ledgerline_results::{Folder, Intake, Part, Report};
 use crate::connect::{call, unexpected};
 
 /// One stream is often slower than the client's link, and neighbouring parts are on different machines.
-const DOWNLOADS_AT_ONCE: usize = 16;
-const RETRY: Duration = Duration::from_millis(500);
+pub(super) const DOWNLOADS_AT_ONCE: usize = 16;
+pub(super) const RETRY: Duration = Duration::from_millis(500);
 /// How long a machine may send nothing before another copy is tried. It doubles whenever all copies of a part fail.
 pub(super) const FIRST_SILENCE: Duration = Duration::from_secs(2);
 pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(20);
@@ -69,29 +69,43 @@ impl Download {
         patience: Duration,
     ) -> Result<Option<RunView>> {
         self.last_arrival = Instant::now();
-        let early_parts = loop {
+        loop {
             let (run, held) = match call(client, &Request::Results(id)).await? {
                 Reply::Results(run, held) => (run, held),
                 Reply::Run(run) if run.results_lost => return Ok(Some(*run)),
                 other => return Err(unexpected(&other)),
             };
-            let Some(trouble) = self.get_missing(client, &held).await? else { break run.early_parts };
+            let (what, trouble) = match self.get_missing(client, &held).await? {
+                Some(trouble) => (format!("results from nodes {:?}", self.missing()), Some(trouble)),
+                None if run.early_parts > 0 => ("early exports".into(), self.get_missing_early(client, id).await?),
+                None => break,
+            };
+            let Some(trouble) = trouble else { break };
             if self.last_arrival.elapsed() > patience {
                 bail!(
-                    "no good copy of run {id}'s results from nodes {:?} is in reach: {trouble}. \
-                     Fetch it again when the machines are back, or submit it again",
-                    self.missing()
+                    "no good copy of run {id}'s {what} is in reach: {trouble}. \
+                     Fetch it again when the machines are back, or submit it again"
                 );
             }
             tokio::time::sleep(RETRY).await;
-        };
-        if early_parts > 0 {
-            super::early::get_all(client, id, &self.intake, &mut self.early_parts, patience).await?;
         }
         let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
         // The program's own fields, such as its notes, come with the parts.
         report.extra = tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?.extra;
         Ok(None)
+    }
+
+    /// Like [`Download::get_missing`], for the early parts.
+    async fn get_missing_early(&mut self, client: &mut Client, id: RunId) -> Result<Option<io::Error>> {
+        let before = self.early_parts.len();
+        let trouble = super::early::get_missing(client, id, &self.intake, &mut self.early_parts, self.silence).await?;
+        if self.early_parts.len() > before {
+            self.last_arrival = Instant::now();
+        }
+        if trouble.is_some() {
+            self.silence = LONGEST_SILENCE.min(2 * self.silence);
+        }
+        Ok(trouble)
     }
 
     fn missing(&self) -> Vec<usize> {

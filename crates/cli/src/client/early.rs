@@ -1,48 +1,21 @@
 //! Getting the parts that a run's nodes have handed in while it went on.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_results::{Folder, Intake};
 
-use super::download::{FIRST_SILENCE, LONGEST_SILENCE};
+use super::download::{DOWNLOADS_AT_ONCE, FIRST_SILENCE, LONGEST_SILENCE, RETRY};
 use crate::connect::{call, unexpected};
-
-const DOWNLOADS_AT_ONCE: usize = 16;
-const RETRY: Duration = Duration::from_millis(500);
-
-/// Gets all of a complete run's early parts, unless none has arrived for `patience`.
-pub(super) async fn get_all(
-    client: &mut Client,
-    id: RunId,
-    intake: &Arc<Intake>,
-    arrived: &mut HashSet<Blob>,
-    patience: Duration,
-) -> Result<()> {
-    let (mut silence, mut last_arrival) = (FIRST_SILENCE, Instant::now());
-    loop {
-        let before = arrived.len();
-        let Some(trouble) = get_missing(client, id, intake, arrived, silence).await? else { return Ok(()) };
-        silence = LONGEST_SILENCE.min(2 * silence);
-        if arrived.len() > before {
-            last_arrival = Instant::now();
-        } else if last_arrival.elapsed() > patience {
-            bail!(
-                "no good copy of some of run {id}'s early exports is in reach: {trouble}. \
-                 Fetch it again when the machines are back, or submit it again"
-            );
-        }
-        tokio::time::sleep(RETRY).await;
-    }
-}
 
 /// Leaves the files that are ready of a run that is not complete, and says what became of them.
 pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) -> String {
@@ -75,11 +48,18 @@ pub(super) async fn get_missing(
         other => return Err(unexpected(&other)),
     };
     held.retain(|(part, _)| !arrived.contains(part));
-    let dialer = client.dialer();
-    let get = |(part, sources): (Blob, Vec<_>)| {
+    // A machine may hold thousands of parts. Once it has kept one waiting, it is the last choice for the others.
+    let (dialer, slow) = (client.dialer(), &RefCell::new(HashSet::new()));
+    let get = |(part, mut sources): (Blob, Vec<_>)| {
+        sources.sort_by_key(|source| slow.borrow().contains(source));
         let intake = intake.clone();
         let take_in = move |bytes: &mut dyn Read| intake.read_early(Path::new("an early part of the results"), bytes);
-        async move { (part, ledgerline_blobs::read(dialer, &sources, part, silence, take_in).await) }
+        async move {
+            let began = Instant::now();
+            let read = ledgerline_blobs::read(dialer, &sources, part, silence, take_in).await;
+            slow.borrow_mut().extend(sources.first().copied().filter(|_| began.elapsed() >= silence));
+            (part, read)
+        }
     };
     let (mut gets, mut trouble) = (stream::iter(held).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
     while let Some((part, result)) = gets.next().await {
