@@ -61,6 +61,6 @@ that nothing is far off.
 ## What it costs
 
 - Early parts are data that the run doesn't compute again. If every copy of one is lost, the run says so and must be started
-  anew. `run` keeps one copy, where a save has two.
+  anew. `run` keeps one copy, where a save has two. [Both have since changed](lost-early-exports.md).
 - The rule about seals is in `node-io` and not in `node`, so the simulator doesn't exercise it. Tests with real agents do:
   with the rule switched off, the test of two losses ends with "frames/010.bin … some of it is lost".

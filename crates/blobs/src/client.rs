@@ -89,8 +89,10 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
         if !busy {
             let absent = failures.iter().all(|error| error.kind() == ErrorKind::NotFound);
             let reasons: Vec<_> = failures.iter().map(ToString::to_string).collect();
-            let why =
-                format!("no machine could give the file {blob:.12} ({})", reasons.join("; "), blob = blob.to_string());
+            let why = match &reasons[..] {
+                [] => format!("no machine that is up has the file {:.12}", blob.to_string()),
+                _ => format!("no machine could give the file {:.12} ({})", blob.to_string(), reasons.join("; ")),
+            };
             return Err(io::Error::new(if absent { ErrorKind::NotFound } else { ErrorKind::Other }, why));
         }
         // A busy source has the blob, and frees a place as soon as a receiver finishes or stalls.

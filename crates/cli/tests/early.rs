@@ -8,10 +8,12 @@ mod network;
 mod stand_in;
 mod support;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
 
 use crate::stand_in::StandIn;
 use crate::support::{Ended, MIB, Scene, SmallDisks, example, signal, size_of_tree, wait_for};
@@ -20,6 +22,10 @@ const STEPS: usize = 60;
 const HALF: usize = STEPS / 2;
 const TILES: usize = 6;
 const PARTIAL: &str = "out/ledgerline-partial";
+
+fn tasks_of(steps: usize) -> u64 {
+    (steps * (2 * TILES + 4)) as u64
+}
 
 /// `examples/frames.rs` as `./model`, and the frames that it must make.
 struct Frames<'a> {
@@ -106,7 +112,7 @@ fn early_exports_stay_in_no_nodes_memory_and_in_no_save() {
     let frames = Frames::new(&scene, 1 << 16, &[&format!("brake-{STEPS}")]);
     let frame = frames.right[0].len() as u64;
     let mut run = scene.start("--nodes 2 --save-every 0.1 --recovery roll-back", "./model");
-    let saved = run.until("all to be saved", |now| now.tasks_saved >= (STEPS * (2 * TILES + 4)) as u64);
+    let saved = run.until("all to be saved", |now| now.tasks_saved >= tasks_of(STEPS));
     // A node's folder has up to three saves of its own, and as many of the other's.
     let taken = || saved.nodes.iter().map(|node| size_of_tree(&scene.path("").join(node.dir.as_ref().unwrap()))).max();
     wait_for("the folders to hold only saves", || taken().filter(|&bytes| bytes < 6 * frame));
@@ -118,7 +124,6 @@ fn early_exports_stay_in_no_nodes_memory_and_in_no_save() {
 fn an_interrupted_run_leaves_what_is_ready_and_goes_on_through_a_loss_on_other_nodes() {
     let scene = Scene::new();
     let frames = Frames::new(&scene, 1000, &["slow", "brake-30", "brake-55"]);
-    let tasks_of = |steps: usize| (steps * (2 * TILES + 4)) as u64;
     let mut run = scene.start("--nodes 3 --save-every 0.1", "./model");
     run.until_saved(tasks_of(HALF));
     signal(run.pid(), libc::SIGINT);
@@ -192,8 +197,7 @@ fn no_file_that_was_ready_is_lost_with_two_machines_in_turn_while_the_run_export
             let other = (0..5).find(|machine| *machine != leader && !gone.contains(machine)).unwrap();
             let victim = if gone.is_empty() { other } else { leader };
             let ready = frames.fetch_until(&cluster, count);
-            cluster.kill(&[victim]);
-            fs::remove_dir_all(&cluster.machines[victim].dir).unwrap();
+            destroy(&cluster, &[victim]);
             gone.push(victim);
             assert!(frames.fetch(&cluster) >= ready);
             wait_for("a recovery", || {
@@ -212,17 +216,210 @@ fn no_file_that_was_ready_is_lost_with_two_machines_in_turn_while_the_run_export
     }
 }
 
+/// The files in `folder` that are copies of early parts, by the part's name. A node's own drafts are left out.
+fn parts_in(scene: &Scene, folder: &str) -> BTreeMap<String, Vec<PathBuf>> {
+    let (mut parts, mut folders) = (BTreeMap::<_, Vec<_>>::new(), vec![scene.path(folder)]);
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            let (path, name) = (entry.path(), entry.file_name().into_string().unwrap());
+            if name.starts_with("node-") || name.contains("draft") {
+                continue;
+            } else if path.is_dir() {
+                folders.push(path);
+            } else if path.is_file() && fs::read(&path).is_ok_and(|bytes| bytes.starts_with(b"LLPART")) {
+                parts.entry(name).or_default().push(path);
+            }
+        }
+    }
+    parts.values_mut().for_each(|copies| copies.sort());
+    parts
+}
+
+fn damage(file: &PathBuf) {
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+fn remove(file: &PathBuf) {
+    fs::remove_file(file).unwrap();
+}
+
 #[test]
-fn a_run_whose_early_part_is_lost_is_never_complete() {
+fn run_keeps_two_copies_of_a_saved_part_and_makes_a_lost_one_again() {
     let scene = Scene::new();
-    let frames = Frames::new(&scene, 1000, &["brake-30"]);
+    let frames = Frames::new(&scene, 1000, &["slow", "brake-30", "brake-55"]);
     let mut run = scene.start("--nodes 2 --save-every 0.1", "./model");
-    run.until_saved((HALF * (2 * TILES + 4)) as u64);
-    let parts = scene.files("state").into_keys().filter(|name| name.contains("/early/") && !name.contains("node-"));
-    parts.take(1).for_each(|part| fs::remove_file(scene.path("state").join(part)).unwrap());
+    run.until_saved(tasks_of(HALF));
+    let parts = Vec::from_iter(parts_in(&scene, "state").into_values());
+    assert!(parts.len() >= 2 && parts.iter().all(|copies| copies.len() == 2), "{parts:?}");
+    parts.iter().enumerate().for_each(|(at, copies)| remove(&copies[at % 2]));
     frames.take("brake-30");
-    assert!(frames.partial(run.wait().failed(1, &["some of it is lost"])) < STEPS);
-    frames.complete(scene.start("--fresh --nodes 2", "./model").wait());
+    run.until_saved(tasks_of(55));
+    wait_for("the copies", || parts.iter().flatten().all(|copy| copy.exists()).then_some(()));
+    parts.iter().enumerate().for_each(|(at, copies)| damage(&copies[1 - at % 2]));
+    frames.take("brake-55");
+    assert_eq!(frames.complete(run.wait()).count("tasks_executed"), tasks_of(STEPS));
+}
+
+#[test]
+fn run_computes_a_lost_part_again_unless_a_save_covers_it() {
+    for (harm, is_saved) in [(remove as fn(&PathBuf), false), (damage, false), (remove, true), (damage, true)] {
+        let scene = Scene::new();
+        let frames = Frames::new(&scene, 1000, &["brake-30", "brake-55"]);
+        let mut run = scene.start("--nodes 2 --save-every 0.1", "./model");
+        run.until_saved(tasks_of(HALF));
+        signal(run.pid(), libc::SIGINT);
+        run.wait().says(1, &["the same command resumes"]);
+        let saved = parts_in(&scene, "state");
+
+        frames.take("brake-30");
+        let run = scene.start("--nodes 2 --save-every 3600", "./model");
+        let is_victim = |(name, copies): &(String, Vec<_>)| saved.contains_key(name) == is_saved && copies.len() == 2;
+        wait_for("a part", || parts_in(&scene, "state").into_iter().find(is_victim)).1.iter().for_each(harm);
+        frames.take("brake-55");
+        if is_saved {
+            let ended = run.wait().failed(3, &["frames/0", "some of it is lost", "--fresh"]);
+            assert!(!ended.output.contains("the same command resumes"), "{}", ended.output);
+            assert!((HALF..STEPS).contains(&frames.partial(ended)));
+            frames.complete(scene.start("--fresh --nodes 2", "./model").wait());
+        } else {
+            assert_eq!(frames.complete(run.wait()).count("tasks_executed"), 2 * tasks_of(STEPS - HALF));
+        }
+    }
+}
+
+fn look(cluster: &StandIn, what: &str, wanted: impl Fn(&Value) -> bool) -> Value {
+    wait_for(what, || Some(cluster.json("ana", "ps 1 --json")).filter(&wanted))
+}
+
+fn until_saved(cluster: &StandIn, steps: usize) -> Value {
+    look(cluster, "a save", |run| run["tasks_saved"].as_u64() >= Some(tasks_of(steps)) && run["short_of_copies"] == 0)
+}
+
+fn machine_of(node: &Value) -> usize {
+    node["machine"].as_str().unwrap()[1..].parse().unwrap()
+}
+
+/// The machines that hold each early part.
+fn holders(scene: &Scene, cluster: &StandIn) -> BTreeMap<String, Vec<usize>> {
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for machine in 0..cluster.machines.len() {
+        let parts = parts_in(scene, &format!("cluster/m{machine}/files"));
+        parts.into_keys().for_each(|part| holders.entry(part).or_default().push(machine));
+    }
+    holders
+}
+
+fn destroy(cluster: &StandIn, machines: &[usize]) {
+    cluster.kill(machines);
+    machines.iter().for_each(|&machine| fs::remove_dir_all(&cluster.machines[machine].dir).unwrap());
+}
+
+#[test]
+fn two_machines_that_are_not_an_owner_and_its_backup_take_no_part_with_them() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 6 --cores 1");
+    let frames = Frames::new(&scene, 1000, &["slow", "brake-30"]);
+    wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
+    cluster.json("ana", "submit --nodes 6 --save-every 0.1 ./model");
+    let nodes = until_saved(&cluster, HALF)["nodes"].as_array().unwrap().clone();
+    let pair =
+        |node: &Value| BTreeSet::from([node, &nodes[node["backups"][0].as_u64().unwrap() as usize]].map(machine_of));
+    let fatal = Vec::from_iter(nodes.iter().map(pair));
+    let is_spared = |pair: &Vec<usize>| !fatal.contains(&pair.iter().copied().collect());
+    // Any part's two machines would be the worst choice.
+    let pairs = holders(&scene, &cluster).into_values().chain((1..6).map(|other| vec![0, other]));
+    destroy(&cluster, &pairs.into_iter().find(is_spared).unwrap());
+    frames.take("brake-30");
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
+#[test]
+fn a_cluster_computes_a_lost_part_again_if_no_save_covers_it() {
+    for machines_go in [true, false] {
+        let scene = Scene::new();
+        let cluster = StandIn::up(&scene, "--machines 5");
+        let frames = Frames::new(&scene, 1000, &["brake-30"]);
+        wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
+        cluster.json("ana", "submit --nodes 4 --save-every 3600 ./model");
+        frames.fetch_until(&cluster, HALF);
+        if machines_go {
+            destroy(&cluster, &holders(&scene, &cluster).pop_first().unwrap().1);
+        } else {
+            parts_in(&scene, "cluster").values().flatten().for_each(remove);
+            // The agents learn of it by being asked.
+            frames.fetch(&cluster);
+        }
+        frames.take("brake-30");
+        frames.complete(cluster.ask("ana", "wait 1 --out out"));
+    }
+}
+
+#[test]
+fn a_cluster_says_so_if_a_saved_part_is_lost() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let frames = Frames::new(&scene, 1000, &["slow", "brake-30"]);
+    cluster.json("ana", "submit --nodes 3 --save-every 0.1 ./model");
+    until_saved(&cluster, HALF);
+    parts_in(&scene, "cluster").pop_first().unwrap().1.iter().for_each(remove);
+    let ended =
+        cluster.ask("ana", "fetch 1 --out out").says(1, &["some could not be had", "no machine that is up has"]);
+    assert!(frames.partial(ended) < HALF);
+    frames.take("brake-30");
+    let words = "some early exports are lost: no machine has a copy";
+    assert!((HALF..STEPS).contains(&frames.partial(cluster.ask("ana", "wait 1 --out out").says(3, &[words]))));
+    assert_eq!(cluster.json("ana", "ps 1 --json")["roll_backs"], 0);
+
+    // Only the fetch finds out about this one.
+    let before = parts_in(&scene, "cluster");
+    frames.take("slow");
+    cluster.ask("ana", "submit --nodes 1 --wait ./model").says(0, &[]);
+    let is_early = |copies: &Vec<PathBuf>| !fs::read(&copies[0]).unwrap().windows(11).any(|it| it == b"summary.txt");
+    let parts = parts_in(&scene, "cluster").into_iter().filter(|(name, _)| !before.contains_key(name));
+    parts.map(|(_, copies)| copies).find(is_early).unwrap().iter().for_each(remove);
+    cluster.ask("ana", "fetch 2 --out out").says(3, &[words]);
+}
+
+#[test]
+fn no_save_passes_a_part_that_has_one_copy() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let frames = Frames::new(&scene, 1000, &["brake-30"]);
+    cluster.json("ana", "submit --nodes 1 --save-every 0.1 --stall-timeout 2 ./model");
+    let own = machine_of(&until_saved(&cluster, HALF)["nodes"][0]);
+    // With no folder for drafts, the other machines can take no copy.
+    let drafts = [1, 2].map(|other| cluster.machines[(own + other) % 3].dir.join("files/drafts"));
+    drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).unwrap());
+    frames.put("slow");
+    frames.take("brake-30");
+    let run = look(&cluster, "the node to give up", |run| run["recoveries"] != 0);
+    assert!(run["tasks_saved"].as_u64() < Some(tasks_of(HALF + 1)), "{run}");
+    drafts.iter().for_each(|drafts| fs::create_dir(drafts).unwrap());
+    cluster.ask("ana", "resume 1");
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
+#[test]
+fn nodes_move_and_their_drained_machine_goes_while_the_run_exports() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4");
+    let frames = Frames::new(&scene, 1000, &["slow", "brake-30", "brake-58"]);
+    cluster.json("ana", "submit --nodes 4 --save-every 0.1 ./model");
+    until_saved(&cluster, 5);
+    (0..2).for_each(|node| _ = cluster.ask("ana", &format!("move 1 {node}")).says(0, &[]));
+    frames.take("brake-30");
+    let machine = machine_of(&until_saved(&cluster, HALF + 1)["nodes"][3]);
+    cluster.ask("admin", &format!("cluster drain m{machine}")).says(0, &["is empty"]);
+    destroy(&cluster, &[machine]);
+    until_saved(&cluster, 58);
+    // A part that its node left behind in a move is in no registry, and may have one copy.
+    let copied = holders(&scene, &cluster).into_values().filter(|machines| machines.len() >= 2).count();
+    assert!(Some(copied as u64) >= cluster.json("ana", "ps 1 --json")["early_parts"].as_u64());
+    frames.take("brake-58");
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
 }
 
 fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
@@ -231,7 +428,7 @@ fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
 }
 
 /// Fills a machine's disk to the last byte, and returns the file that does.
-fn fill(disks: &SmallDisks, machine: usize) -> std::path::PathBuf {
+fn fill(disks: &SmallDisks, machine: usize) -> PathBuf {
     let path = disks.path(&format!("cluster/m{machine}/stranger"));
     let mut file = File::options().create(true).append(true).open(&path).unwrap();
     assert_eq!(io::copy(&mut io::repeat(1), &mut file).unwrap_err().kind(), io::ErrorKind::StorageFull);

@@ -145,6 +145,10 @@ impl Coordinator {
             Event::CollectFailed(instance, error) if run.is_current(instance) => {
                 self.failures.broken(run, instance.node, &error)
             }
+            Event::ExportsLost => {
+                run.log("some early exports are lost. Those since the last save are computed again".into());
+                run.note(Change::MustRollBack);
+            }
             Event::Move(node) if run.has_node(node) => relocation::move_on_request(run, node),
             Event::Exited { .. } | Event::CollectFailed(..) | Event::Move(_) => {}
             Event::Cancel => run.end(Outcome::Cancelled),

@@ -107,6 +107,9 @@ pub enum Event {
     Collected,
     /// A node's part could not be had or was damaged, after [`Action::Collect`]. The node makes it again.
     CollectFailed(Instance, String),
+    /// Something that tasks have exported early is lost. All nodes go back to the last save, and so export again
+    /// whatever it doesn't cover.
+    ExportsLost,
     /// Move this node to another machine, as if it were lost.
     Move(NodeId),
     /// Stop the run.
@@ -172,6 +175,8 @@ pub enum Cause {
     MissingTiles,
     /// Anything else.
     Other,
+    /// Exports that the saves rely on are gone, so the run can only start anew.
+    MissingExports,
 }
 
 impl Outcome {
@@ -180,7 +185,7 @@ impl Outcome {
         match self {
             Outcome::Complete => 0,
             Outcome::Failed { cause: Cause::BadInput, .. } => 2,
-            Outcome::Failed { cause: Cause::MissingTiles, .. } => 3,
+            Outcome::Failed { cause: Cause::MissingTiles | Cause::MissingExports, .. } => 3,
             Outcome::Failed { cause: Cause::Other, .. } | Outcome::Cancelled => 1,
         }
     }

@@ -63,7 +63,7 @@ impl Collection {
                 }
             };
             let offer = || Ask::Offer(this.run, instance.node);
-            this.copy([machine, next], offer, names, turns, offered).await.map_err(|error| (instance, error))
+            this.copy(machine, &[next], offer, names, turns, offered).await.map_err(|error| (instance, error))
         };
         try_join_all(parts.into_iter().enumerate().map(collect)).await
     }
@@ -77,10 +77,11 @@ impl Collection {
         }
     }
 
-    /// Every machine takes in its own parts at once, but the copies take `turns`. The first goes to `next`, if it can.
+    /// Every machine takes in its own parts at once, but the copies take `turns`. They go to `next`, if they can.
     pub async fn copy(
         &self,
-        [machine, next]: [MachineId; 2],
+        machine: MachineId,
+        next: &[MachineId],
         offer: impl Fn() -> Ask,
         names: usize,
         turns: &Semaphore,
@@ -101,8 +102,8 @@ impl Collection {
                 leader.live.lock().files.set(machine, blob, true);
                 let _turn = turns.acquire().await;
                 let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
-                let next = leader.live.lock().session(next).map(|session| session.profile.address);
-                match leader.replicate(blob, self.copies, next.as_slice()).await {
+                let next = leader.live.lock().addresses(next);
+                match leader.replicate(blob, self.copies, &next).await {
                     Ok(pinned) => return Ok((pinned, contents)),
                     Err(Uncopied::Short(why)) if has_company => {
                         if failing_since.get_or_insert_with(Instant::now).elapsed() > self.patience {

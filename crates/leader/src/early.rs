@@ -1,15 +1,17 @@
 //! Keeping the early parts that a run's nodes hand in: each gets its copies and a place in the registry, and only then
-//! is its node told.
+//! is its node told. A lost one is computed again, unless a save has its tasks.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use ledgerline_api::{Reply, RunId};
-use ledgerline_coordinator::{Event, Instance, MachineId};
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Event, Instance, MachineId, Record};
+use ledgerline_core::SaveId;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_host::Command;
-use ledgerline_registry::Edit;
 use ledgerline_registry::session::{Ask, Down};
+use ledgerline_registry::{Edit, Run};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
@@ -26,12 +28,22 @@ pub struct EarlyParts {
     /// Each task gives the number of its part.
     pub tasks: JoinSet<u64>,
     numbers: HashSet<u64>,
+    redo: Option<Redo>,
+}
+
+/// Lost parts whose tasks are being run again. The registry names them until that is done, since a search of the disks
+/// may yet choose a later save, which needs them.
+struct Redo {
+    parts: BTreeSet<Blob>,
+    /// The save that the run has gone back to, and how many had committed by then.
+    save: Option<SaveId>,
+    saves: u64,
 }
 
 impl EarlyParts {
     pub fn new(leader: Arc<Leader>, run: RunId, collection: Arc<Collection>) -> Self {
         let turns = Semaphore::new(AT_ONCE).into();
-        Self { leader, run, collection, turns, tasks: JoinSet::new(), numbers: HashSet::new() }
+        Self { leader, run, collection, turns, tasks: JoinSet::new(), numbers: HashSet::new(), redo: None }
     }
 
     /// If the event is a node's request to keep a part, sets about that.
@@ -47,7 +59,8 @@ impl EarlyParts {
             (self.leader.clone(), self.run, self.collection.clone(), self.turns.clone());
         self.tasks.spawn(async move {
             let offer = || Ask::OfferEarly(run, node, part);
-            let answer = match collection.copy([machine; 2], offer, 0, &turns, drop).await {
+            let next = leader.group.peek(|registry| registry.runs.get(&run).map(|run| backups_of(run, machine)));
+            let answer = match collection.copy(machine, &next.unwrap_or_default(), offer, 0, &turns, drop).await {
                 Ok((pinned, _)) => match leader.register_part(run, pinned).await {
                     true => Ok(()),
                     false => return part,
@@ -60,6 +73,42 @@ impl EarlyParts {
             part
         });
     }
+
+    /// Whether the run must go back to its save, for a part that is newly lost. `saves` gives how many its coordinator
+    /// has committed, since one that is on its way to the registry may have that part's tasks.
+    pub fn needs_redo(&mut self, saves: impl FnOnce() -> u64) -> bool {
+        self.leader.with(|live, registry| {
+            let Some(run) = registry.runs.get(&self.run) else { return false };
+            let is_known = |part| self.redo.as_ref().is_some_and(|redo| redo.parts.contains(part));
+            let lost = run.unsaved_parts.iter().filter(|&part| !is_known(part) && live.out_of_reach(*part).is_some());
+            let mut parts = BTreeSet::from_iter(lost.copied());
+            let Some(record) = run.record().filter(|record| !parts.is_empty() && record.saves() == saves()) else {
+                return false;
+            };
+            parts.extend(self.redo.take().into_iter().flat_map(|redo| redo.parts));
+            self.redo = Some(Redo { parts, save: record.save(), saves: record.saves() });
+            true
+        })
+    }
+
+    /// The edit to commit before `record`, if that has a save which was made since the run went back.
+    pub fn redone_by(&mut self, record: &Record) -> Option<Edit> {
+        let redo = self.redo.take_if(|redo| redo.save != record.save())?;
+        (record.saves() > redo.saves).then_some(Edit::Redone(self.run, redo.parts))
+    }
+
+    /// The edit to commit before the run is complete.
+    pub fn redone(&mut self) -> Option<Edit> {
+        Some(Edit::Redone(self.run, self.redo.take()?.parts))
+    }
+}
+
+/// Where the copies of an early part on `machine` belong: with the backups of a node there. Only the few sets of machines
+/// that would take a save with them can then take a part.
+pub(super) fn backups_of(run: &Run, machine: MachineId) -> Vec<MachineId> {
+    let Some(record) = run.record() else { return Vec::new() };
+    let node = (0..record.processes()).find(|&node| record.machine(node) == Some(machine));
+    node.iter().flat_map(|&node| record.backups(node)).filter_map(|&backup| record.machine(backup)).collect()
 }
 
 impl Leader {

@@ -15,6 +15,7 @@ use ledgerline_registry::Registry;
 use ledgerline_registry::session::{Ask, Down};
 use tokio::time::{Instant, sleep};
 
+use super::early::backups_of;
 use super::sessions::Session;
 use super::{Leader, Live, TICK};
 use crate::log;
@@ -114,6 +115,18 @@ impl Live {
         let mut sources: Vec<_> = self.files.holders(blob).filter_map(|id| self.session(id)).collect();
         sources.sort_by_key(|session| rank(blob, session.id));
         sources.iter().take(TRIES).map(|session| session.profile.address).collect()
+    }
+
+    /// The addresses of those of these machines that are up.
+    pub fn addresses(&self, machines: &[MachineId]) -> Vec<SocketAddr> {
+        machines.iter().filter_map(|&id| Some(self.session(id)?.profile.address)).collect()
+    }
+
+    /// Where a further copy of `blob` belongs, if it is an early part.
+    fn hints(&self, registry: &Registry, blob: Blob) -> Vec<SocketAddr> {
+        let run = registry.runs.values().find(|run| run.early_parts.contains(&blob));
+        let holder = self.files.holders(blob).find(|&id| self.session(id).is_some());
+        run.zip(holder).map(|(run, holder)| self.addresses(&backups_of(run, holder))).unwrap_or_default()
     }
 
     /// The best machines to hold `blob`: first those that do, or that `hints` names, and last those with no room.
@@ -277,8 +290,10 @@ impl Leader {
                 self.confirm().await;
                 self.with(|live, registry| live.delete_unneeded(registry, expired));
             }
-            let copies = futures_util::stream::iter(short)
-                .map(|(blob, wanted)| async move { self.replicate(blob, wanted, &[]).await.is_ok() });
+            let copies = futures_util::stream::iter(short).map(|(blob, wanted)| async move {
+                let hints = self.with(|live, registry| live.hints(registry, blob));
+                self.replicate(blob, wanted, &hints).await.is_ok()
+            });
             let copied: Vec<bool> = copies.buffer_unordered(AT_ONCE).collect().await;
             if !copied.is_empty() {
                 let done = copied.iter().filter(|&&ok| ok).count();

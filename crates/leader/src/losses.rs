@@ -57,17 +57,18 @@ impl Live {
             count => format!(", with the tiles {},", some_of(names.iter().map(|name| format!("{name:?}")), count)),
         };
         let (nodes, early) = missing.files.split_at(missing.files.partition_point(|&at| at < ending.parts.len()));
-        let early = (!early.is_empty()).then(|| "some early exports".into());
-        let nodes = Vec::from_iter(early.into_iter().chain(nodes.iter().map(|node| format!("node {node}"))));
-        let nodes = some_of(nodes.iter().cloned(), nodes.len());
-        let error = format!("the results of {nodes}{tiles} are lost: {}", missing.advice(registry));
+        let early = (!early.is_empty()).then(|| "some early exports".to_owned());
+        let named = some_of(nodes.iter().map(|node| format!("node {node}")), nodes.len());
+        let results = (!nodes.is_empty()).then(|| format!("the results of {named}{tiles}"));
+        let lost = Vec::from_iter(early.into_iter().chain(results)).join(" and ");
+        let error = format!("{lost} are lost: {}", missing.advice(registry));
         (shown.view.state, shown.view.error, shown.results_lost) = (State::Failed, Some(error.clone()), true);
         shown.view.missing_tiles.clone_from(&names);
         shown.outcome = Some(Outcome::Failed { error, cause: Cause::MissingTiles, missing_tiles: names });
     }
 
     fn show_lost_inputs(&self, registry: &Registry, run: &Run, shown: &mut RunView) {
-        if let Some(missing) = self.missing(run.early_parts.iter().map(|&part| ((), part))) {
+        if let Some(missing) = self.missing(run.early_parts.difference(&run.unsaved_parts).map(|&part| ((), part))) {
             add_loss(shown, format!("some of its early exports are lost: {}", missing.advice(registry)));
         }
         let needs = BTreeSet::from_iter(run.needs());

@@ -184,7 +184,11 @@ impl Runner {
             tokio::select! {
                 count = inputs.recv_many(&mut batch, usize::MAX) => {
                     (count > 0).then_some(())?;
+                    let machines_change = batch.iter().any(|input| matches!(input, Input::Up(..) | Input::Lost(_)));
                     batch.drain(..).for_each(|input| self.take(input));
+                    if machines_change {
+                        self.redo_lost_exports();
+                    }
                 }
                 Some(()) = OptionFuture::from(self.persisting.as_mut()) => {
                     self.persisting = None;
@@ -198,6 +202,7 @@ impl Runner {
                 () = drive::until(deadline.map(|deadline| self.leader.began + deadline)) => {}
                 _ = ticker.tick() => {
                     ticks = ticks.wrapping_add(1);
+                    self.redo_lost_exports();
                     self.publish(ticks.is_multiple_of(TICKS_A_SECOND));
                 }
             }
@@ -299,7 +304,9 @@ impl Runner {
                 }
                 Step::Persist(record) => {
                     self.changes_count = resume::changes_count(&record, &self.spec.options);
-                    self.persisting = Some(self.commit(Edit::Record(self.id, record.into())));
+                    let redone = OptionFuture::from(self.early.redone_by(&record).map(|edit| self.commit(edit)));
+                    let persist = self.commit(Edit::Record(self.id, record.into()));
+                    self.persisting = Some(redone.then(|_| persist).boxed());
                 }
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
@@ -344,8 +351,21 @@ impl Runner {
         session.send(Down::Command(self.id, command));
     }
 
+    /// Says whether the run now goes back to its save. Call it just before a poll, so that no save commits in between.
+    fn redo_lost_exports(&mut self) -> bool {
+        let saves = || self.coordinator.view(self.leader.began.elapsed()).saves;
+        let goes_back = !self.repairs && self.early.needs_redo(saves);
+        if goes_back {
+            // A collection that is under way would complete the run without them.
+            self.collecting = None;
+            self.handle(Event::ExportsLost);
+        }
+        goes_back
+    }
+
     fn collected(&mut self, collected: Collected) {
         match collected {
+            Ok(_) if self.redo_lost_exports() => {}
             Ok(parts) => {
                 self.parts = parts;
                 self.handle(Event::Collected);
@@ -395,6 +415,9 @@ impl Runner {
             return self.leader.repair_ended(self.id, &outcome);
         }
         OptionFuture::from(self.logging.take()).await;
+        if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
+            self.leader.commit(redone).await;
+        }
         // After a crash, the view may be what crashed.
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();

@@ -124,6 +124,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         log,
         kept: None,
         early_parts: Default::default(),
+        unsaved_parts: Default::default(),
     };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)

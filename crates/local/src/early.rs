@@ -1,27 +1,40 @@
-//! The run's early parts, which are kept beside the nodes' disks until the saves are deleted.
+//! The run's early parts, which are kept beside the nodes' disks until the saves are deleted. Each has as many copies as
+//! a save, in a folder for each.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use ledgerline_coordinator::{self as coordinator, Instance, MachineId};
+use ledgerline_api::options::RunOptions;
+use ledgerline_coordinator::{self as coordinator, Instance, MachineId, SaveEvery};
+use ledgerline_core::SaveId;
 use ledgerline_core::control::{EARLY_FOLDER, Order, Report, early_part};
 use ledgerline_files::{about, create_durably, sync};
 use ledgerline_host::Command;
 use ledgerline_results::{self as results, Folder};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::saves;
 
 pub(super) struct EarlyParts {
     disks: PathBuf,
-    /// Each gives the answer for a node, and that node's machine.
-    pub answers: JoinSet<(MachineId, Command)>,
+    /// Where the copies go.
+    folders: Arc<[PathBuf]>,
+    /// The parts that are being kept, and for each its node's machine and the answer.
+    numbers: HashSet<u64>,
+    answers: JoinSet<(u64, MachineId, Command)>,
+    /// The last search for lost copies, and the save that set it off.
+    mending: Option<(Option<SaveId>, JoinHandle<()>)>,
 }
 
 impl EarlyParts {
-    pub fn new(disks: &Path) -> Self {
-        Self { disks: disks.into(), answers: JoinSet::new() }
+    pub fn new(disks: &Path, options: &RunOptions) -> Self {
+        let copies = if options.save_every == SaveEvery::Never { 1 } else { options.nodes.min(options.copies.into()) };
+        let further = (2..=copies).map(|copy| format!("{EARLY_FOLDER}-{copy}"));
+        let folders = [EARLY_FOLDER.into()].into_iter().chain(further).map(|name| disks.join(name)).collect();
+        Self { disks: disks.into(), folders, numbers: HashSet::new(), answers: JoinSet::new(), mending: None }
     }
 
     /// If the event is a node's request to keep a part, sets about that.
@@ -29,35 +42,89 @@ impl EarlyParts {
         let &coordinator::Event::Report(instance @ Instance { node, .. }, Report::Exported(part)) = event else {
             return;
         };
+        if !self.numbers.insert(part) {
+            return;
+        }
         let folder = ledgerline_host::node_dir(&saves::machine_dir(&self.disks, machine as u16), node);
-        let (from, disks) = (early_part(&folder, part), self.disks.clone());
+        let (from, to, folders) = (early_part(&folder, part), early_part(&self.disks, part), self.folders.clone());
         self.answers.spawn_blocking(move || {
-            let answer = keep(&from, &disks, part).map_err(about(&from)).map_err(|error| error.to_string());
-            (machine, Command::Order(instance, Order::Kept(part, answer)))
+            let answer = keep(&from, &to, &folders).map_err(|error| error.to_string());
+            (part, machine, Command::Order(instance, Order::Kept(part, answer)))
         });
     }
 
-    /// The parts of this launcher and of earlier ones.
-    pub fn all(&self) -> Vec<PathBuf> {
-        saves::entries(&self.disks.join(EARLY_FOLDER), "").collect()
+    /// The next answer for a node, with that node's machine, if any part is being kept.
+    pub async fn next_answer(&mut self) -> Option<io::Result<(MachineId, Command)>> {
+        let kept = self.answers.join_next().await?.map_err(io::Error::other);
+        Some(kept.inspect(|(part, ..)| _ = self.numbers.remove(part)).map(|(_, machine, answer)| (machine, answer)))
+    }
+
+    /// Sets about making the copies that are gone, once for each save. What fails is tried again with the next.
+    pub fn mend(&mut self, save: Option<SaveId>) {
+        if self.mending.as_ref().is_none_or(|(last, task)| *last != save && task.is_finished()) {
+            let (disks, folders) = (self.disks.clone(), self.folders.clone());
+            let mend = move || all(&disks).iter().for_each(|copies| _ = spread(&copies[0], &folders));
+            self.mending = Some((save, tokio::task::spawn_blocking(mend)));
+        }
+    }
+
+    /// Returns once nothing is being written.
+    pub async fn settle(&mut self) {
+        while self.next_answer().await.is_some() {}
+        if let Some((_, task)) = self.mending.take() {
+            let _ = task.await;
+        }
+    }
+
+    /// The copies of each part, of this launcher and of earlier ones.
+    pub fn all(&self) -> Vec<Vec<PathBuf>> {
+        all(&self.disks)
     }
 }
 
-/// A repeated request finds the file moved.
-fn keep(from: &Path, disks: &Path, part: u64) -> io::Result<()> {
-    let (folder, to) = (disks.join(EARLY_FOLDER), early_part(disks, part));
-    create_durably(&folder)?;
-    sync(from).and_then(|()| fs::rename(from, &to)).or_else(|error| if to.exists() { Ok(()) } else { Err(error) })?;
-    sync(&folder)
+fn all(disks: &Path) -> Vec<Vec<PathBuf>> {
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    let files = saves::entries(disks, EARLY_FOLDER).flat_map(|folder| saves::entries(&folder, ""));
+    for copy in files.filter(|file| file.extension().is_none()) {
+        parts.entry(copy.file_name().map(ToOwned::to_owned)).or_default().push(copy);
+    }
+    parts.into_values().collect()
+}
+
+/// Checks a node's part, copies it, and moves it `to` the first folder. A repeated request finds it there.
+fn keep(from: &Path, to: &Path, folders: &[PathBuf]) -> io::Result<()> {
+    if !from.exists() && to.exists() {
+        return sync(&folders[0]);
+    }
+    results::check_part(from, drop)?;
+    spread(from, &folders[1..])?;
+    create_durably(&folders[0])?;
+    sync(from).and_then(|()| fs::rename(from, to)).map_err(about(from))?;
+    sync(&folders[0])
+}
+
+/// Gives a synced copy of `part` to each of the folders that has none.
+fn spread(part: &Path, folders: &[PathBuf]) -> io::Result<()> {
+    for folder in folders {
+        let to = folder.join(part.file_name().unwrap_or_default());
+        if !to.exists() {
+            // A part may be mended while it is still being kept.
+            let draft = to.with_extension(format!("draft-{:?}", std::thread::current().id()));
+            let copy = create_durably(folder).and_then(|()| fs::copy(part, &draft)).and_then(|_| sync(&draft));
+            let placed = copy.and_then(|()| fs::rename(&draft, &to)).and_then(|()| sync(folder));
+            placed.inspect_err(|_| _ = fs::remove_file(&draft)).map_err(about(&to))?;
+        }
+    }
+    Ok(())
 }
 
 /// Leaves the files that are ready of a run that is not complete, and says what became of them.
-pub(super) fn show_ready(parts: &[PathBuf], out: &Folder) -> String {
+pub(super) fn show_ready(parts: &[Vec<PathBuf>], out: &Folder) -> String {
     let show = || -> results::Result<_> {
         out.clear_staging()?;
         let intake = out.intake();
-        // A part that can't be read costs only the files that have pieces in it.
-        let trouble = parts.chunks(16).filter_map(|some| intake.read_early_files(some).err()).last();
+        // A part that can't be read or written costs only the files that have pieces in it.
+        let trouble = parts.chunks(16).filter_map(|some| intake.read_early_files(some).unwrap_or_else(Some)).last();
         Ok((out.show_ready(&intake)?, trouble))
     };
     out.describe_ready(show())

@@ -111,6 +111,8 @@ struct Launcher {
     record: PathBuf,
     disks: PathBuf,
     early: EarlyParts,
+    /// Whether the run has gone back to its save for a lost export. If one is still lost, that save has its task.
+    has_redone_exports: bool,
     out: Arc<Folder>,
     /// The report as published, once the results are.
     published: Option<Report>,
@@ -167,7 +169,8 @@ impl Launcher {
             events,
             persisting: None,
             record,
-            early: EarlyParts::new(&disks),
+            early: EarlyParts::new(&disks, options),
+            has_redone_exports: false,
             disks,
             out,
             published: None,
@@ -196,7 +199,7 @@ impl Launcher {
                 self.show(source, line);
             }
         }
-        while self.early.answers.join_next().await.is_some() {}
+        self.early.settle().await;
         let (parts, out) = (self.early.all(), self.out.clone());
         if outcome != Outcome::Complete && !parts.is_empty() {
             let ready = blocking(move || early::show_ready(&parts, &out)).await;
@@ -234,8 +237,8 @@ impl Launcher {
                     stored.map_err(std::io::Error::other)??;
                     self.handle(Event::Persisted);
                 }
-                Some(kept) = self.early.answers.join_next() => {
-                    let (machine, answer) = kept.map_err(std::io::Error::other)?;
+                Some(kept) = self.early.next_answer() => {
+                    let (machine, answer) = kept?;
                     self.hosts[machine as usize].obey(&answer);
                 }
                 () = drive::until(deadline) => {}
@@ -262,6 +265,7 @@ impl Launcher {
                     Step::To(machine, command) => self.hosts[machine as usize].obey(&command),
                     Step::ToAll(command) => self.hosts.iter_mut().for_each(|host| host.obey(&command)),
                     Step::Persist(record) => {
+                        self.early.mend(record.save());
                         let path = self.record.clone();
                         self.persisting =
                             Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));
@@ -291,13 +295,15 @@ impl Launcher {
             }
             Err(error) => error,
         };
-        let culprit = match &error {
-            results::Error::Io { path, .. } | results::Error::Damaged { path, .. } => {
-                paths.iter().position(|part| part == path)
+        if let results::Error::Lost(_) = error {
+            if std::mem::replace(&mut self.has_redone_exports, true) {
+                let (error, cause) = (error.to_string(), Cause::MissingExports);
+                return Err(Ended(Outcome::Failed { error, cause, missing_tiles: Vec::new() }));
             }
-            _ => None,
-        };
-        let culprit = culprit.ok_or_else(|| Ended::failed(&error))?;
+            self.handle(Event::ExportsLost);
+            return Ok(());
+        }
+        let culprit = paths.iter().position(|part| error.is_about(part)).ok_or_else(|| Ended::failed(&error))?;
         self.handle(Event::CollectFailed(parts[culprit].1, error.to_string()));
         Ok(())
     }

@@ -144,6 +144,9 @@ pub struct Run {
     /// What its nodes have exported while it went on. Its saves don't hold that.
     #[serde(default)]
     pub early_parts: BTreeSet<Blob>,
+    /// Those of them that have come since its record last named another save. That save has none of their tasks.
+    #[serde(default)]
+    pub unsaved_parts: BTreeSet<Blob>,
 }
 
 /// How far a run has got.
@@ -336,6 +339,8 @@ pub enum Edit {
     SkipTo(RunId),
     /// Adds an early part, which has its copies, to a run that is not complete.
     EarlyPart(RunId, Blob),
+    /// Forgets lost early parts, whose tasks have run again.
+    Redone(RunId, BTreeSet<Blob>),
 }
 
 impl Registry {
@@ -386,7 +391,11 @@ impl Registry {
                 }
             }
             Edit::Record(id, new) => {
-                if let Stage::Started(_, record) = &mut self.runs.get_mut(&id)?.stage {
+                let run = self.runs.get_mut(&id)?;
+                if let Stage::Started(_, record) = &mut run.stage {
+                    if record.as_deref().and_then(Record::save) != new.save() {
+                        run.unsaved_parts.clear();
+                    }
                     *record = Some(new);
                 }
             }
@@ -413,7 +422,15 @@ impl Registry {
                 self.runs.remove(&id);
             }
             Edit::EarlyPart(id, part) => {
-                self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?.early_parts.insert(part);
+                let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
+                run.unsaved_parts.extend(run.early_parts.insert(part).then_some(part));
+            }
+            Edit::Redone(id, parts) => {
+                let run = self.runs.get_mut(&id)?;
+                parts
+                    .iter()
+                    .filter(|part| run.unsaved_parts.remove(part))
+                    .for_each(|it| _ = run.early_parts.remove(it));
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

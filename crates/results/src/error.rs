@@ -44,12 +44,20 @@ pub enum Error {
         /// The rule that it breaks.
         why: &'static str,
     },
+    /// No early part that could be read has some of this file's bytes.
+    #[error("{0} was exported while the run went on, and some of it is lost. Start the run anew")]
+    Lost(String),
     /// The parts are whole, but don't add up to one result.
     #[error("the results don't fit together: {0}")]
     Misfit(String),
 }
 
 impl Error {
+    /// Whether it says that this file can't be read, or is damaged.
+    pub fn is_about(&self, file: &Path) -> bool {
+        matches!(self, Self::Io { path, .. } | Self::Damaged { path, .. } if path == file)
+    }
+
     pub(crate) fn damaged(path: &Path, why: impl ToString) -> Self {
         Self::Damaged { path: path.into(), why: why.to_string() }
     }
@@ -61,7 +69,7 @@ impl From<Error> for io::Error {
             Error::Io { cause, .. } => cause.kind(),
             Error::Busy(_) => io::ErrorKind::ResourceBusy,
             Error::Name { .. } | Error::Displaced(_) => io::ErrorKind::InvalidInput,
-            Error::Damaged { .. } | Error::Misfit(_) | Error::Changed(_) => io::ErrorKind::InvalidData,
+            Error::Damaged { .. } | Error::Lost(_) | Error::Misfit(_) | Error::Changed(_) => io::ErrorKind::InvalidData,
         };
         Self::new(kind, error)
     }

@@ -129,10 +129,10 @@ impl Folder {
         self.assemble_with(&[], parts, report)
     }
 
-    /// Like [`Folder::assemble`], for a run that has `early` parts too.
+    /// Like [`Folder::assemble`], for a run that has `early` parts too. Each is given as its copies.
     pub fn assemble_with(
         &self,
-        early: &[PathBuf],
+        early: &[Vec<PathBuf>],
         parts: &[impl AsRef<Path> + Sync],
         report: &Report,
     ) -> Result<Report> {

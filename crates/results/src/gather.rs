@@ -114,9 +114,20 @@ impl Intake {
         self.read(path, bytes).map(|part| self.early.lock().add(part.contents))
     }
 
-    /// Reads early parts from their files.
-    pub fn read_early_files(&self, paths: &[PathBuf]) -> Result<()> {
-        in_parallel(paths, |path| self.read_early(path, File::open(path).at(path)?)).map(drop)
+    /// Reads each early part from the first of its copies that is sound. A part with none is left out, since its tasks
+    /// may have run again, and the last reason for that is returned.
+    pub fn read_early_files(&self, parts: &[Vec<PathBuf>]) -> Result<Option<Error>> {
+        let read = |copies: &Vec<PathBuf>| {
+            let mut trouble = None;
+            for path in copies {
+                match File::open(path).at(path).and_then(|file| self.read_early(path, file)) {
+                    Err(error) if error.is_about(path) => trouble = Some(error),
+                    read => return read.map(|()| None),
+                }
+            }
+            Ok(trouble)
+        };
+        Ok(in_parallel(parts, read)?.into_iter().flatten().next_back())
     }
 
     /// The files of which the early parts have every byte, once.
@@ -138,9 +149,7 @@ impl Intake {
         check_each_once("tile", all.tiles.iter().map(|(tile, _)| *tile), report.tiles)?;
         all.files.iter_mut().try_for_each(|(file, spans)| check_disjoint(file, spans))?;
         if let Some(file) = all.whole.keys().find(|file| !all.is_whole(file)) {
-            return Err(Error::Misfit(format!(
-                "{file} was exported while the run went on, and some of it is lost. Start the run anew"
-            )));
+            return Err(Error::Lost(file.clone()));
         }
         if self.settled.lock().len() > all.files.values().map(Vec::len).sum() {
             return Err(Error::Misfit(

@@ -32,8 +32,8 @@ pub struct History {
     pub faults: u32,
     /// For each node, the last time at which a fault destroyed part of one of its folders.
     harmed: BTreeMap<NodeId, Micros>,
-    /// Whether the registry has ever been given an old record.
-    pub registry_lied: bool,
+    /// Whether the registry has ever been given an old record, or early exports have been lost.
+    pub may_roll_back: bool,
     /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
     /// had to do without.
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
@@ -394,7 +394,7 @@ impl World {
         let engine = &self.conditions.engine;
         let must_replay = [engine.replay_budget, engine.replay_memory, engine.memory] == [AMPLE; 3]
             && !self.conditions.coordinator.force_roll_back;
-        if must_replay && view.roll_backs > 0 && !self.history.registry_lied {
+        if must_replay && view.roll_backs > 0 && !self.history.may_roll_back {
             self.violation("the run rolled back although nothing limited replay".into());
         }
         if view.tasks_done != self.program.tasks {

@@ -57,7 +57,7 @@ struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 31] = [
+const FAULTS: [Fault; 32] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -89,6 +89,7 @@ const FAULTS: [Fault; 31] = [
     ("fault: another node count", World::change_node_count),
     ("fault: other shares", |world, _| world.change_shares(Coordinator::rebalance_to)),
     ("fault: shares shifted", |world, _| world.change_shares(Coordinator::shift_to)),
+    ("fault: early exports lost", World::lose_exports),
 ];
 
 /// Faults that are hard on one part of recovery. A seed with a focus has many of them, and few of any other kind.
@@ -110,7 +111,10 @@ impl Focus {
     fn faults(self) -> Vec<Fault> {
         let named = |name: &str| FAULTS.into_iter().find(|(known, _)| known.ends_with(name)).expect("it is listed");
         match self {
-            Focus::Disks => vec![("fault: rot in every copy", World::rot_all_copies), named("moved"), named("moved")],
+            Focus::Disks => {
+                let every_copy: Fault = ("fault: rot in every copy", World::rot_all_copies);
+                vec![every_copy, ("fault: rot under a live node", World::rot_own_copy), named("moved"), named("moved")]
+            }
             Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
             Focus::Layouts => ["node count", "shares", "shares", "shifted"].map(named).into(),
             Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
@@ -228,6 +232,14 @@ impl World {
         let _ = if whole_file { fs.lose_file(seed) } else { fs.rot(seed) };
         if self.dice.one_in(2) {
             self.crash(target);
+        }
+    }
+
+    /// Damages a node's own copy of its tiles, which its next save finds and repairs.
+    fn rot_own_copy(&mut self, target: Target) {
+        let seed = self.dice.any();
+        if self.folder(target).fs.rot_in(&format!("{}.tiles", target.node), seed) {
+            self.harm(target, Micros::MAX);
         }
     }
 
@@ -373,7 +385,7 @@ impl World {
 
     fn put_old_registry_back(&mut self, target: Target) {
         self.restart_registry(target);
-        self.history.registry_lied = true;
+        self.history.may_roll_back = true;
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
     }
@@ -391,6 +403,12 @@ impl World {
             change(leader, RunLayout::weighted(&weights));
             self.poll_soon();
         }
+    }
+
+    /// The simulated programs export nothing early. This is the roll-back that a driver asks for, at any moment.
+    fn lose_exports(&mut self, _: Target) {
+        self.history.may_roll_back = true;
+        self.inform(coordinator::Event::ExportsLost);
     }
 
     fn drain(&mut self, target: Target) {
