@@ -1,6 +1,10 @@
 """A spring floods a valley, by the local inertial equations. The results are `maps.zarr` and `series.csv`.
 
-The terrain is a GeoTIFF in metres, with square cells. `--make-terrain` writes one to try. It needs rasterio.
+    pip install rasterio
+    python runoff.py --make-terrain valley.tif
+    ledgerline run --out out runoff.py valley.tif
+
+Your own terrain is a GeoTIFF in metres, with square cells. Give `--spring` and `--gauge` on it.
 """
 
 import argparse
@@ -65,7 +69,7 @@ def read_terrain(cells: NDArray[np.float64], block: tuple[slice, ...]) -> None:
         cells[:] = file.read(1, window=window, masked=True, out_dtype="float64").filled(WALL_M)
 
 
-parser = argparse.ArgumentParser(description=__doc__)
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("terrain")
 parser.add_argument("--make-terrain", action="store_true", help="write the terrain, and stop")
 parser.add_argument("--spring", type=float, nargs=2, default=(270_105, 5_194_745), metavar=("X", "Y"))

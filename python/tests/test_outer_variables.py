@@ -27,6 +27,12 @@ DIFFERENT = {
         "np.add(h, kit['noise'], out=kit['work'])",
         "kit['noise']",
     ),
+    "an array that a helper gets": (
+        "noise = np.zeros(1) + np.random.rand()\ndef stir(to, by):\n    to += by\n    return 0",
+        "",
+        "stir(h, noise)",
+        "noise",
+    ),
     "a draw in the block": ("", "shift = 2 * np.random.rand()", "shift", "shift"),
     "a clock": ("began = time.time_ns()", "", "began % 7", "began"),
     "a dict": ("rates = {'a': [os.getpid()]}", "", "rates['a'][0]", "rates"),
@@ -177,9 +183,11 @@ def test_what_a_task_leaves_for_later_is_named(scene, case, way):
 
 @both_ways
 @pytest.mark.parametrize("reader", ["step.map(y)", "step(y[5])"])
-@pytest.mark.parametrize("peak", ["[0]", "np.zeros(1)"])
-def test_a_kernel_may_not_read_what_another_leaves(scene, way, peak, reader):
-    before = f"peak = {peak}" + kernel("peak[0] = 5\nh += 1", "find") + kernel("h += peak[0]")
+@pytest.mark.parametrize(
+    ("peak", "change"), [("[0]", "peak[0] = 5"), ("np.zeros(1)", "peak[0] = 5"), ("(0,)", "global peak\npeak = (5,)")]
+)
+def test_a_kernel_may_not_read_what_another_leaves(scene, way, peak, change, reader):
+    before = f"peak = {peak}" + kernel(f"{change}\nh += 1", "find") + kernel("h += peak[0]")
     error = scene.fail(*way.split(), program(scene, before, f"find(y[0])\n{reader}"))
     assert "step" in error and "`peak`" in error
 
