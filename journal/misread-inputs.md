@@ -1,7 +1,7 @@
 # Inputs that were still misread
 
 **Problem.** The rules for series and rasters were written against known cases. To find what they let through, we read each reader asking
-"what does this drop?", and ran 39 new series and about 30 terrains and structures through 0.3.0.
+"what does this drop?", and ran 91 new series and about 30 terrains and structures through 0.3.0.
 
 Changing a clean file mechanically (separators, case, line ends, title rows: 137 variants of four files) found nothing: each gave the clean result or a
 refusal. Rivers entering rotated, ragged or doubled mouths, diagonal weirs and reversed culverts were all right too. Every fault below came from reading the code.
@@ -11,8 +11,9 @@ refusal. Rivers entering rotated, ragged or doubled mouths, diagonal weirs and r
 | a sign is dropped when text is cut into words | `mm/2.5min`, `mm/0.5h` | a tenth of the rain | read |
 | | `Level (in) observed`, `Stage (')` | metres | read |
 | | `Rain (%)`, `Flow (%)` | mm/h, m³/s | refused |
-| a part of a unit passes for the whole | `mm/h*32`, `cfs-days`, `l s-1 km-2` | the first part | refused |
+| a part of a unit passes for the whole | `mm/h*32`, `cfs-days`, `l s-1 km-2`, `10⁴ m³/s` | that part | refused |
 | a time of day passes for elapsed hours | `0030` or `06:00` under `Time (hrs)` | 30 h; 6 h late | refused |
+| a part of a date is passed over | `PM` in a column of its own | 12 h early | read |
 | a cell is taken from the wrong column | a blank in a table parted by spaces; `column = 5` under headings `2,5,10,25` | the stage as the flow; the 25-year flood | refused |
 | a marker is near enough to the data | 99.99 inches; 9999 in a river of 1,500; a level of 0 between two of 31 m; -9999 in a terrain in mm | 2.5 m of rain; a false peak; a pit | refused |
 | a short dated record is stretched | three hourly rows for a day's run | its last flow for 22 hours | refused |
@@ -30,4 +31,4 @@ refusal. Rivers entering rotated, ragged or doubled mouths, diagonal weirs and r
 - A swapped header was first judged by the count of lines alone, which refused a grid that was wrapped unevenly. It now needs lines of `nrows` values.
 
 **Left as it is,** since a right file can look the same: two stations whose rows alternate at different times under an unknown heading (so do high and
-low tides), hours of the day as `6, 7, 8`, an undeclared 255 in a raster of bytes, a map of levels given as depths, and a stage that is within 30 m of the ground.
+low tides), hours of the day as `6, 7, 8`, an undeclared 255 in a raster of bytes, a 0 that another column flags as missing, a map of levels given as depths, and a stage that is within 30 m of the ground.

@@ -6,11 +6,7 @@ pub(crate) fn is_among(word: &str, list: &str) -> bool {
 }
 
 /// Signs and spellings that mean something, though they are no plain words.
-const SPELT_OUT: [(&str, &str); 15] = [
-    // A superscript 3 from a Windows code page has become the replacement character.
-    ("\u{fffd}", "³"),
-    ("10³", "1000 "),
-    ("10⁶", "1e6 "),
+const SPELT_OUT: [(&str, &str); 12] = [
     ("³", "3"),
     ("²", "2"),
     ("¹", "1"),
@@ -27,7 +23,15 @@ const SPELT_OUT: [(&str, &str); 15] = [
 
 /// Runs of letters and digits, in lower case. A number keeps its decimal mark, as a point, and a star before it is `x`.
 pub(crate) fn words(text: &str) -> Vec<String> {
-    let text = SPELT_OUT.iter().fold(text.to_lowercase(), |text, (sign, word)| text.replace(sign, word));
+    // A superscript 3 from a Windows code page has become the replacement character.
+    let mut text = text.to_lowercase().replace(char::REPLACEMENT_CHARACTER, "³");
+    if !text.is_ascii() {
+        let powers = (1..).zip("¹²³⁴⁵⁶⁷⁸⁹".chars());
+        text = powers.fold(text, |text, (power, sign)| text.replace(&format!("10{sign}"), &format!("1e{power} ")));
+    }
+    let text = SPELT_OUT
+        .iter()
+        .fold(text, |text, (sign, word)| if text.contains(sign) { text.replace(sign, word) } else { text });
     let is_digit = |c: char| c.is_ascii_digit();
     let mut plain = String::new();
     for (at, c) in text.char_indices() {

@@ -54,7 +54,10 @@ impl Reading<'_> {
             Some(wanted) => find(sheet, wanted).map(|column| vec![column]),
             None => times::columns(sheet, request, run),
         };
-        let time_columns = time_columns.map_err(doubt)?;
+        let mut time_columns = time_columns.map_err(doubt)?;
+        let has_clock = time_columns.iter().any(|&column| sheet.sample(column).contains(':'));
+        let half = times::half_of_day(sheet).filter(|half| has_clock && !time_columns.contains(half));
+        time_columns.extend(half);
         self.settled.time_unit_s = headings::elapsed(&sheet.headings[time_columns[0]]).flatten().map(Some);
         let column = match &request.column {
             Some(wanted) => find(sheet, wanted).map_err(doubt)?,

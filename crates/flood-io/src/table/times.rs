@@ -9,7 +9,7 @@ use super::sheet::Sheet;
 use super::zones::is_zones;
 use super::{Fault, Request, Run};
 use crate::units::{self, Label};
-use crate::words::words;
+use crate::words::{is_among, words};
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
@@ -52,6 +52,11 @@ pub(super) fn columns(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec
             sheet.list(those(&|column| [&dated, &clocks, &counted].iter().any(|kind| kind.contains(&column))))
         )),
     }
+}
+
+/// The column that says AM or PM, if one does.
+pub(super) fn half_of_day(sheet: &Sheet) -> Option<usize> {
+    sheet.columns().find(|&column| is_among(&words(sheet.sample(column)).concat(), "am pm"))
 }
 
 /// Numbers as a spreadsheet's days, if all could be.

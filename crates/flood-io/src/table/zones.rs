@@ -18,7 +18,7 @@ use crate::words::{is_among, words};
 
 const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;
 /// The other words that a heading of dates may have.
-const DATE_PARTS: &str = "per and of in when valid iso year month day hour minute second uhrzeit heure hora";
+const DATE_PARTS: &str = "per and of in when valid iso am pm ampm year month day hour minute second uhrzeit heure hora";
 
 pub(super) fn is_zones(sheet: &Sheet, column: usize) -> bool {
     is_among(&words(&sheet.headings[column]).concat(), "tz tzcd timezone zone")

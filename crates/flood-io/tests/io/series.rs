@@ -177,6 +177,8 @@ fn a_part_of_a_unit_is_not_taken_for_the_whole() {
         (RAIN, "precip_in_total"),
         (RAIN, "Cumulative rain"),
         (FLOW, "Flow (m3/s) x 2"),
+        (FLOW, "Flow (10⁴ m³/s)"),
+        (FLOW, "Flow (10² m³/s)"),
         (FLOW, "Flow (cfs-days)"),
         (FLOW, "q (l s-1 km-2)"),
         (FLOW, "q (l/(s·km²))"),
