@@ -17,7 +17,7 @@ use crate::kernel::culverts::{Part, PartTiles};
 use crate::kernel::{self, Tiles, records, sections};
 use crate::survey::{self, Pending, Survey, Tree};
 use crate::tally::Tally;
-use crate::{Model, stock};
+use crate::{Model, restart_copy, stock};
 
 /// A block's tiles other than its water.
 #[derive(Clone, Copy)]
@@ -38,8 +38,8 @@ struct Companions {
 /// Copies of a block's tiles.
 #[derive(Clone, Copy)]
 struct Kept {
-    water: Tile<f32>,
-    records: Tile<f32>,
+    /// See [`restart_copy`].
+    cells: Tile<f32>,
     tally: Tile<Tally>,
 }
 
@@ -147,13 +147,13 @@ impl Basin {
             };
             let name = |part: &str| self.model.own(&format!("kept {part} {},{}", block.row, block.col));
             let kept = *tiles.kept.get_or_insert_with(|| Kept {
-                water: flow.tile(&name("water"), block.tile_len(), group),
-                records: flow.tile(&name("records"), records::tile_len(&block), group),
+                cells: flow.tile(&name("water"), restart_copy::len(&block), group),
                 tally: flow.tile(&name("tally"), 1, group),
             });
             let from = (water.read(), tiles.records.read(), tiles.tally.read());
-            flow.task("keep", (from, (kept.water.fill(), kept.records.fill(), kept.tally.fill())), |(from, to)| {
-                copy(from, to);
+            flow.task("keep", (from, kept.cells.fill(), kept.tally.fill()), move |(from, cells, tally)| {
+                restart_copy::pack(&block, from.0, from.1, cells);
+                tally.copy_from_slice(from.2);
             });
         }
         self.culverts.keep(flow);
@@ -165,13 +165,14 @@ impl Basin {
         let model = Arc::clone(&self.model);
         let others = |block: &Block| {
             let tiles = self.companions[block.index].expect("a block in the grid is awake");
-            let kept = tiles.kept.map(|kept| (kept.water.read(), kept.records.read(), kept.tally.read()));
+            let kept = tiles.kept.map(|kept| (kept.cells.read(), kept.tally.read()));
             (tiles.ground.read(), kept, tiles.records.update(), tiles.tally.update())
         };
         // A sweep, so that the rims go back too.
         self.water.sweep(flow, "restore", (), others, move |(), block, water, (ground, kept, records, tally)| {
-            if let Some(kept) = kept {
-                copy(kept, (water, records, tally));
+            if let Some((cells, kept_tally)) = kept {
+                restart_copy::unpack(block, cells, water, records, model.scenario.arrival_depth_m as f32);
+                tally.copy_from_slice(kept_tally);
                 return Ok(());
             }
             water.fill(0.0);
@@ -295,12 +296,6 @@ impl Basin {
             }
         }
     }
-}
-
-fn copy(from: (&[f32], &[f32], &[Tally]), to: (&mut [f32], &mut [f32], &mut [Tally])) {
-    to.0.copy_from_slice(from.0);
-    to.1.copy_from_slice(from.1);
-    to.2.copy_from_slice(from.2);
 }
 
 /// Surveys the water at time 0 without keeping any, so that blocks far from it can stay asleep.

@@ -15,6 +15,7 @@ mod kernel;
 mod line;
 mod readings;
 mod recorder;
+mod restart_copy;
 mod settings;
 mod solve;
 mod state;
