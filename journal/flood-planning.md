@@ -40,7 +40,7 @@ The allowances lapse once the signal has rested for as long as it took to rise. 
 The spill has the weakest case here. I kept it because the breaks that it stops come with no alarm, so each goes far back.
 The last row lost because every batch costs a trip between machines, and runs on smooth ground have frequent restart points anyway.
 
-**Smooth ground pays.** Where the old plan happened not to break, a paved storm now takes up to 24% more steps. It broke in about half of such storms, at 22 to 46%.
+**Smooth ground pays,** until [a later change](flood-planning-slack.md). Where the old plan happened not to break, a paved storm now takes up to 24% more steps. It broke in about half of such storms, at 22 to 46%.
 
 ## What failed
 

@@ -25,7 +25,9 @@ Those that I only reasoned about:
 
 So a bound takes the memory of one copy, for half of the run. It need not take the saves.
 
-## The rule
+## The rule of 0.3.0
+
+[A later entry](flood-bounding-redos.md) has a tighter bound and a smaller copy.
 
 Shares are of the run's steps, with those to come estimated at the present Δt. Shares of the time would not do, since a surge can take five times the steps for each second.
 

@@ -25,7 +25,7 @@ use crate::solve::Figures;
 use crate::survey::Survey;
 use crate::tally::Fault;
 pub use memory::{Memory, MemoryOfScheme2};
-use outlook::{LEAST_SIGNAL_M_S, Outlook, SURGE, Sight, Storm};
+use outlook::{LEAST_SIGNAL_M_S, Outlook, Sight, Storm};
 use restarts::{Progress, Restarts};
 
 /// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
@@ -204,14 +204,12 @@ impl Clock {
 
     /// Whether the restart point should move up to the clock's time, once all the batches have been found sound.
     pub fn wants_restart_point(&mut self) -> bool {
-        let (Memory { now_s, outlook, storm, .. }, progress) = (&self.memory, self.progress());
+        let (Memory { outlook, storm, .. }, progress) = (&self.memory, self.progress());
         let next_s = self.ahead(self.model.settings.steps_per_batch);
         if outlook.may_leap(&self.model, *storm, next_s.clone()) || self.restarts.has_shock(next_s) {
             self.restarts.alarm(progress);
         }
-        // Where `max_dt_s` holds the steps back, it takes a surge to break one.
-        let have_room = SURGE * outlook.lately_m_s() * self.model.settings.max_dt_s <= self.model.cell_m();
-        self.restarts.is_due(progress, *now_s, outlook.is_building(*storm, *now_s), have_room)
+        self.restarts.is_due(progress, outlook::has_room(&self.model, outlook.lately_m_s()))
     }
 
     /// Whether it should move up to the start of a batch that broke, which is likely to break again.
@@ -251,7 +249,8 @@ impl Clock {
     /// The steps of the next batch, unless it reaches a stop.
     fn most_steps(&self) -> usize {
         let (whole, mut steps) = (self.model.settings.steps_per_batch, self.model.settings.steps_per_batch);
-        while steps > whole / SHORT_BATCHES && self.memory.outlook.is_too_long(self.memory.storm, self.ahead(steps)) {
+        let Memory { outlook, storm, .. } = &self.memory;
+        while steps > whole / SHORT_BATCHES && outlook.is_too_long(&self.model, *storm, self.ahead(steps)) {
             steps /= 2;
         }
         steps

@@ -31,14 +31,18 @@ const SPILL_M_S: f64 = 2.5;
 const MOST_SPILL: f64 = 0.4;
 /// A pond that overflows on smooth ground quickens the fastest current by this share, as suddenly.
 const QUICKENING: f64 = 0.5;
-/// Where that is more than this share of the signal, it is now and then too little.
+/// But not past this many times the waves of the deepest water, which is all that a pond has to drive it with.
+const MOST_QUICKENED: f64 = 1.7;
+/// Where the quickening is more than this share of the signal, the allowance is now and then too little.
 const RISKY_QUICKENING: f64 = 0.1;
+/// On ground with this Manning's n or less it is so whatever the signal, since a new current can overtake any other.
+const PAVED_N: f64 = 0.025;
 /// A signal has risen once it is this many times the last high.
 const NEW_HIGH: f64 = 1.02;
 /// A storm builds for at least this long after the rain or the signal has risen.
 const LEAST_BUILDING_S: f64 = 300.0;
-/// The share of a signal, or of its growth, that is still allowed for after [`STEPS_A_FADING`] steps.
-const FADING: f64 = 0.9;
+/// The shares of a signal and of its growth that are still allowed for after [`STEPS_A_FADING`] steps.
+const FADING: [f64; 2] = [0.95, 0.9];
 const STEPS_A_FADING: f64 = 32.0;
 /// A batch that a stop has cut short says little of a rate. So growth is taken to last until the signal has crossed
 /// this many cells.
@@ -50,7 +54,7 @@ const MOST_OF_A_STORM: f64 = 0.25;
 /// Or if the signal to allow for is this many times the one that was seen, as after a broken batch.
 const UNSETTLED: f64 = 1.25;
 /// Inflows or levels surge if they are about to multiply the signal by this.
-pub const SURGE: f64 = 1.25;
+const SURGE: f64 = 1.25;
 
 /// What the survey of a sound batch showed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -133,10 +137,10 @@ impl Outlook {
 
     /// Takes in the next batch.
     pub fn learn(&mut self, sight: Sight, cell_m: f64) {
-        let fading = libm::pow(FADING, sight.steps as f64 / STEPS_A_FADING);
+        let [fading, slowing] = FADING.map(|share| libm::pow(share, sight.steps as f64 / STEPS_A_FADING));
         let least_s = LEAST_CELLS_CROSSED * cell_m / self.lately_m_s();
         let lasted_s = (sight.during_s.end - sight.during_s.start).max(least_s);
-        self.growth_m_s2 = ((sight.signal_m_s - self.seen.signal_m_s) / lasted_s).max(fading * self.growth_m_s2);
+        self.growth_m_s2 = ((sight.signal_m_s - self.seen.signal_m_s) / lasted_s).max(slowing * self.growth_m_s2);
         self.remembered_m_s = sight.signal_m_s.max(fading * self.remembered_m_s);
         if sight.signal_m_s > NEW_HIGH * self.high_m_s {
             (self.high_m_s, self.high_s) = (sight.signal_m_s, sight.during_s.end);
@@ -155,9 +159,10 @@ impl Outlook {
     }
 
     /// Whether so much can happen in a period that it had better be more than one batch.
-    pub fn is_too_long(&self, storm: Storm, Range { start, end }: Range<f64>) -> bool {
+    pub fn is_too_long(&self, model: &Model, storm: Storm, Range { start, end }: Range<f64>) -> bool {
+        let growth_m_s = self.growth_m_s2 * (end - start);
         self.remembered_m_s > UNSETTLED * self.seen.signal_m_s.max(LEAST_SIGNAL_M_S)
-            || self.growth_m_s2 * (end - start) > MOST_GROWTH * self.lately_m_s()
+            || growth_m_s > MOST_GROWTH * self.lately_m_s() && !has_room(model, self.lately_m_s() + 2.0 * growth_m_s)
             || storm.heavier_s.is_some_and(|heavier_s| end - start > MOST_OF_A_STORM * (start - heavier_s))
     }
 
@@ -168,7 +173,8 @@ impl Outlook {
         let trend_m_s = signal_m_s + (self.growth_m_s2 * unseen_s).min(signal_m_s.max(LEAST_SIGNAL_M_S));
         let mut expected_m_s = trend_m_s.max(self.remembered_m_s);
         if self.is_building(storm, start) {
-            expected_m_s += self.spill_m_s(model).max(self.quickening_m_s(model));
+            let most_m_s = (MOST_QUICKENED * self.seen.wave_m_s() - self.remembered_m_s).max(0.0);
+            expected_m_s += self.spill_m_s(model).max(self.quickening_m_s(model).min(most_m_s));
         }
         let film_m = deepest_m + f64::from(storm.m_s) * unseen_s;
         if self.high_m_s < FILM_SIGNAL_M_S && (storm.is_raster || film_m >= f64::from(FILM_M)) {
@@ -179,14 +185,16 @@ impl Outlook {
 
     /// Whether the signal may well leap during a period: as the inflows or levels surge, or as a storm's currents do.
     pub fn may_leap(&self, model: &Model, storm: Storm, Range { start, end }: Range<f64>) -> bool {
+        let is_paved = matches!(model.scenario.manning, Field::Uniform(n) if n <= PAVED_N);
         self.fed_m_s(model, end) > SURGE * self.lately_m_s()
             || self.is_building(storm, start)
                 && self.remembered_m_s > LEAST_SIGNAL_M_S
-                && self.quickening_m_s(model) > RISKY_QUICKENING * self.remembered_m_s
+                && !has_room(model, self.remembered_m_s * (1.0 + QUICKENING))
+                && (is_paved || self.quickening_m_s(model) > RISKY_QUICKENING * self.remembered_m_s)
     }
 
     /// Whether rain is still filling pits. That is over once the signal has rested for as long as it took to rise.
-    pub fn is_building(&self, storm: Storm, time_s: f64) -> bool {
+    fn is_building(&self, storm: Storm, time_s: f64) -> bool {
         storm.heavier_s.is_some_and(|heavier_s| {
             let risen_s = self.high_s.max(heavier_s);
             time_s - risen_s <= (risen_s - heavier_s).max(LEAST_BUILDING_S)
@@ -226,6 +234,11 @@ impl Outlook {
         let fed_m_s = libm::cbrt(cube(*signal_m_s) + cube(SOURCE) * GRAVITY * rise_m2_s);
         (fed_m_s * fed_m_s + RELEASE * RELEASE * 2.0 * GRAVITY * rises_m.fold(0.0, f64::max)).sqrt()
     }
+}
+
+/// Whether `max_dt_s` holds the steps back so far that it takes a surge of some signal to break one.
+pub fn has_room(model: &Model, signal_m_s: f64) -> bool {
+    SURGE * signal_m_s * model.settings.max_dt_s <= model.cell_m()
 }
 
 /// How fast thin water runs on the ground, as a share of its speed on smooth ground.

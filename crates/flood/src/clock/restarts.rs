@@ -8,18 +8,18 @@ use std::ops::Range;
 
 use ledgerline_flood_io::{Field, Initial, Scenario};
 
-/// The share of a run's steps that may be at stake before there is a copy.
-const BEFORE_A_COPY: f64 = 1.0 / 2.0;
-/// The share once there is one.
-const WHILE_CALM: f64 = 1.0 / 4.0;
-/// The share after an alarm.
+/// The share of a run's steps that may have been redone or be at stake.
+const MOST_LOST: f64 = 1.0 / 9.0;
+/// The share that may be at stake after an alarm, or once that much has been redone.
 const WHILE_ALARMED: f64 = 1.0 / 64.0;
 /// The share that an alarm lasts for.
 const ALARM: f64 = 1.0 / 5.0;
 /// There is no alarm until this share of the steps has been taken or redone, since going back to the start is still cheap.
 const EARLY: f64 = 1.0 / 32.0;
 /// A copy costs as much as a few steps, so it is not made for fewer than these.
-const FEWEST_STEPS: usize = 64;
+const FEWEST_STEPS: usize = 256;
+/// After an alarm it is worth more.
+const FEWEST_STEPS_ALARMED: usize = 64;
 /// Rain that is this many times the heaviest so far is a shock.
 const DOWNPOUR: f64 = 2.0;
 
@@ -48,8 +48,6 @@ pub struct Restarts {
     shocks_s: Vec<f64>,
     /// Whether rain is all the water that there is.
     is_only_rain: bool,
-    /// If so, when it is over.
-    spent_s: f64,
     /// The step at which the last alarm ends.
     alarmed_until: usize,
 }
@@ -68,8 +66,7 @@ impl Restarts {
         shocks_s.sort_by(f64::total_cmp);
         let is_only_rain =
             scenario.inflows.is_empty() && scenario.levels.is_empty() && matches!(scenario.initial, Initial::Dry);
-        let last = scenario.rain.last().filter(|spell| is_only_rain && matches!(spell.m_s, Field::Uniform(0.0)));
-        Self { shocks_s, is_only_rain, spent_s: last.map_or(f64::INFINITY, |spell| spell.from_s), alarmed_until: 0 }
+        Self { shocks_s, is_only_rain, alarmed_until: 0 }
     }
 
     /// Whether a breach or a downpour begins in a period.
@@ -90,21 +87,14 @@ impl Restarts {
         progress.taken < self.alarmed_until
     }
 
-    /// Whether the restart point should move up to a time. Once a storm is over and has stopped building, nothing is
-    /// left to drive a surge. Nor does rain alone break steps that `have_room`.
-    pub fn is_due(&self, progress: Progress, time_s: f64, is_building: bool, have_room: bool) -> bool {
-        let share = if self.is_alarmed(progress) {
-            WHILE_ALARMED
-        } else if (have_room && self.is_only_rain)
-            || (time_s >= self.spent_s && !is_building)
-            || 4 * progress.left < progress.at_stake
-        {
-            return false;
-        } else if progress.at_stake == progress.taken {
-            BEFORE_A_COPY
-        } else {
-            WHILE_CALM
-        };
-        progress.left > 0 && progress.at_stake >= progress.share(share).max(FEWEST_STEPS)
+    /// Whether the restart point should move up. Rain alone does not break steps that `have_room`.
+    pub fn is_due(&self, progress: Progress, have_room: bool) -> bool {
+        let least = progress.share(WHILE_ALARMED);
+        if self.is_alarmed(progress) {
+            return progress.left > 0 && progress.at_stake >= least.max(FEWEST_STEPS_ALARMED);
+        }
+        let most = progress.share(MOST_LOST).saturating_sub(progress.redone).max(least).max(FEWEST_STEPS);
+        let is_nearly_over = 4 * progress.left < progress.at_stake;
+        progress.at_stake >= most && !is_nearly_over && !(have_room && self.is_only_rain)
     }
 }

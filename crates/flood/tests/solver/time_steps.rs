@@ -81,7 +81,7 @@ fn surge(at_s: f64) -> [(f64, f64); 4] {
 #[test]
 fn surges_after_long_calms_redo_little() {
     // Between surges, the last film to fall off the cliff breaks a batch too, without warning.
-    for (surges_s, most) in [(&[5000.0][..], 0.05), (&[0.0, 2500.0, 5000.0], 0.25)] {
+    for (surges_s, most) in [(&[5000.0][..], 0.05), (&[0.0, 2500.0, 5000.0], 0.15)] {
         let run = Run::of(&cliff(800.0, 6000.0, &Vec::from_iter(surges_s.iter().copied().flat_map(surge))));
         assert!(0.0 < share_redone(&run) && share_redone(&run) < most, "{} for {surges_s:?}", share_redone(&run));
         run.assert_balanced();
@@ -89,19 +89,27 @@ fn surges_after_long_calms_redo_little() {
 }
 
 #[test]
-fn a_steady_river_that_reaches_a_cliff_late_does_not_go_back_to_the_start() {
-    let run = Run::of(&cliff(5000.0, 1800.0, &[(0.0, 60.0)]));
-    assert!(0.0 < share_redone(&run) && share_redone(&run) < 0.3, "{}", share_redone(&run));
-    run.assert_balanced();
+fn a_cliff_that_a_river_reaches_unforeseen_costs_a_bounded_share_at_any_time() {
+    for at_m in [1000.0, 2000.0, 3000.0, 4000.0, 5000.0, 6500.0] {
+        let run = Run::of(&cliff(at_m, 1800.0, &[(0.0, 60.0)]));
+        assert!(0.0 < share_redone(&run) && share_redone(&run) < 0.15, "{} at {at_m} m", share_redone(&run));
+        run.assert_balanced();
+    }
 }
 
 #[test]
-fn an_early_redo_makes_no_copy() {
-    // One cloudburst, which falls on the cliff's edge.
-    let mut scenario = cliff(100.0, 200_000.0, &[(0.0, 0.0)]);
-    (scenario.inflows, scenario.rain) = (Vec::new(), vec![rain(0.0, 50_000.0), rain(20.0, 0.0)]);
-    let run = Run::of(&scenario);
-    assert!(share_redone(&run) > 0.0 && !has_a_copy(&run), "{}", share_redone(&run));
+fn going_back_to_a_copy_gives_the_bits_of_going_back_to_the_start() {
+    let [copied, anew] = [500.0, 12_000.0].map(|duration_s| {
+        let mut scenario = cliff(1500.0, duration_s, &[(0.0, 60.0)]);
+        scenario.snapshots_s = vec![450.0];
+        Run::of(&scenario)
+    });
+    let redone = |run: &Run| run.number("report.json", "steps_redone");
+    assert!(has_a_copy(&copied) && 0.0 < redone(&copied) && 2.0 * redone(&copied) < redone(&anew));
+    assert!(copied.bytes("depth_000450s.tif") == anew.bytes("depth_000450s.tif"));
+    assert!(greatest(copied.map("arrival_s.tif")) < 450.0);
+    let arrivals = |run: &Run| Vec::from_iter(run.map("arrival_s.tif").into_iter().map(f64::to_bits));
+    assert_eq!(arrivals(&copied), arrivals(&anew));
 }
 
 fn generated(seed: u64, cell_m: f64, manning: f64, rain: &[Rain]) -> Scenario {
@@ -118,6 +126,19 @@ fn an_ordinary_storm_wastes_few_steps() {
     // Its steps are hardly more than a third of those at a third of the Courant number, which needs no margin.
     scenario.solver.alpha = Some(0.3);
     assert!(run.number("report.json", "steps") < 1.1 / 3.0 * Run::of(&scenario).number("report.json", "steps"));
+}
+
+#[test]
+fn a_storm_on_paving_wastes_few_steps() {
+    let mut scenario = generated(7, 2.0, 0.013, &[rain(0.0, 100.0)]);
+    scenario.duration_s = 1500.0;
+    let run = Run::of(&scenario);
+    assert!(share_redone(&run) < 0.02);
+    // Equal steps show the fastest signal of the whole run, and so how many of them a Courant number of 0.9 takes.
+    scenario.solver.max_dt_s = Some(0.1);
+    let equal = Run::of(&scenario);
+    let equal_steps = equal.number("report.json", "steps") * equal.number("report.json", "courant") / 0.9;
+    assert!(run.number("report.json", "steps") < equal_steps);
 }
 
 #[test]
