@@ -49,4 +49,5 @@ final parts' loop.
 - A part that a save covers is not computed again, since no earlier save is kept. A cluster then names the machines to bring back, and not the files.
 - A part stays where it was put when its node moves, so an old pair of machines can still take it.
 - A registry that is put back forgets parts that the saves on the disks rely on. The run is then called complete, and `fetch` refuses it.
-- `run` writes each early export twice before the end. I did not time that.
+- `run` writes each early export twice before the end, off the tasks' path. A program that does nothing but export 360 MB on four nodes
+  took 1.06, 1.08 and 1.01 s, against 0.63, 0.55 and 0.56 s with the one copy of `--save-every never`. Its processor time went from 1.7 to 3.3 s.

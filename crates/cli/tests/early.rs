@@ -358,6 +358,35 @@ fn a_cluster_computes_a_lost_part_again_if_no_save_covers_it() {
 }
 
 #[test]
+fn a_part_that_is_lost_between_two_saves_is_computed_again_and_the_run_saves_on() {
+    // On a slow machine the next save may come before the loss is seen, so there are tries with longer intervals.
+    let is_between_saves = |interval| {
+        let scene = Scene::new();
+        let cluster = StandIn::up(&scene, "--machines 3");
+        let frames = Frames::new(&scene, 1000, &["brake-30", "brake-45"]);
+        cluster.json("ana", &format!("submit --nodes 3 --save-every {interval} ./model"));
+        let saves = until_saved(&cluster, HALF)["saves"].clone();
+        let saved = parts_in(&scene, "cluster");
+        frames.take("brake-30");
+        frames.fetch_until(&cluster, 45);
+        let later = parts_in(&scene, "cluster").into_iter().filter(|(name, _)| !saved.contains_key(name));
+        later.for_each(|(_, copies)| copies.iter().for_each(remove));
+        frames.fetch(&cluster);
+        let run = look(&cluster, "a roll-back or a save", |run| run["roll_backs"] != 0 || run["saves"] != saves);
+        if run["saves"] != saves {
+            return false;
+        }
+        assert_eq!(until_saved(&cluster, 45)["error"], Value::Null);
+        frames.take("brake-45");
+        assert!(
+            frames.complete(cluster.ask("ana", "wait 1 --out out")).count("tasks_executed") < tasks_of(STEPS + HALF)
+        );
+        true
+    };
+    assert!([10, 30, 90].into_iter().any(is_between_saves));
+}
+
+#[test]
 fn a_cluster_says_so_if_a_saved_part_is_lost() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 3");
