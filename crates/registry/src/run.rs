@@ -1,0 +1,182 @@
+//! One run, from its submission to its end.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use ledgerline_api::options::{RunOptions, Size};
+use ledgerline_api::package::Package;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Outcome, Record, View};
+use ledgerline_core::NodeId;
+use ledgerline_core::control::Settings;
+use ledgerline_queue::Allotment;
+use serde::{Deserialize, Serialize};
+
+use crate::Log;
+use crate::session::Keep;
+
+/// What a machine needs to know to run a run's nodes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spec {
+    /// The options that the user gave.
+    #[serde(rename = "plan")]
+    pub options: RunOptions,
+    /// The nodes' settings that follow from them.
+    pub settings: Settings,
+    /// The program and its files.
+    pub package: Package,
+    /// Proves to a node that a peer belongs to the run, and to an agent that a folder does. So it never changes.
+    pub secret: [u8; 32],
+}
+
+impl Spec {
+    /// What each node takes of a machine.
+    pub fn node_size(&self) -> Size {
+        Size { cores: self.settings.workers, memory: self.settings.memory }
+    }
+
+    /// The same run with another number of nodes, each as large as before.
+    pub fn with_nodes(&self, nodes: NodeId) -> Self {
+        let options = RunOptions { nodes, fit_to: None, ..self.options.clone() };
+        Self {
+            settings: options.settings(self.node_size()),
+            options,
+            package: self.package.clone(),
+            secret: self.secret,
+        }
+    }
+}
+
+/// A submitted run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// Who submitted it.
+    pub owner: String,
+    /// What listings call it.
+    pub name: String,
+    /// What it runs.
+    pub spec: Arc<Spec>,
+    /// When it last joined the queue.
+    pub submitted: SystemTime,
+    /// When it last left the queue.
+    pub started: Option<SystemTime>,
+    /// How far it has got.
+    pub stage: Stage,
+    /// What has happened to it, and what it has printed.
+    pub log: Log,
+    /// Its coordinator's last record, from when it failed or was cancelled until it starts again.
+    #[serde(default)]
+    pub kept: Option<Box<Record>>,
+    /// What its nodes have exported while it went on. Its saves don't hold that.
+    #[serde(default)]
+    pub early_parts: BTreeSet<Blob>,
+    /// Those of them that have come since its record last named another save. That save has none of their tasks.
+    #[serde(default)]
+    pub unsaved_parts: BTreeSet<Blob>,
+}
+
+/// How far a run has got.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Stage {
+    /// It waits for room.
+    Queued,
+    /// It is under way on these machines, with its coordinator's latest record.
+    Started(Allotment, Option<Box<Record>>),
+    /// It is complete, failed or cancelled.
+    Ended(Box<Ending>),
+}
+
+/// How a run ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// When.
+    pub at: SystemTime,
+    /// With what result.
+    pub outcome: Outcome,
+    /// The last view, without its nodes.
+    pub view: View,
+    /// Each node's part of the results, if the run is complete.
+    pub parts: Vec<Blob>,
+    /// Whether its saves and files are kept, so that it can go on. The first release kept none.
+    #[serde(default)]
+    pub resumable: bool,
+    /// What is in each part, to say what has gone if it is lost.
+    #[serde(default)]
+    pub contents: Vec<Contents>,
+}
+
+/// The tiles and notes in one part of a run's results.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// How many.
+    pub tiles: usize,
+    /// The names of the first of them.
+    pub names: Vec<String>,
+    /// What the program has reported as `notes`.
+    #[serde(default)]
+    pub notes: Vec<String>,
+}
+
+impl Contents {
+    /// The most that the registry keeps of one run's names.
+    pub const BYTES: usize = 64 << 10;
+    /// The same for its notes.
+    pub const NOTE_BYTES: usize = 16 << 10;
+}
+
+impl Ending {
+    /// An ending at this moment.
+    pub fn new(outcome: Outcome, view: View, parts: Vec<Blob>) -> Self {
+        let view =
+            View { nodes: Vec::new(), machines: Vec::new(), ..ledgerline_host::drive::last_view(view, &outcome) };
+        Self {
+            at: SystemTime::now(),
+            resumable: outcome != Outcome::Complete,
+            outcome,
+            view,
+            parts,
+            contents: Vec::new(),
+        }
+    }
+}
+
+impl Run {
+    /// Whether it has left the queue, and has not ended.
+    pub fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Started(..))
+    }
+
+    /// How it ended, if it has.
+    pub fn ending(&self) -> Option<&Ending> {
+        match &self.stage {
+            Stage::Ended(ending) => Some(ending),
+            _ => None,
+        }
+    }
+
+    /// Its coordinator's latest record, if it has one.
+    pub fn record(&self) -> Option<&Record> {
+        match &self.stage {
+            Stage::Started(_, record) => record.as_deref(),
+            _ => self.kept.as_deref(),
+        }
+    }
+
+    /// How many machines are to hold each of its files.
+    pub fn copies(&self) -> usize {
+        self.spec.options.copies.into()
+    }
+
+    /// What a machine is to do with the run while no coordinator drives it.
+    pub fn closing(&self) -> Keep {
+        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs }
+    }
+
+    /// The files that the cluster must keep for it.
+    pub fn needs(&self) -> Vec<Blob> {
+        let last = self.ending().filter(|ending| !ending.resumable);
+        let others = last.map_or_else(|| self.spec.package.shipped().collect(), |ending| ending.parts.clone());
+        others.into_iter().chain(self.early_parts.iter().copied()).collect()
+    }
+}
