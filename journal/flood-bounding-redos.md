@@ -15,8 +15,8 @@ it is spent each costs a 64th. The guess that nothing surges after a storm is go
 | rain alone, while `max_dt_s` leaves room for a signal a quarter faster | a copy nearly doubled *storm*'s saves. A break there would go back to the start. None has been seen |
 | the run's steps are an estimate, at the present Δt | a signal that falls later leaves fewer |
 
-A river that reaches a cliff unforeseen, at six distances, redoes 1.2 to 8.8% of its steps. With 0.3.0 it redid 1.2 to 8.4%, so these cases don't show the gain:
-the steps after the cliff are far shorter, and swell the total. The gain is in the worst case.
+A river that reaches a cliff unforeseen, in 29 cases of other heights and distances, redoes at most 10.8% of its steps. With 0.3.0 it was 14.4%, and in about half of
+the cases less than now. The steps after the cliff are shorter and swell the total, so none of these comes near the old rule's half.
 
 ## The copy
 

@@ -67,9 +67,9 @@ fn has_a_copy(run: &Run) -> bool {
 }
 
 /// A channel that falls over a cliff, at some distance from an inflow.
-fn cliff(at_m: f64, duration_s: f64, m3_s: &[(f64, f64)]) -> Scenario {
+fn cliff(at_m: f64, drop_m: f64, duration_s: f64, m3_s: &[(f64, f64)]) -> Scenario {
     let turned = Turned::each((at_m / 5.0) as usize + 40, 4, 5.0)[0];
-    let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - if x > at_m { 60.0 } else { 0.0 });
+    let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - if x > at_m { drop_m } else { 0.0 });
     scenario.inflows = vec![turned.across(0.0, m3_s)];
     scenario
 }
@@ -82,7 +82,7 @@ fn surge(at_s: f64) -> [(f64, f64); 4] {
 fn surges_after_long_calms_redo_little() {
     // Between surges, the last film to fall off the cliff breaks a batch too, without warning.
     for (surges_s, most) in [(&[5000.0][..], 0.05), (&[0.0, 2500.0, 5000.0], 0.15)] {
-        let run = Run::of(&cliff(800.0, 6000.0, &Vec::from_iter(surges_s.iter().copied().flat_map(surge))));
+        let run = Run::of(&cliff(800.0, 60.0, 6000.0, &Vec::from_iter(surges_s.iter().copied().flat_map(surge))));
         assert!(0.0 < share_redone(&run) && share_redone(&run) < most, "{} for {surges_s:?}", share_redone(&run));
         run.assert_balanced();
     }
@@ -90,9 +90,10 @@ fn surges_after_long_calms_redo_little() {
 
 #[test]
 fn a_cliff_that_a_river_reaches_unforeseen_costs_a_bounded_share_at_any_time() {
-    for at_m in [1000.0, 2000.0, 3000.0, 4000.0, 5000.0, 6500.0] {
-        let run = Run::of(&cliff(at_m, 1800.0, &[(0.0, 60.0)]));
-        assert!(0.0 < share_redone(&run) && share_redone(&run) < 0.15, "{} at {at_m} m", share_redone(&run));
+    let distances_m = [1000.0, 2500.0, 3500.0, 5000.0, 6500.0];
+    for (at_m, drop_m) in distances_m.into_iter().flat_map(|at_m| [(at_m, 8.0), (at_m, 60.0)]) {
+        let run = Run::of(&cliff(at_m, drop_m, 1800.0, &[(0.0, 60.0)]));
+        assert!(0.0 < share_redone(&run) && share_redone(&run) < 0.125, "{} at {at_m} m", share_redone(&run));
         run.assert_balanced();
     }
 }
@@ -100,7 +101,7 @@ fn a_cliff_that_a_river_reaches_unforeseen_costs_a_bounded_share_at_any_time() {
 #[test]
 fn going_back_to_a_copy_gives_the_bits_of_going_back_to_the_start() {
     let [copied, anew] = [500.0, 12_000.0].map(|duration_s| {
-        let mut scenario = cliff(1500.0, duration_s, &[(0.0, 60.0)]);
+        let mut scenario = cliff(1500.0, 60.0, duration_s, &[(0.0, 60.0)]);
         scenario.snapshots_s = vec![450.0];
         Run::of(&scenario)
     });
