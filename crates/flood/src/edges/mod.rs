@@ -51,7 +51,8 @@ impl Edges {
     /// Has one task read the terrain along the edges and lines, and waits for what it finds.
     pub fn find(flow: &mut Flow, scenario: &Scenario, fingerprint: u64) -> Result<Self> {
         let inflow_cells = scenario.inflows.iter().map(|inflow| inlets::most(scenario, inflow));
-        let level_cells = scenario.levels.iter().map(|level| level.cells.cells());
+        // A level also has room for its refusal.
+        let level_cells = scenario.levels.iter().map(|level| level.cells.cells() + 8);
         // No source's cell takes more than 32 bytes. The rest has room for walls twice round the grid.
         let grid = scenario.terrain.grid();
         let walls = if scenario.inflows.is_empty() { 0 } else { grid.rows + grid.cols };
@@ -87,10 +88,10 @@ impl Edges {
         for (number, level) in (1..).zip(&scenario.levels) {
             let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;
             let lowest_m = feet.iter().flatten().map(|foot| foot.bed_m).reduce(f64::min);
-            check_datum(number, &level.level_m, lowest_m)?;
+            edges.refusal = edges.refusal.or_else(|| doubt_of_datum(number, &level.level_m, lowest_m?));
             edges.levels.push(feet.iter().flatten().map(|foot| (foot.cell.row, foot.cell.col)).collect());
         }
-        if !has_free(scenario) {
+        if edges.refusal.is_some() || !has_free(scenario) {
             return Ok(edges);
         }
         let outline = Outline::of(scenario)?;
@@ -127,16 +128,15 @@ impl Edges {
     }
 }
 
-/// Refuses a level that changes, and yet is too low to matter. One that is constant may be meant as a free fall.
-fn check_datum(number: usize, level_m: &Series, lowest_m: Option<f64>) -> Result<()> {
+/// The refusal of a level that changes, and yet is too low to matter. One that is constant may be meant as a free fall.
+fn doubt_of_datum(number: usize, level_m: &Series, lowest_m: f64) -> Option<String> {
     let (peak_m, changes) = (level_m.peak(), level_m.points().array_windows().any(|[a, b]| a.1 != b.1));
-    match lowest_m.filter(|lowest_m| changes && peak_m < lowest_m - REACH_M) {
-        None => Ok(()),
-        Some(lowest_m) => Err(bad_input(format!(
+    (changes && peak_m < lowest_m - REACH_M).then(|| {
+        format!(
             "[[level]] number {number} rises to {peak_m:.2} m, and the lowest ground along it is at {lowest_m:.2} m. \
              If it is a stage over a gauge's zero, give that zero's height as `offset_m`"
-        ))),
-    }
+        )
+    })
 }
 
 /// Whether any of a scenario's outline is free.

@@ -257,9 +257,10 @@ fn a_level_or_a_lake_that_may_cover_an_outlet_is_refused() {
 
 #[test]
 fn a_stage_that_is_far_under_the_terrain_is_refused() {
-    let level =
-        |level_m: &str| written(&format!("edges = 'closed'\n[[level]]\nedge = 'east'\nlevel_m = {level_m}"), 2.0);
-    assert!(format!("{:#}", level("[[0, -99], [600, -97]]").unwrap_err()).contains("`offset_m`"));
+    let level = |level_m: &str| {
+        written(&format!("edges = 'closed'\n[[level]]\nedge = 'east'\nfrom = 50\nto = 60\nlevel_m = {level_m}"), 2.0)
+    };
+    assert!(format!("{:#}", level("[[0, -99], [600, -97]]").unwrap_err()).starts_with("[[level]] number 1 rises"));
     level("-99").unwrap();
     level("[[0, -9], [600, -7]]").unwrap();
 }
