@@ -89,6 +89,16 @@ fn surges_after_long_calms_redo_little() {
 }
 
 #[test]
+fn a_second_surprise_goes_back_to_a_restart_point_and_not_to_the_start() {
+    let surges = [0.0, 2500.0, 5000.0].map(surge).concat();
+    let [first, whole] = [2400.0, 6000.0].map(|duration_s| Run::of(&cliff(800.0, 60.0, duration_s, &surges)));
+    let [at_first, in_all] = [&first, &whole].map(|run| run.number("report.json", "steps_redone"));
+    // Going back to the start would redo all of the first run.
+    let most = at_first + first.number("report.json", "steps");
+    assert!(0.0 < at_first && at_first < in_all && in_all < most, "{at_first}, then {in_all} of at most {most}");
+}
+
+#[test]
 fn a_cliff_that_a_river_reaches_unforeseen_costs_a_bounded_share_at_any_time() {
     let distances_m = [1000.0, 2500.0, 3500.0, 5000.0, 6500.0];
     for (at_m, drop_m) in distances_m.into_iter().flat_map(|at_m| [(at_m, 8.0), (at_m, 60.0)]) {
