@@ -13,8 +13,8 @@ use super::{ALL, LEVEL_M, REACH_M, along, is_held, notes, opposite, place, state
 
 /// An outlet is lower than the opposite edge by more than this.
 const FALL_M: f64 = 0.02;
-/// Its valley ends at ground this far above its floor.
-const VALLEY_M: f64 = 5.0;
+/// Its valley ends at ground this far above its floor, in a scenario with no inflow and in one with any.
+const VALLEY_M: [f64; 2] = [2.0, 5.0];
 
 /// Where the terrain drains. A bed that rises there is a sill or the end of a pool, and no hillside.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +48,7 @@ impl<'a> Outline<'a> {
     /// The outline's lowest valleys, if the terrain as a whole falls towards them.
     pub fn outlets(&self) -> Vec<Outlet> {
         let least_m = self.all().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
+        let valley_m = VALLEY_M[usize::from(!self.scenario.inflows.is_empty())];
         let outlet = |edge: Edge| {
             let (foot, across) = (self.lowest(edge)?, self.lowest(opposite(edge))?);
             let apart = [foot.cell.row.abs_diff(across.cell.row), foot.cell.col.abs_diff(across.cell.col)];
@@ -55,7 +56,7 @@ impl<'a> Outline<'a> {
                 libm::hypot(apart[0] as f64, apart[1] as f64).max(1.0) * self.scenario.terrain.grid().cell_m();
             (crest_m(foot) < least_m + LEVEL_M && crest_m(foot) < across.floor_m - FALL_M).then(|| Outlet {
                 edge: edge as usize,
-                places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + VALLEY_M),
+                places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + valley_m),
                 slope: (across.floor_m - foot.floor_m) / length_m,
             })
         };

@@ -141,14 +141,14 @@ impl Step<'_> {
                     (shape.around(water, place.water as usize), shape.around(flux, place.water as usize));
                 let (bed, after) = shape.beside(bed, place.cell as usize);
                 let (mut east, mut south, timer) = (Faces::new(simd), Faces::new(simd), Timer(flux.get(TIMER, 0, 0)));
-                east.steps = beat.steps(simd, timer, Timer(flux.get(TIMER, 0, 1)));
-                south.steps = beat.steps(simd, timer, Timer(flux.get(TIMER, 1, 0)));
+                let timers = [[timer, Timer(flux.get(TIMER, 0, 1))], [timer, Timer(flux.get(TIMER, 1, 0))]];
+                (east.steps, south.steps) = (beat.steps(simd, timers[U]), beat.steps(simd, timers[V]));
                 let mut advected = [east.advect::<U>(simd, &water, &flux), south.advect::<V>(simd, &water, &flux)];
                 if IS_HELD {
                     self.start_from_rest(place, &mut advected);
                 }
-                east.drive::<U>(simd, &constants, &water, after[U] - bed, advected[U]);
-                south.drive::<V>(simd, &constants, &water, after[V] - bed, advected[V]);
+                east.drive::<U>(simd, &constants, &water, after[U] - bed, timers[U], advected[U]);
+                south.drive::<V>(simd, &constants, &water, after[V] - bed, timers[V], advected[V]);
                 *faces = [east, south];
             }
         });

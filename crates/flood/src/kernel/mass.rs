@@ -3,6 +3,7 @@
 use fearless_simd::prelude::*;
 use ledgerline_flood_io::SoilLaw;
 
+use super::momentum;
 use super::records::{self, ARRIVAL, CARRY};
 use super::schedule::{Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
@@ -28,7 +29,7 @@ pub struct Balance<'a, 's> {
     /// What has soaked away, by the place of its column in a chunk.
     pub soaked_m: &'a mut [f64; CHUNK],
     /// How many of the task's steps end with this one.
-    pub taken: f32,
+    pub taken: u32,
     /// When it ends.
     pub time_s: f32,
 }
@@ -54,7 +55,7 @@ impl Balance<'_, '_> {
             let (cell, at, due) = (spot.place.cell as usize, spot.place.water as usize, mask(simd, spot.due));
             let (near, old) = (shape.around(flux, at), shape.around(water, at).get(DEPTH, 0, 0));
             let timer = Timer::<S>(near.get(TIMER, 0, 0));
-            let steps = due.select(all(simd, taken) - timer.taken(), zero);
+            let steps = due.select(all(simd, taken as f32) - timer.taken(), zero);
             let rain = match rain {
                 Some(rates) => load(simd, rates, cell) * constants.dt,
                 None => all(simd, constants.rain),
@@ -78,8 +79,9 @@ impl Balance<'_, '_> {
                 }
             }
             let new = larger::<S>(old + change, zero);
+            let easing = momentum::easing(simd, new, change, near.leaving() * steps);
             store::<S>(new, shape.layers(water, at), DEPTH * stride);
-            store::<S>(timer.with_taken(due, taken).0, shape.layers(flux, at), TIMER * stride);
+            store::<S>(timer.updated(due, taken, easing).0, shape.layers(flux, at), TIMER * stride);
             if spot.own != 0 {
                 count += u64::from((spot.due & spot.own).count_ones());
                 let records =

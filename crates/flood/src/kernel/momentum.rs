@@ -5,6 +5,7 @@
 
 use fearless_simd::prelude::*;
 
+use super::schedule::Timer;
 use super::sheet::Near;
 use super::vector::{all, larger, smaller};
 use super::{Constants, DEPTH, FILM_M, U, V};
@@ -12,6 +13,9 @@ use crate::GRAVITY;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
+/// A faster face speeds up at most this many times the water that it carries. Otherwise a film that falls into a pool
+/// would give all the pool its speed.
+const MOST_DRAWN: f32 = 16.0;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
@@ -38,6 +42,8 @@ pub struct Faces<S: Simd> {
     pub velocity: S::f32s,
     /// The depth that flows.
     pub depth: S::f32s,
+    /// For how many steps friction acts, once it is eased.
+    rubbed: S::f32s,
     /// The square of the greatest flux that can pass.
     pub most2: S::f32s,
     /// The greatest speed that can be kept for so many steps.
@@ -75,6 +81,19 @@ impl<S: Simd> Sill<S> {
     }
 }
 
+/// The share of friction to take off the faces by which water leaves a cell that has just gained `change`, and given `given`.
+///
+/// A face keeps its flux until it is next due, so it should carry that of the middle of its wait. By then the depth has
+/// changed by half as much again. Where friction rules, the flux goes as depth^(5/3) / √friction, so easing friction
+/// gives just that, and elsewhere it does nothing. Looking ahead would be unstable as the cell's Courant number nears 1, so it fades out.
+#[inline(always)]
+pub fn easing<S: Simd>(simd: S, depth: S::f32s, change: S::f32s, given: S::f32s) -> S::f32s {
+    let per_depth = all(simd, 1.0) / larger::<S>(depth, all(simd, FILM_M));
+    let fading = (given * per_depth).mul_add_precise(-5.0, 2.5);
+    let power = smaller::<S>(larger::<S>(fading, all(simd, 0.0)), all(simd, 5.0 / 3.0));
+    smaller::<S>(change * per_depth * power, all(simd, 0.5))
+}
+
 /// The velocities and fluxes of faces from a water tile. They are those that the step before computed.
 #[inline(always)]
 pub fn resume<S: Simd, const LAYER: usize>(simd: S, spread: f32, water: &Near<'_, S>, step: S::f32s) -> [S::f32s; 2] {
@@ -89,7 +108,7 @@ impl<S: Simd> Faces<S> {
     #[inline(always)]
     pub fn new(simd: S) -> Self {
         let zero = all(simd, 0.0);
-        Self { steps: zero, sideways: zero, velocity: zero, depth: zero, most2: zero, fastest: zero }
+        Self { steps: zero, sideways: zero, velocity: zero, depth: zero, rubbed: zero, most2: zero, fastest: zero }
     }
 
     /// Finds what the flows around the faces give them.
@@ -102,9 +121,11 @@ impl<S: Simd> Faces<S> {
         // The four parallel faces, behind, ahead and to each side, and the two fluxes between each and this one.
         let parallel =
             [at(water, LAYER, -1, 0), at(water, LAYER, 1, 0), at(water, LAYER, 0, -1), at(water, LAYER, 0, 1)];
+        let (behind, ahead) = (at(flux, LAYER, -1, 0), at(flux, LAYER, 1, 0));
+        let (between, most) = ([behind + own_flux, own_flux + ahead], [behind * MOST_DRAWN, ahead * MOST_DRAWN]);
         let entering = [
-            larger::<S>(at(flux, LAYER, -1, 0) + own_flux, zero),
-            smaller::<S>(own_flux + at(flux, LAYER, 1, 0), zero),
+            larger::<S>((parallel[0].simd_gt(own) & between[0].simd_gt(most[0])).select(most[0], between[0]), zero),
+            smaller::<S>((parallel[1].simd_lt(own) & between[1].simd_lt(most[1])).select(most[1], between[1]), zero),
             larger::<S>(at(flux, crosswise, 0, -1) + at(flux, crosswise, 1, -1), zero),
             smaller::<S>(at(flux, crosswise, 0, 0) + at(flux, crosswise, 1, 0), zero),
         ];
@@ -133,6 +154,7 @@ impl<S: Simd> Faces<S> {
         constants: &Constants,
         water: &Near<'_, S>,
         step: S::f32s,
+        timers: [Timer<S>; 2],
         advected: Advected<S>,
     ) {
         let (sill, steps) = (Sill::new::<LAYER>(simd, water, step), self.steps);
@@ -154,6 +176,7 @@ impl<S: Simd> Faces<S> {
         let per_step = S::f32s::from_bits(S::u32s::splat(simd, 0x7f00_0000) - steps.to_bits());
         self.fastest =
             steps.simd_gt(1.0).select((level - 0.999 * FILM_M) * constants.film * per_step, all(simd, f32::INFINITY));
+        self.rubbed = Timer::<S>(forward.select(timers[0].0, timers[1].0)).easing().mul_add_precise(-steps, steps);
         (self.velocity, self.depth) = (velocity, depth);
     }
 
@@ -161,7 +184,7 @@ impl<S: Simd> Faces<S> {
     /// drag is g·Δt·n² / depth^(4/3), and `n2` is the sum of the two cells' n².
     #[inline(always)]
     pub fn resist(&mut self, simd: S, constants: &Constants, n2: S::f32s) {
-        let drag = power(simd, self.depth, 0.5 * constants.friction) * (n2 * self.steps);
+        let drag = power(simd, self.depth, 0.5 * constants.friction) * (n2 * self.rubbed);
         let half = drag.mul_add_precise(self.sideways, 0.5);
         let slowed = self.velocity / (half + half.mul_add_precise(half, drag * self.velocity.abs()).sqrt());
         let slowed = smaller::<S>(slowed.abs(), self.fastest).copysign(slowed);

@@ -110,8 +110,7 @@ impl Judge<'_, '_> {
             let moving = west.to_bits() | east.to_bits() | north.to_bits() | south.to_bits();
             let awake = pace.awake::<S>(bed, depth, moving);
 
-            let leaving = (larger::<S>(east, zero) - smaller::<S>(west, zero))
-                + (larger::<S>(south, zero) - smaller::<S>(north, zero));
+            let leaving = near.leaving();
             let (beds, waves) = (beds_around(shape, ground.bed, cell), wave_speed::<S>(depth));
             let crossing = crossing(simd, bed, beds, depth);
             let (crossing2, deep) = (crossing * crossing, n2 * pace.deep);

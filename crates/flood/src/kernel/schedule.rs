@@ -40,25 +40,33 @@ impl Beat {
 
     /// The steps that the faces between two vectors of cells take now, or 0 for those that are not due.
     #[inline(always)]
-    pub fn steps<S: Simd>(self, simd: S, before: Timer<S>, after: Timer<S>) -> S::f32s {
+    pub fn steps<S: Simd>(self, simd: S, [before, after]: [Timer<S>; 2]) -> S::f32s {
         let faster = before.0.to_bits() | after.0.to_bits();
         let steps = (!faster & (self.taken - 1)) + 1;
         (faster & (1 << self.level)).simd_ne(0).select(steps.cast_signed().to_float(), all(simd, 0.0))
     }
 }
 
-/// What a vector of cells knows of time. Each has the number of the task's steps that its depth has taken. That leaves
-/// the float's low bits free, and bit l says that the cell has level l or a faster one.
+/// What a vector of cells knows of time. Bit l says that a cell has level l or a faster one. The next eight have the number
+/// of the task's steps that its depth has taken, and the rest are the top bits of a float: its [`Timer::easing`].
 #[derive(Clone, Copy)]
 pub struct Timer<S: Simd>(pub S::f32s);
 
 const LEVEL_BITS: u32 = (1 << LEVELS) - 1;
+const TAKEN_BITS: u32 = 0xff << LEVELS;
+const EASING_BITS: u32 = !(LEVEL_BITS | TAKEN_BITS);
 
 impl<S: Simd> Timer<S> {
     /// The steps that each depth has taken.
     #[inline(always)]
     pub fn taken(self) -> S::f32s {
-        S::f32s::from_bits(self.0.to_bits() & !LEVEL_BITS)
+        ((self.0.to_bits() & TAKEN_BITS) >> LEVELS as u32).cast_signed().to_float()
+    }
+
+    /// The share of friction that is taken off the faces by which water leaves each cell.
+    #[inline(always)]
+    pub fn easing(self) -> S::f32s {
+        S::f32s::from_bits(self.0.to_bits() & EASING_BITS)
     }
 
     /// The lanes that have a level or a faster one.
@@ -67,16 +75,17 @@ impl<S: Simd> Timer<S> {
         (self.0.to_bits() & (1 << level)).simd_ne(0)
     }
 
-    /// With another number of steps in some lanes.
+    /// After an update of some lanes' depths.
     #[inline(always)]
-    pub fn with_taken(self, lanes: S::mask32s, taken: f32) -> Self {
-        Self(lanes.select(S::f32s::from_bits(self.0.to_bits() & LEVEL_BITS | taken.to_bits()), self.0))
+    pub fn updated(self, lanes: S::mask32s, taken: u32, easing: S::f32s) -> Self {
+        let bits = self.0.to_bits() & LEVEL_BITS | taken << LEVELS | easing.to_bits() & EASING_BITS;
+        Self(lanes.select(S::f32s::from_bits(bits), self.0))
     }
 
     /// With new levels, given as the lanes that have each or a faster one.
     #[inline(always)]
     pub fn with_levels(self, levels: [S::mask32s; LEVELS]) -> Self {
-        let mut bits = self.taken().to_bits();
+        let mut bits = self.0.to_bits() & !LEVEL_BITS;
         for (level, lanes) in levels.into_iter().enumerate() {
             bits = lanes.select(bits | (1 << level), bits);
         }
@@ -91,7 +100,7 @@ pub fn pin(timer: &mut f32) {
 
 /// Whether a timer's cell has been updated in the last of some steps.
 pub fn has_taken(timer: f32, steps: usize) -> bool {
-    timer as usize == steps
+    (timer.to_bits() & TAKEN_BITS) as usize >> LEVELS == steps
 }
 
 /// Where a vector starts.

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
-use super::vector::{CHUNK, load, short};
+use super::vector::{CHUNK, all, larger, load, short, smaller};
 use super::{DEPTH, U, V};
 
 /// The layer of [`Sheet::flux`] that has each cell's [`Timer`](super::schedule::Timer).
@@ -127,6 +127,13 @@ impl<S: Simd> Near<'_, S> {
     #[inline(always)]
     pub fn sides(&self) -> [S::f32s; 4] {
         [self.get(U, 0, -1), self.get(U, 0, 0), self.get(V, -1, 0), self.get(V, 0, 0)]
+    }
+
+    /// The sum of those that lead out of the cells.
+    #[inline(always)]
+    pub fn leaving(&self) -> S::f32s {
+        let ([west, east, north, south], zero) = (self.sides(), all(self.shape.simd, 0.0));
+        (larger::<S>(east, zero) - smaller::<S>(west, zero)) + (larger::<S>(south, zero) - smaller::<S>(north, zero))
     }
 
     /// What those faces bring in, less what they take out.

@@ -217,7 +217,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             poured: is_fed.then_some((rows.start * block.stride, &self.poured)),
             records: self.tiles.records,
             soaked_m: &mut self.soaked_m,
-            taken: taken as f32,
+            taken: taken as u32,
             time_s: batch.time_s(step + 1) as f32,
         };
         self.effort.cells += balance.update(self.simd, &self.constants, spots);

@@ -45,8 +45,8 @@ impl Resumed {
         let bytes = state.bytes(SUMMARY)?;
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
         let summary = match scheme {
-            SCHEME => postcard::from_bytes(bytes),
-            // Its water and its records are kept as this scheme keeps them.
+            // The earlier schemes' water and records are kept as this one keeps them.
+            3 | SCHEME => postcard::from_bytes(bytes),
             2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::from),
             _ => {
                 let fix = "Run it again, or give its depth.tif as `initial_depth`";

@@ -69,6 +69,34 @@ fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
 }
 
 #[test]
+fn a_wave_of_runoff_peaks_as_high_when_its_cells_wait() {
+    const SIZE: [usize; 2] = [1, 80];
+    // A short hillside runs out onto a gentler slope, down which its wave spreads.
+    let slope = |cell: Cell| (0.5 * 10_usize.saturating_sub(cell.col) as f64 - 0.1 * cell.col as f64, 0.0);
+    let mut scenario = beside_a_well(SIZE, 3000.0, 2.0, slope);
+    (scenario.rain, scenario.infiltration_m_s) = (vec![rain(0.0, 200.0), rain(400.0, 0.0)], 5e-6);
+    (scenario.gauges, scenario.output_every_s) = (vec![gauge(Cell { row: WALL_ROWS, col: 20 })], 2.0);
+    let waiting = Run::of(&scenario);
+    scenario.solver.max_dt_s = Some(0.05);
+    assert!(mean_wait(&waiting, SIZE) > 4.0, "{}", mean_wait(&waiting, SIZE));
+    let runs = [waiting, Run::of(&scenario)];
+    let [waiting, plain] = runs.each_ref().map(|run| greatest(run.readings().iter().map(|row| row[1])));
+    assert_within(waiting, plain, 5e-3);
+}
+
+#[test]
+fn a_film_that_falls_into_a_pit_leaves_it_calm() {
+    let is_pit = |cell: Cell| (1..3).contains(&cell.row) && (1..3).contains(&cell.col);
+    let pit = move |cell: Cell| if is_pit(cell) { (-80.0, 70.0) } else { (noise(cell), 0.0) };
+    let mut scenario = beside_a_well([4, 4], 5000.0, 0.0, pit);
+    (scenario.rain, scenario.manning) = (vec![rain(0.0, 50.0)], Field::Uniform(0.06));
+    let run = Run::of(&scenario);
+    let [depths, speeds] = ["depth.tif", "max_speed.tif"].map(|file| below_the_wall(&run, file, 4));
+    let (tilt_m, current_m_s) = ((depths[5] - depths[10]).abs(), greatest(speeds));
+    assert!(tilt_m < 0.02 && current_m_s < 0.01, "{tilt_m} m and {current_m_s} m/s");
+}
+
+#[test]
 fn a_calm_lake_on_an_uneven_bed_takes_every_step_and_stays_still() {
     const SIZE: [usize; 2] = [16, 32];
     let lake = |cell: Cell| {
