@@ -18,7 +18,9 @@ mod words;
 
 pub use error::{Error, Result};
 pub use grid::{Cell, Edge, Grid, Window};
-pub use output::{ByEdge, Convert, Glances, Map, Plane, Readings, Volume, snapshot_file, write_map_sets, write_maps};
+pub use output::{
+    ByEdge, Convert, Glances, Map, Plane, Readings, Rounding, Volume, snapshot_file, write_map_sets, write_maps,
+};
 pub use raster::{Field, Raster};
 pub use scenario::{
     Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member, Placement, Rain,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline::{Error, Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Raster, Scenario, Window, write_map_sets};
+use ledgerline_flood_io::{Convert, Map, Plane, Rounding, Scenario, Window, write_map_sets};
 
 use crate::clock::Verdict;
 use crate::kernel::records;
@@ -26,7 +26,7 @@ pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, watch: i
     let start = |(opening, name): (Opening, &String)| opening.start(flow).map_err(named(name));
     let mut solves = openings.into_iter().zip(&names).map(start).collect::<Result<Vec<_>>>()?;
     advance(flow, scenario, &mut solves, watch)?;
-    finish(flow, &scenario.terrain, solves)
+    finish(flow, scenario, solves)
 }
 
 /// Takes all members to their ends.
@@ -62,7 +62,7 @@ fn advance(flow: &mut Flow, scenario: &Scenario, solves: &mut [Solve], mut watch
 }
 
 /// Writes the results of each member, and of all together.
-fn finish(flow: &mut Flow, terrain: &Raster, solves: Vec<Solve>) -> Result<()> {
+fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()> {
     let (count, end_s) = (solves.len(), solves.iter().map(Solve::time_s).fold(0.0, f64::max));
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
     let (mut sets, mut layers, mut noted) = (Vec::new(), Vec::new(), Vec::new());
@@ -79,8 +79,8 @@ fn finish(flow: &mut Flow, terrain: &Raster, solves: Vec<Solve>) -> Result<()> {
     }
     Figures { notes: merged(&noted), ..all }.report(flow);
     layers.into_iter().for_each(|(depths, flooded_m)| envelope.add(flow, depths, flooded_m));
-    sets.push(envelope.maps(end_s));
-    write_map_sets(flow, terrain, &sets)
+    sets.push(envelope.maps(end_s, Rounding::of(scenario)));
+    write_map_sets(flow, &scenario.terrain, &sets)
 }
 
 /// The notes of all members. One that they all have is given once.
@@ -134,7 +134,7 @@ impl Envelope {
         }
     }
 
-    fn maps(self, time_s: f64) -> Vec<Map> {
+    fn maps(self, time_s: f64, rounding: Option<Rounding>) -> Vec<Map> {
         let map = |file: &str, layer: usize, unit, picture| {
             let plane = |(&(row, col), &(tile, group))| Plane {
                 tile,
@@ -151,11 +151,13 @@ impl Envelope {
                 convert: Convert::Same,
                 on_terrain: false,
                 is_smooth: true,
+                rounding: None,
                 unit,
                 time_s,
                 picture,
             }
         };
-        vec![map("max_depth.tif", 0, "m", Some("max_depth.png".to_owned())), map("flooded_share.tif", 2, "1", None)]
+        let depths = map("max_depth.tif", 0, "m", Some("max_depth.png".to_owned()));
+        vec![Map { rounding, ..depths }, map("flooded_share.tif", 2, "1", None)]
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Readings, snapshot_file, write_maps};
+use ledgerline_flood_io::{Convert, Map, Plane, Readings, Rounding, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
@@ -32,8 +32,8 @@ impl Recorder {
     /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
     pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
         if self.is_due(time_s) {
-            let maps = [water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s)];
-            write_maps_now(flow, &self.model, &maps)?;
+            let depths = water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s);
+            write_maps_now(flow, &self.model, &[Map { rounding: Rounding::of(&self.model.scenario), ..depths }])?;
         }
         Ok(())
     }
@@ -57,15 +57,17 @@ impl Recorder {
         }
 
         let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
-        let record = |file: &str, line| record_map(model, basin, file.to_owned(), line, end_s);
+        let rounding = Rounding::of(&model.scenario);
+        let record = |file: &str, line| Map { rounding, ..record_map(model, basin, file.to_owned(), line, end_s) };
         Ok(vec![
-            water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s),
+            Map { rounding, ..water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s) },
             Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
+            // A run that continues this one needs its every bit.
             crate::state::regraded::max_level(flow, &self.model, basin),
             Map { unit: "m/s", convert: Convert::Root, ..record("max_speed.tif", records::SPEED2) },
             Map { unit: "m2/s", convert: Convert::Root, ..record("max_hazard.tif", records::HAZARD2) },
             // Under rain, only threads among nodata have a time.
-            Map { unit: "s", is_smooth: false, ..record("arrival_s.tif", records::ARRIVAL) },
+            Map { unit: "s", is_smooth: false, rounding: None, ..record("arrival_s.tif", records::ARRIVAL) },
         ])
     }
 }
@@ -109,6 +111,7 @@ fn map(
         convert: Convert::Same,
         on_terrain: false,
         is_smooth: true,
+        rounding: None,
         unit: "m",
         time_s,
         picture: None,

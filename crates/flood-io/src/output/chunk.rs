@@ -13,6 +13,7 @@ use super::codec::encode;
 use super::layout::{CHUNK_SIDE, Level, NODATA, OVERVIEW_FACTOR};
 use super::maps::{Convert, Map, Plane};
 use super::picture::Thumbnail;
+use super::rounding::Rounding;
 use crate::{Raster, Window};
 
 /// A process keeps the chunks that it has measured in up to this part of its memory. Others are compressed a second
@@ -26,11 +27,12 @@ pub(super) struct Rule {
     convert: Convert,
     on_terrain: bool,
     is_smooth: bool,
+    rounding: Option<Rounding>,
 }
 
 impl Rule {
-    pub fn of(&Map { absent, convert, on_terrain, is_smooth, .. }: &Map) -> Rule {
-        Rule { absent, convert, on_terrain, is_smooth }
+    pub fn of(&Map { absent, convert, on_terrain, is_smooth, rounding, .. }: &Map) -> Rule {
+        Rule { absent, convert, on_terrain, is_smooth, rounding }
     }
 
     pub fn for_overviews(&self) -> Rule {
@@ -202,6 +204,9 @@ impl Chunk {
                 row.iter_mut().zip(under).for_each(|(value, bed)| *value = level(*value, *bed));
             }
         }
+        if let Some(rounding) = rule.rounding {
+            rounding.apply(&mut values);
+        }
         // Comparing a whole row at a time lets the compiler use vectors.
         let is_uniform = |row: &[f32]| row.iter().fold(true, |same, value| same & (*value == values[0]));
         if values.chunks(self.stride()).all(is_uniform) { Values::Uniform(values[0]) } else { Values::Varied(values) }
@@ -256,7 +261,13 @@ mod tests {
     fn a_chunk_is_the_same_in_a_process_that_did_not_measure_it() {
         let terrain = Raster::from_fn(Grid::new(40, 50, 1.0), |cell| if cell.row == cell.col { f64::NAN } else { 0.0 });
         let level = Layout::new(terrain.grid(), &Crs::default()).levels[0];
-        let rule = |absent, on_terrain| Rule { absent, convert: Convert::Root, on_terrain, is_smooth: on_terrain };
+        let rule = |absent, on_terrain| Rule {
+            absent,
+            convert: Convert::Root,
+            on_terrain,
+            is_smooth: on_terrain,
+            rounding: None,
+        };
         let rules = [rule(4.0, true), rule(f32::NAN, false)];
         let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
         let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::new(Cache::within(u64::MAX).into()) };

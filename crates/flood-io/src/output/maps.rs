@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::chunk::{Cache, Chunk, Measures, Rule};
 use super::layout::{Layout, OVERVIEW_FACTOR};
 use super::picture::{Drawing, Picture};
+use super::rounding::Rounding;
 use crate::{Raster, Window};
 
 /// As many as fit in the 1 MiB that a program may read at once.
@@ -69,6 +70,8 @@ pub struct Map {
     /// Whether most values are near their neighbours', so that differences compress best. Values that are scattered
     /// among equal ones are better left as they are.
     pub is_smooth: bool,
+    /// How the values are rounded, unless they are exact.
+    pub rounding: Option<Rounding>,
     /// The unit of the values, such as `m/s`.
     pub unit: &'static str,
     /// The time of the values, or the end of the period that they cover.

@@ -8,8 +8,10 @@ mod layout;
 mod maps;
 mod picture;
 mod render;
+mod rounding;
 mod tables;
 
 pub use glance::Glances;
 pub use maps::{Convert, Map, Plane, snapshot_file, write_map_sets, write_maps};
+pub use rounding::Rounding;
 pub use tables::{ByEdge, Readings, Volume};

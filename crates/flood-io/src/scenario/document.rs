@@ -34,6 +34,7 @@ pub(super) struct Keys {
     pub continue_from: Option<Spanned<String>>,
     #[serde(default)]
     pub keep_state: bool,
+    pub exact_maps: Option<bool>,
     pub output_every_s: Option<Number>,
     #[serde(default)]
     pub snapshots_s: Vec<Number>,

@@ -42,6 +42,7 @@ impl Scenario {
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
         scenario.keep_state = keys.keep_state;
+        scenario.exact_maps = keys.exact_maps;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
         scenario.read_ground(document, &keys, &mut inputs)?;
         scenario.read_levels(document, &keys.level, &mut inputs)?;

@@ -54,6 +54,8 @@ pub struct Scenario {
     pub continue_from: Option<KeptState>,
     /// Whether to leave such a state in the results.
     pub keep_state: bool,
+    /// Whether the maps keep every bit, unless the grid's size is to decide.
+    pub exact_maps: Option<bool>,
     /// Inflows. Several may share a cell.
     pub inflows: Vec<Inflow>,
     /// Stretches of edge with a given water level. No two of one edge overlap.
@@ -235,6 +237,7 @@ impl Scenario {
             initial: Initial::Dry,
             continue_from: None,
             keep_state: false,
+            exact_maps: None,
             inflows: Vec::new(),
             levels: Vec::new(),
             gauges: Vec::new(),

@@ -35,6 +35,7 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
         convert: Convert::Root,
         on_terrain: false,
         is_smooth: true,
+        rounding: None,
         unit: "m",
         time_s: 90.5,
         picture: Some("d.png".into()),

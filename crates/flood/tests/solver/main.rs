@@ -10,6 +10,7 @@ mod ledger;
 mod levees;
 mod levels;
 mod releases;
+mod rounding;
 mod same_bits;
 mod shipped_faults;
 mod soil;
