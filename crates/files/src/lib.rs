@@ -7,6 +7,7 @@ mod parallel;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -36,6 +37,17 @@ pub fn sync(path: &Path) -> io::Result<()> {
 pub fn begin_sync(file: &File) {
     // SAFETY: the call takes no pointer, and the descriptor is open.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// Like [`begin_sync`], and gives up the cached pages in `range` that are on the disk already.
+///
+/// A file of gigabytes that passes through then uses the same few pages again and again. In a virtual machine a fresh
+/// page can cost ten times as much as filling it: see journal/rounded-maps.md.
+pub fn uncache(file: &File, range: Range<u64>) {
+    let offset = |bytes: u64| bytes.try_into().unwrap_or(libc::off_t::MAX);
+    let (start, length) = (offset(range.start), offset(range.end - range.start));
+    // SAFETY: the call takes no pointer, and the descriptor is open.
+    unsafe { libc::posix_fadvise(file.as_raw_fd(), start, length, libc::POSIX_FADV_DONTNEED) };
 }
 
 /// Makes the name of `path` durable, after it was made, changed or removed.

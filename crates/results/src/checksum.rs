@@ -9,8 +9,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crc32fast::Hasher;
-use ledgerline_files::in_parallel;
+use ledgerline_files::{in_parallel, uncache};
 use serde::{Deserialize, Serialize};
+
+use crate::staged::CACHED_BYTES;
 
 /// How much of a file one thread checks at a time.
 const STRETCH_BYTES: u64 = 8 << 20;
@@ -77,6 +79,9 @@ impl Checksum {
             let bytes = &mut buffer[..READ_BYTES.min(end - offset) as usize];
             file.read_exact_at(bytes, offset)?;
             hasher.update(bytes);
+        }
+        if file.metadata()?.len() > CACHED_BYTES {
+            uncache(&file, start..end);
         }
         Ok(Self { bytes: end - start, crc32: hasher.finalize() })
     }

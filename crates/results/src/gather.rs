@@ -73,7 +73,7 @@ pub struct Part {
 impl Intake {
     pub(crate) fn new(staging: &Path) -> Self {
         let (settled, hasher, early) = Default::default();
-        Self { files: StagedFiles::new(staging), settled, hasher, early }
+        Self { files: StagedFiles::new(staging).not_read_back(), settled, hasher, early }
     }
 
     /// Reads a part, which errors call `path`. Each piece is checked and then written, once, to its place in its

@@ -17,6 +17,8 @@ use crate::error::At;
 const OPEN_FILES_MAX: usize = 16;
 /// How much of a file is written before the disk is told to begin on it, so that the last sync has little left to do.
 const WRITE_BEHIND_BYTES: usize = 8 << 20;
+/// A file that is larger than this only passes through the page cache.
+pub(crate) const CACHED_BYTES: u64 = 64 << 20;
 /// Shorter pieces share most of their pages with others, so the disk would write those pages several times.
 const LONG_PIECE_BYTES: usize = 32 << 10;
 
@@ -24,6 +26,8 @@ const LONG_PIECE_BYTES: usize = 32 << 10;
 pub(crate) struct StagedFiles {
     staging: PathBuf,
     open: Mutex<HashMap<String, Arc<Open>>>,
+    /// Whether the run has no more use for what is written.
+    is_last_use: bool,
 }
 
 #[derive(Debug)]
@@ -36,7 +40,12 @@ struct Open {
 
 impl StagedFiles {
     pub fn new(staging: &Path) -> Self {
-        Self { staging: staging.into(), open: Mutex::default() }
+        Self { staging: staging.into(), open: Mutex::default(), is_last_use: false }
+    }
+
+    /// For pieces that are checked before they are written.
+    pub fn not_read_back(self) -> Self {
+        Self { is_last_use: true, ..self }
     }
 
     pub fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -46,6 +55,9 @@ impl StagedFiles {
             let before = written_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
             if before % WRITE_BEHIND_BYTES + bytes.len() >= WRITE_BEHIND_BYTES {
                 ledgerline_files::begin_sync(file);
+                if self.is_last_use && before as u64 >= CACHED_BYTES {
+                    ledgerline_files::uncache(file, 0..u64::MAX);
+                }
             }
         }
         Ok(())
