@@ -6,6 +6,8 @@ use crate::SaveEvery;
 
 /// By default, a run shorter than this never saves.
 const FIRST_AFTER: Duration = Duration::from_secs(5);
+/// Nor does one whose progress says that it will have ended by this age, until it has not.
+const BRIEF: Duration = Duration::from_secs(8);
 const SHORTEST: Duration = Duration::from_secs(2);
 const LONGEST: Duration = Duration::from_secs(600);
 /// The interval, in prices of a save. Saves then take 2.5% of the run.
@@ -58,10 +60,12 @@ impl Situation {
     }
 
     fn by_default(&self) -> Duration {
-        let usual = self.duration.map_or(FIRST_AFTER, |duration| {
+        let age = (self.saved_time + self.unsaved_time).as_secs_f64();
+        let is_brief = self.progress.is_some_and(|done| age < done * BRIEF.as_secs_f64());
+        let first = if is_brief { BRIEF } else { FIRST_AFTER };
+        let usual = self.duration.map_or(first, |duration| {
             let affordable = (self.price * IN_PRICES).max(duration + PAUSE).max(self.saved_time / IN_AGE);
             // A save that commits as the run ends protects nothing. Progress may be wrong, so the rule of half still holds.
-            let age = (self.saved_time + self.unsaved_time).as_secs_f64();
             let ends_soon =
                 self.progress.is_some_and(|done| age * (1.0 - done) < done * (duration + PAUSE).as_secs_f64());
             let affordable = if ends_soon { LONGEST } else { affordable };
@@ -138,6 +142,14 @@ mod tests {
             Situation { duration, saved_time, unsaved_time, progress, ..tasks }.interval(SaveEvery::Auto)
         };
         assert_eq!([None, Some(0.8), Some(0.95)].map(at), [5, 5, 31].map(|it| Some(seconds(it))));
+    }
+
+    #[test]
+    fn the_first_save_waits_only_in_a_run_that_is_about_to_end() {
+        let at = |progress| {
+            Situation { unsaved_time: FIRST_AFTER, progress, ..Situation::default() }.interval(SaveEvery::Auto)
+        };
+        assert_eq!([None, Some(0.6), Some(0.7), Some(1.0)].map(at), [FIRST_AFTER, FIRST_AFTER, BRIEF, BRIEF].map(Some));
     }
 
     #[test]
