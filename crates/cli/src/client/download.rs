@@ -1,6 +1,6 @@
 //! Streams a run's parts from the machines that hold them into the output folder's files.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -126,7 +126,7 @@ impl Download {
             ensure!(bytes <= free, "can't write the results: no room for {bytes} bytes: {free} are free");
             self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
         }
-        let silence = self.silence;
+        let (silence, held) = (self.silence, &spread(held));
         let get = |node: usize| {
             let (intake, name) = (self.intake.clone(), PathBuf::from(format!("node {node}'s part of the results")));
             let take_in = move |bytes: &mut dyn Read| intake.read(&name, bytes);
@@ -145,5 +145,40 @@ impl Download {
             }
         }
         Ok(trouble)
+    }
+}
+
+/// Puts first, for each part, the holder that has least to send so far. One machine's link is slower than the client's.
+fn spread(held: &[(Blob, Vec<SocketAddr>)]) -> Vec<(Blob, Vec<SocketAddr>)> {
+    // The bytes that each machine is to send, and how many of the remaining parts it holds.
+    let mut loads = HashMap::<SocketAddr, (u64, usize)>::new();
+    held.iter().flat_map(|(_, sources)| sources).for_each(|&source| loads.entry(source).or_default().1 += 1);
+    let mut held = held.to_vec();
+    for (blob, sources) in &mut held {
+        sources.sort_by_key(|source| loads[source]);
+        for (place, source) in sources.iter().enumerate() {
+            let (bytes, parts) = loads[source];
+            loads.insert(*source, (bytes + if place == 0 { blob.bytes } else { 0 }, parts - 1));
+        }
+    }
+    held
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_machine_of_a_ring_sends_one_part_whichever_copy_is_listed_first() {
+        let machine = |number: u16| SocketAddr::from(([127, 0, 0, 1], number % 6));
+        for order in 0..1 << 6 {
+            let part = |node: u16| {
+                let first = order >> node & 1;
+                (Blob { hash: [0; 32], bytes: 9 }, vec![machine(node + first), machine(node + 1 - first)])
+            };
+            let spread = spread(&Vec::from_iter((0..6).map(part)));
+            assert_eq!(HashSet::<_>::from_iter(spread.iter().map(|(_, sources)| sources[0])).len(), 6);
+            assert!(spread.iter().all(|(_, sources)| sources.len() == 2));
+        }
     }
 }
