@@ -6,7 +6,7 @@ use crate::SaveEvery;
 
 /// By default, a run shorter than this never saves.
 const FIRST_AFTER: Duration = Duration::from_secs(5);
-/// Nor does one whose progress says that it will have ended by this age, until it has not.
+/// Up to this age, nor does one whose progress says that it will have ended by then.
 const BRIEF: Duration = Duration::from_secs(8);
 const SHORTEST: Duration = Duration::from_secs(2);
 const LONGEST: Duration = Duration::from_secs(600);

@@ -42,7 +42,7 @@ pub fn begin_sync(file: &File) {
 /// Like [`begin_sync`], and gives up the cached pages in `range` that are on the disk already.
 ///
 /// A file of gigabytes that passes through then uses the same few pages again and again. In a virtual machine a fresh
-/// page can cost ten times as much as filling it: see journal/rounded-maps.md.
+/// page can cost ten times as much as filling it: see journal/fresh-pages.md.
 pub fn uncache(file: &File, range: Range<u64>) {
     let offset = |bytes: u64| bytes.try_into().unwrap_or(libc::off_t::MAX);
     let (start, length) = (offset(range.start), offset(range.end - range.start));
