@@ -7,7 +7,7 @@ use twox_hash::XxHash3_64;
 
 /// The input is records, each after a byte with its length.
 fn part(mut input: &[u8]) -> Vec<u8> {
-    let mut file = b"LLPART\0\x01".to_vec();
+    let mut file = b"LLPART\0\x04".to_vec();
     for index in 0.. {
         let Some(body) = input.split_off_first().and_then(|&length| input.split_off(..usize::from(length))) else {
             break;

@@ -1,4 +1,4 @@
-//! Any text as a series of each quantity. One that is accepted must hold numbers that a solver can use.
+//! Any text as a series of some quantity. One that is accepted must hold numbers that a solver can use.
 #![no_main]
 
 use ledgerline_flood_io::{Field, Scenario};
@@ -16,10 +16,8 @@ const KEYS: [&str; 6] = [
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     file_of("q.csv", bytes);
-    for keys in KEYS {
-        let Ok(scenario) = Scenario::open(file_of("s.toml", format!("{HEAD}{keys}").as_bytes()).as_ref()) else {
-            continue;
-        };
+    let keys = KEYS[bytes.len() % KEYS.len()];
+    if let Ok(scenario) = Scenario::open(file_of("s.toml", format!("{HEAD}{keys}").as_bytes()).as_ref()) {
         assert!(
             scenario.inflows.iter().all(|inflow| (0.0..f64::INFINITY).contains(&inflow.m3_s.integral(0.0, 3600.0)))
         );

@@ -141,8 +141,9 @@ stored! {
         straggler: Option<u16>,
         machines: Vec<u64>,
         /// Always empty.
-        nodes: Vec<()>,
+        nodes: Vec<Nothing>,
     }
+    enum Nothing {}
     #[serde(rename_all = "lowercase")]
     enum State { Starting, Running, Recovering, Stalled, Complete, Failed }
     struct WalkEnd { position: u64, tasks: u64, tiles: u32, list_hash: u64, walk_hash: u64 }
