@@ -16,10 +16,11 @@ use crate::{Error, Result, Window};
 pub(crate) const TAG_GDAL_METADATA: u16 = 42112;
 const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
+const LERC: u16 = 34_887;
 /// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.
 const CACHE_BYTES: usize = 64 << 20;
 /// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
-const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, 5, 8, 32_946, 32_773, 34_887, 50_000];
+const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, 5, 8, 32_946, 32_773, LERC, 50_000];
 
 struct GeoTiff {
     path: PathBuf,
@@ -49,8 +50,11 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
     let image = file.ifd(0).map_err(|error| damaged(path, error))?;
     let mut header = header(image).map_err(|what| damaged(path, what))?;
     let source = Source { crs: header.crs.clone().into(), notes: header.notes.clone(), ..Source::of(path) };
+    // GDAL swaps a big-endian file's bytes before LERC gets them, and the library doesn't swap them back.
+    let is_swapped = image.compression() == LERC && file.byte_order() == ByteOrder::BigEndian;
+    let is_read = COMPRESSIONS.contains(&image.compression()) && !is_swapped;
     let layout = match image.raster_layout() {
-        Ok(layout) if COMPRESSIONS.contains(&image.compression()) && to_numbers(&[], &layout).is_ok() => layout,
+        Ok(layout) if is_read && to_numbers(&[], &layout).is_ok() => layout,
         Ok(_) | Err(TiffError::UnsupportedBitsPerSample(_)) => {
             return Err(source.copy("its compression or its type of number is not read here", "-ot Float64"));
         }

@@ -2,10 +2,11 @@ use ledgerline_flood_io::{Cell, Grid, Raster, Window};
 
 use crate::{Folder, TERRAIN, assert_refused, fixture, known};
 
-const FORMS: [&str; 13] = [
+const FORMS: [&str; 14] = [
     "strips.tif",
     "big_endian_bigtiff.tif",
     "float64_lzw_tiles.tif",
+    "lerc.tif",
     "ascii.asc",
     "sparse.tif",
     "pixel_is_point.tif",
@@ -116,4 +117,9 @@ fn feet_are_converted_and_never_guessed() {
         assert!((terrain.grid().cell_m() - 3.048_006_096).abs() < 1e-8);
         assert_eq!(terrain.at(Cell { row: cell.0, col: cell.1 }).unwrap(), height_ft * 0.3048);
     }
+}
+
+#[test]
+fn big_endian_lerc_is_refused_and_not_read_swapped() {
+    assert_refused(Raster::open(&fixture("lerc_big_endian.tif")), "gdal_translate");
 }
