@@ -70,19 +70,27 @@ It was read against openraft 0.10.2's source, Slurm 22.05's manual pages, and Li
 | A dead program's group may be killed once more | Its number is free, and may be another group's by then | Never seen. The supervisor now reports that it has killed everything, and the host then sends no signal |
 | Only a sync waits for the device | [So does a `write`](slow-disks.md#a-write-waits-too) | A slow disk was taken for hung |
 
-These were found by reading, and are neither reproduced nor fixed:
+A later pass reproduced the rest under Slurm 22.05 with two stand-in GPUs a machine, and compared the TIFF library with GDAL.
 
-- After a supervisor is itself killed, the host kills the program's group, whose number is free if the group is empty. If process ids wrap round before the host gets
-  there, say because it was paused, the signal can hit another group. A pidfd would rule that out, but it can signal a group only from Linux 6.9 on.
-- The supervisor finds detached descendants in `/proc/thread-self/children`. On a kernel without `CONFIG_PROC_CHILDREN` it would wait for them and not kill them.
-- `srun` inherits `SLURM_NTASKS_PER_GPU`, which the manual says conflicts with our `--ntasks-per-node`. With `--mem-per-gpu`, an agent offers its machine's memory and not the job's.
-  A user's `SLURM_STDOUTMODE` would send the tasks' ports to a file, and the launcher would time out.
+| assumed | in truth | effect |
+| --- | --- | --- |
+| `srun`'s options are those on its command line | It also reads the job's and the user's variables | With `--ntasks-per-gpu`, `SRUN_CPUS_PER_TASK` or `SLURM_STDOUTMODE`, no agent started. [It now gets none of those](slurm.md#what-each-agent-must-be-told) |
+| A job's memory is in one of two variables | Not with `--mem-per-gpu` | An agent with 512 MiB offered 94.5 GiB. Slurm is now asked |
+| A port that is free on loopback is free | Not on the machine's other addresses | An agent could fail to start. Found by reading, and not reproduced |
+| A host may kill a dead supervisor's program by its group's number | The number is free if the group is empty | Never seen. A pidfd signals a group only from Linux 6.9 on. But `F_SETOWN` holds the group itself, so the supervisor has a pipe whose closing sends it SIGKILL. That also works while the host is paused |
+| `/proc/thread-self/children` exists | Only with `CONFIG_PROC_CHILDREN` | Detached descendants would be waited for. Without it `/proc` is now searched. Only the search is tested, on no such kernel |
+| `tiff-reader` gives samples in this CPU's order | Not from LERC in a big-endian file, whose bytes GDAL swaps before it encodes them | A terrain of floats was read as flat, with no message. Such a file is now refused, with the command that copies it |
 
 What held:
 
 - **The purge after `rm`.** `purge_log` is cut back to the snapshot that the engine knows, which can lag the disk's, so it has to be repeated, and is. A leader puts a purge off while a follower's entries are in
   flight. A dead follower's call fails after 3 s, its plan is cleared, and it is then sent a snapshot, so it can't hold the purge up for good. A second request for a snapshot during one is dropped, and repeated too.
   At a start openraft calls `install_snapshot`, which renews the wish to purge. A purge replaces the file. A machine that has lost its vote gets no more entries, so it [copies a voter's log](variables-and-privacy.md#former-voters).
+- **Restarting a member.** `shutdown` joins only openraft's core, so a snapshot may still reach the disk after it has been restored. That is committed state of the same
+  group, and the log keeps the newer of two.
+- **GeoTIFF.** 93 files made by GDAL 3.10 were read as terrains and compared with its own reading: both predictors and byte orders on six types, LERC with NaN, packed bits,
+  inverted and palette images, orientation, fill order, masks, sparse blocks and a negative scale. 78 agreed, 12 of 16- to 24-bit words were refused, and 3 were the fault above.
+- **Coordinates.** The calls were read again, and nothing was added to [the comparison on 5,313 systems](placing-lines.md#datums).
 - **Slurm.** `--no-kill`, `--kill-on-bad-exit=0` and `--wait=0` together keep the step alive. `sinfo --Node` lists a machine once for each partition, and the map merges them. `SLURM_CPUS_ON_NODE` is the step's share.
   `--whole` is not in this version's manual, but is accepted.
 - **The supervisor.** The death signal follows the forking thread, which lives as long as the host. A host that died before the signal was set is caught by the look at the parent's id. The lock
@@ -90,16 +98,32 @@ What held:
 
 ## Fuzzing
 
-Each target ran on one core of a loaded machine.
+These are the parsers that the project wrote. Each target ran on one core of a loaded machine, with overflow checks and without a sanitizer.
 
-| target | seconds | inputs | found |
-| --- | --- | --- | --- |
-| `frame` | 150 | 10,408,960 | nothing |
-| `manifest` | 150 | 2,532,432 | nothing |
-| `list` | 270 | 300,701 | nothing |
-| `part` | 150 | 85,068 | nothing |
-| `compiled_list` | 120, after the fix | 84,394 | a panic, within a second, behind a right checksum |
+| target | what it parses | seconds | inputs | found |
+| --- | --- | --- | --- | --- |
+| `frame` | frames, and what nodes, agents and disks say in them | 150 | 7,777,513 | nothing |
+| `message` | the header between nodes, histories, and saves' compressed chunks | 150 | 481,086 | nothing |
+| `packed` | packed rims | 150 | 3,646,253 | nothing |
+| `request` | clients' requests with their checks, replies, and agents' sessions | 150 | 5,407,739 | nothing |
+| `stored` | checksummed frames and files, the registry's state in both formats, reports, tiles | 150 | 1,995,401 | a hang: format 2 had a list of units, so a length of 2⁶³ needed no bytes |
+| `manifest` | saves' manifests | 150 | 1,608,339 | nothing |
+| `list` | task lists | 150 | 795,141 | nothing |
+| `compiled_list` | compiled lists | 150 | 3,681,255 | on its first run, a panic behind a right checksum |
+| `part` | part files | 150 | 203,811 | nothing. It had still been writing format 1 |
+| `scenario` | scenarios, of which small ones are solved | 450 | 1,201,807 | nothing |
+| `series` | tables, units, dates and zones | 150 | 138,041 | nothing |
+| `raster` | GeoTIFF, ASCII grids, WKT, `.prj` and `.aux.xml` | 150 | 189,005 | nothing |
+| `geojson` | lines and their `crs` | 150 | 16,862 | nothing |
+| `kept_state` | a kept state's files, which are then continued | 600 | 18,582 | a panic on a table with no times |
 
-The compiled list's decoder now returns an error. The best of 25 walks of a list took 46.8 ns a task, against 44.7 before,
-in the development profile. The last three targets go through real files, which makes them slow. The header between nodes
-and the clients' requests are not fuzzed.
+Where something was found, the figures are from after the fix. The compiled list's decoder now returns an error. The best of 25 walks of a list then took 46.8 ns
+a task, against 44.7 before, in the development profile. The targets that open files or solve a flood are slow, so `geojson` and `kept_state` are tried only lightly.
+
+`message` first failed on a tile that was sent at two sizes, which no node does. That was the target's mistake.
+
+A fuzzer sees panics, and not wrong numbers. So 100 single bits were flipped in a kept state, and the release 0.3.0 continued 14 of those to other results, with exit code 0. The run's
+report already had each file's checksum, so the command now compares them before it continues, which serves older states too. A state that was copied without its
+report is checked only for its shape.
+
+Not fuzzed: the replay of Raft's log, which is private to its crate and derived by serde, the command's options, Slurm's answers, and the searches of a script's source.

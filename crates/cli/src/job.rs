@@ -152,6 +152,7 @@ fn tasks(list: &Path, scratch: &Path) -> Result<Job> {
 
 fn flood(path: &Path) -> Result<Job> {
     let scenario = Scenario::open(path).map_err(bad_input)?;
+    crate::kept::check(&scenario)?;
     scenario.check().map_err(bad_input)?;
     let inputs = scenario.inputs().to_vec();
     Model::new(scenario).map_err(bad_input)?;

@@ -12,6 +12,7 @@ mod environment;
 mod exit;
 mod imports;
 mod job;
+mod kept;
 mod move_node;
 pub mod options;
 mod plan;

@@ -82,6 +82,28 @@ fn a_flood_that_is_continued_on_other_nodes_through_a_loss_has_the_bytes_of_one_
 }
 
 #[test]
+fn a_state_with_a_flipped_bit_is_not_continued() {
+    let basin = "terrain = { rows = 12, cols = 16, cell_m = 50 }\nrain_mm_h = 90\nkeep_state = true\n";
+    for (members, state) in [("", "yesterday/state"), ("[[member]]\nname = 'a'", "yesterday/a/state")] {
+        let scene = Scene::new();
+        let write = |file: &str, keys: &str| fs::write(scene.path(file), format!("{basin}{keys}\n{members}")).unwrap();
+        write("first.toml", "duration_s = 600");
+        write("rest.toml", "duration_s = 900\ncontinue_from = 'yesterday'");
+        scene.run("--sequential", "flood first.toml").complete();
+        fs::rename(scene.path("out"), scene.path("yesterday")).unwrap();
+        for file in ["fork/blocks.bin", "summary.bin", "end/depth.tif"].map(|file| format!("{state}/{file}")) {
+            let whole = fs::read(scene.path(&file)).unwrap();
+            let mut damaged = whole.clone();
+            damaged[whole.len() / 2] ^= 16;
+            fs::write(scene.path(&file), damaged).unwrap();
+            scene.run("--sequential", "flood rest.toml").says(2, &[&file, "not as its run wrote it"]);
+            fs::write(scene.path(&file), whole).unwrap();
+        }
+        scene.run("--sequential", "flood rest.toml").complete();
+    }
+}
+
+#[test]
 fn an_ensemble_that_loses_a_node_has_the_sequential_bytes() {
     let scene = Scene::new();
     let members =

@@ -62,6 +62,16 @@ impl KeptState {
         (Self::result_name(INDEX), json.expect("numbers and names can be written"))
     }
 
+    /// The results that it is in.
+    pub fn results(&self) -> &Path {
+        self.folder.parent().expect("it was joined to them")
+    }
+
+    /// The names of its own files in those.
+    pub fn result_names(&self) -> impl Iterator<Item = String> {
+        self.index.files.iter().map(String::as_str).chain([INDEX]).map(Self::result_name)
+    }
+
     /// The version of its format.
     pub fn version(&self) -> u32 {
         self.index.version

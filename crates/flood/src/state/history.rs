@@ -34,6 +34,14 @@ impl History {
         }
     }
 
+    /// Whether each series has times in order, as one that was read from a file may not.
+    pub fn is_sound(&self) -> bool {
+        let is_series =
+            |points: &Points| points.is_sorted_by(|a, b| a.0 <= b.0) && points.iter().all(|it| it.0.is_finite());
+        let mut placed = self.inflows.iter().chain(&self.levels);
+        is_series(&self.rain) && placed.all(|(_, points)| !points.is_empty() && is_series(points))
+    }
+
     /// Goes on from `end_s` with a new scenario's series, and gives that scenario's inflows and levels their past.
     /// Returns the names of those that tell another past, or refuses one whose times may count from another moment.
     pub fn continue_with(&self, mut new: Self, scenario: &mut Scenario, end_s: f64) -> Result<(Self, Vec<String>)> {

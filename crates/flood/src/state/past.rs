@@ -118,7 +118,9 @@ fn digest(edges: &Edges) -> Result<u64> {
 impl Past {
     /// A state of version 1 has none.
     fn read(state: &KeptState) -> Result<Option<Self>> {
-        let read = || postcard::from_bytes(&state.bytes(FILE)?).map_err(|_| state.damaged(FILE));
+        let is_sound = |past: &Self| past.history.is_sound();
+        let read =
+            || postcard::from_bytes(&state.bytes(FILE)?).ok().filter(is_sound).ok_or_else(|| state.damaged(FILE));
         state.has(FILE).then(read).transpose().map_err(bad_input)
     }
 

@@ -55,6 +55,14 @@ impl Resumed {
         };
         let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables }: Summary =
             summary.map_err(|_| damaged(SUMMARY))?;
+        let is_table = |(_, it): &(String, Readings)| {
+            !it.times_s.is_empty() && it.values.len() == it.names.len() * it.times_s.len()
+        };
+        let times_s = [0.0, clocks[0].now_s, clocks[1].now_s];
+        let ends_with_the_run = (clocks[1].now_s / state.time_s() - 1.0).abs() < 1e-9;
+        if !(times_s.is_sorted() && ends_with_the_run && tables.iter().all(is_table)) {
+            return Err(damaged(SUMMARY).into());
+        }
         if arrival_depth_m != scenario.arrival_depth_m {
             let what = format!("its arrival times are for `arrival_depth_m = {arrival_depth_m}`. Give the same");
             return Err(state.error(what).into());
