@@ -1,10 +1,13 @@
 //! The threads that run a node's disk jobs.
 
+use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::mpsc::{Sender, channel};
 
-use ledgerline_node::{DiskJob, DiskLane, Input};
+use ledgerline_files::in_parallel;
+use ledgerline_node::{DiskDone, DiskJob, DiskLane, Input};
 
+use crate::kernel::Kernel;
 use crate::process::{Process, SMALL_STACK};
 
 /// A queue for each [`DiskLane`]. Most nodes never spill, and short runs never save, so each thread starts on first use.
@@ -25,11 +28,23 @@ impl Process {
                 if matches!(job, DiskJob::Seal(_, true)) {
                     self.post.pass_gate();
                 }
-                self.tell(Input::Disk(job.run(&self.disk, |_| {})));
+                self.tell(Input::Disk(self.run_disk_job(job)));
             };
             self.spawn(name, SMALL_STACK, move || jobs.into_iter().for_each(run));
             queue
         });
         queue.send(job).expect("the thread lasts as long as the process");
+    }
+
+    /// The whole run waits for a restored save, and most of that time goes into fresh pages. So all cores load it.
+    fn run_disk_job(&self, job: DiskJob) -> DiskDone<Kernel> {
+        let (store, entries) = (&self.disk.store, job.entries_to_load());
+        if entries.is_empty() {
+            return job.run(&self.disk, |_| {});
+        }
+        // After a failure, the job meets it again for itself.
+        let loaded = in_parallel(&entries, |entry| store.load(entry).map(|buffer| (entry.name, buffer)));
+        let mut loaded: HashMap<_, _> = loaded.into_iter().flatten().collect();
+        job.run_with(&self.disk, |entry| loaded.remove(&entry.name).map_or_else(|| store.load(entry), Ok), |_| {})
     }
 }

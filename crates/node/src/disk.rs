@@ -92,7 +92,25 @@ impl DiskJob {
     }
 
     /// Does the job. `watch` is shown each version that it reads into memory.
-    pub fn run<K: Clone>(self, Disk { store, spill }: &Disk, mut watch: impl FnMut(&Arc<Buffer>)) -> DiskDone<K> {
+    pub fn run<K: Clone>(self, disk: &Disk, watch: impl FnMut(&Arc<Buffer>)) -> DiskDone<K> {
+        self.run_with(disk, |entry| disk.store.load(entry), watch)
+    }
+
+    /// The entries that it will load, if they all fit in memory. A driver may then read them ahead, many at once.
+    pub fn entries_to_load(&self) -> Vec<&Entry> {
+        let Self::Load { config, manifest, .. } = self else { return Vec::new() };
+        let entries = Vec::from_iter(manifest.versions().filter(|entry| entry.digest.is_some()));
+        let bytes: u64 = entries.iter().map(|entry| u64::from(entry.bytes)).sum();
+        if bytes <= config.memory { entries } else { Vec::new() }
+    }
+
+    /// Like [`DiskJob::run`], with the driver's own way to `load` an entry of the node's save.
+    pub fn run_with<K: Clone>(
+        self,
+        Disk { store, spill }: &Disk,
+        mut load: impl FnMut(&Entry) -> io::Result<Buffer>,
+        mut watch: impl FnMut(&Arc<Buffer>),
+    ) -> DiskDone<K> {
         let mut share = |read: io::Result<Buffer>, is_version: bool| {
             read.map(Arc::new).inspect(|buffer| {
                 if is_version {
@@ -111,7 +129,7 @@ impl DiskJob {
                 read.map_or_else(|error| DiskDone::SpillFailed(None, error), |buffer| DiskDone::Unspilled(pin, buffer))
             }
             Self::Load { config, start, manifest } => {
-                let load = |entry: &Entry| share(store.load(entry), entry.name.log_segment().is_none());
+                let load = |entry: &Entry| share(load(entry), entry.name.log_segment().is_none());
                 let engine = Engine::resume(config, &start, &manifest, load, put);
                 DiskDone::Loaded(manifest, engine.map(Box::new))
             }
