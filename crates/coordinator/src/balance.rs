@@ -23,6 +23,8 @@ const WINDOWS: u32 = 5;
 const TASKS_A_WINDOW: u64 = 4;
 /// New shares must promise to save this part of the run's time.
 const LEAST_GAIN: f64 = 0.06;
+/// The loads promise about twice what new shares then gain.
+const BELIEVED: f64 = 0.5;
 /// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
 /// nothing, and too much holds everyone up.
 const SLOW: f64 = 0.75;
@@ -149,8 +151,13 @@ impl Balance {
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
         let fresh_save = saves.last_duration().unwrap_or(run.config.patience).as_secs_f64();
         let layout = layout_of(run, &proposal);
-        let choice =
-            Outlook::of(run, saves.seconds()).choose(run, &layout, proposal.gain, at_risk.min(fresh_save), 0.0);
+        let choice = Outlook::of(run, saves.seconds()).choose(
+            run,
+            &layout,
+            proposal.gain * BELIEVED,
+            at_risk.min(fresh_save),
+            0.0,
+        );
         // The imbalance may pass, so it must first have cost a part of what the change will.
         let is_due = |&(_, cost): &(Way, f64)| proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
         let Some((way, _)) = choice.filter(|_| is_lasting && proposal.gain >= LEAST_GAIN).filter(is_due) else {

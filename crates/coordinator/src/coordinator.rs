@@ -276,9 +276,10 @@ impl Coordinator {
                 self.collection.start_timing(now);
                 self.saves.begin(now);
             }
-            Change::Restarted { node, had_run } => {
+            Change::Restarted { node, had_run, prefix } => {
                 if had_run {
                     self.recovery.work_lost();
+                    self.saves.await_replay(&self.run, node, prefix);
                 }
                 self.collection.node_restarted();
                 self.saves.interrupt();
@@ -294,7 +295,10 @@ impl Coordinator {
                 self.relocation.look_again();
                 self.crowding.look_again();
             }
-            Change::Shifted(position) => self.run.walks.forget_after(position),
+            Change::Shifted(position) => {
+                self.run.walks.forget_after(position);
+                self.saves.await_shift(&self.run, position);
+            }
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
                 self.recovery.rolled_back();

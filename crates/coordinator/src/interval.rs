@@ -22,6 +22,9 @@ const IN_AGE: u32 = 50;
 const HALF_SAVED_FROM: Duration = Duration::from_millis(13_500);
 /// The next save may be this many times slower than the last, or the work faster. With it, storms keep 49 to 58% saved.
 const MARGIN: f64 = 1.25;
+/// A replay may take a tenth of the run, within these bounds, or else 3% of it. With the time to notice a loss and to
+/// restore, that adds under 8 s to a run of 30 s, and under 5% to one of ten minutes or more.
+const REPLAY_SECONDS: (f64, f64) = (2.5, 18.0);
 /// While a node's memory is mostly versions kept for replay: the interval in durations of a save, and its least.
 const IN_DURATIONS_REPLAY_HEAVY: u32 = 10;
 const SHORTEST_REPLAY_HEAVY: Duration = Duration::from_millis(200);
@@ -41,6 +44,10 @@ pub(crate) struct Situation {
     pub unsaved_tasks: u64,
     /// How far the program says that it has got, from 0 to 1.
     pub progress: Option<f64>,
+    /// How long the whole run is expected to take.
+    pub length: Duration,
+    /// The seconds that a lost node would need to redo a second of the run.
+    pub replay_time: f64,
     /// Whether some node's memory is mostly versions kept for replay.
     pub replay_heavy: bool,
     /// Whether some node has used half of its replay budget.
@@ -64,7 +71,8 @@ impl Situation {
         let is_brief = self.progress.is_some_and(|done| age < done * BRIEF.as_secs_f64());
         let first = if is_brief { BRIEF } else { FIRST_AFTER };
         let usual = self.duration.map_or(first, |duration| {
-            let affordable = (self.price * IN_PRICES).max(duration + PAUSE).max(self.saved_time / IN_AGE);
+            let affordable = (self.price * IN_PRICES).max(self.saved_time / IN_AGE);
+            let affordable = affordable.min(self.keeping_replay_short(duration)).max(duration + PAUSE);
             // A save that commits as the run ends protects nothing. Progress may be wrong, so the rule of half still holds.
             let ends_soon =
                 self.progress.is_some_and(|done| age * (1.0 - done) < done * (duration + PAUSE).as_secs_f64());
@@ -74,6 +82,13 @@ impl Situation {
         // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
         let often = (self.duration.unwrap_or_default() * IN_DURATIONS_REPLAY_HEAVY).max(SHORTEST_REPLAY_HEAVY);
         if self.replay_heavy { usual.min(often) } else { usual }
+    }
+
+    /// The longest interval with which a loss just before the next commit is replayed in the time allowed.
+    fn keeping_replay_short(&self, duration: Duration) -> Duration {
+        let length = self.length.as_secs_f64();
+        let allowed = (length / 10.0).clamp(REPLAY_SECONDS.0, REPLAY_SECONDS.1).max(length * 0.03);
+        Duration::try_from_secs_f64(allowed / self.replay_time).unwrap_or(Duration::MAX).saturating_sub(duration)
     }
 
     /// The longest interval with which the next save commits before the work done has doubled, in time or in tasks.
@@ -150,6 +165,18 @@ mod tests {
             Situation { unsaved_time: FIRST_AFTER, progress, ..Situation::default() }.interval(SaveEvery::Auto)
         };
         assert_eq!([None, Some(0.6), Some(0.7), Some(1.0)].map(at), [FIRST_AFTER, FIRST_AFTER, BRIEF, BRIEF].map(Some));
+    }
+
+    #[test]
+    fn dear_saves_come_sooner_if_a_replay_would_take_too_long_for_the_runs_length() {
+        let seconds = Duration::from_secs;
+        let interval = |(length, replay_time)| {
+            let (duration, price, saved_time, unsaved_time) = (Some(seconds(1)), seconds(1), seconds(100), seconds(1));
+            let tasks = Situation { saved_tasks: 100, unsaved_tasks: 1, replay_time, ..Situation::default() };
+            let situation = Situation { duration, price, saved_time, unsaved_time, length: seconds(length), ..tasks };
+            situation.interval(SaveEvery::Auto).unwrap().as_secs()
+        };
+        assert_eq!([(120, 1.0), (120, 0.5), (600, 1.0), (600, 0.25), (3600, 1.0)].map(interval), [11, 23, 17, 40, 40]);
     }
 
     #[test]

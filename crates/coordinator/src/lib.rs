@@ -34,6 +34,7 @@ mod hosts;
 mod interface;
 mod interval;
 mod lossy;
+mod lull;
 mod names;
 mod nodes;
 mod outbox;

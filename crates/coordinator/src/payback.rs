@@ -6,8 +6,8 @@ use ledgerline_core::walk::stop_after;
 use crate::nodes::Phase;
 use crate::run::Run;
 
-/// The gain is an estimate, so it must be this many times the cost.
-const MARGIN: f64 = 1.5;
+/// The cost of a reshard is a rough estimate, and the whole run stands still meanwhile. So it must gain this many times that.
+const RESHARD_MARGIN: f64 = 3.0;
 
 /// How shares are changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,25 +41,27 @@ impl Outlook {
         let started = statuses().map(|status| status.prefix).min().unwrap_or(0);
         let ahead = stop_after(walked).saturating_sub(started) as f64;
         let ran_for = run.record.ran_for.unwrap_or_default().as_secs_f64();
-        // With no better knowledge, a run is taken to be half done.
-        let done = run.fraction_done().filter(|&done| done > 0.0).unwrap_or(0.5);
-        let left = ran_for * (1.0 - done) / done;
+        let left = run.expected_length().as_secs_f64() - ran_for;
         let has_ended = run.walks.end().is_some() || started == 0;
         let walked = if has_ended { left } else { ran_for * ahead / started as f64 };
-        Self { left, walked, save, start: run.config.patience.as_secs_f64() / 5.0 }
+        Self { left, walked, save, start: run.start_took.max(run.config.patience / 5).as_secs_f64() }
     }
 
-    /// The best way to change to `shares`, with its cost, if any pays. They save the part `gain` of the time. A reshard
-    /// would throw away `redone` seconds of work, and `extra` is a cost of both ways.
+    /// The way to change to `shares`, with its cost, if that pays. They save the part `gain` of the time. A reshard
+    /// would throw away `redone` seconds of work, and `extra` is a cost of both ways. It is the last resort, for when
+    /// most of what is left is beyond a shift's reach, and that part alone repays it.
     pub fn choose(&self, run: &Run, shares: &RunLayout, gain: f64, redone: f64, extra: f64) -> Option<(Way, f64)> {
         let part = |(node, new): (_, f64)| (new - run.layout().share(node)).abs();
         let moved = (0..).zip(shares.shares()).map(part).fold(0.0, f64::max);
-        // Tiles that move are not written to two disks, and work goes on meanwhile.
-        let shift = (Way::Shift, self.left - self.walked, moved * self.save / 2.0 + extra);
+        // Sending a node's tiles takes half as long as saving them. Those that leave their own nodes go back for the
+        // results, and a program may cut its patches anew.
+        let shift = self.save * if shares.is_equal() { moved / 2.0 } else { moved + 0.5 } + extra;
         // A reshard sends all tiles to their new owners, and then saves them, before any task runs.
-        let reshard = (Way::Reshard, self.left, 2.0 * (self.start + self.save) + redone + extra);
-        let net = |&(_, time, cost): &(Way, f64, f64)| gain * time - MARGIN * cost;
-        let ways = [shift, reshard].into_iter().filter(|way| gain > 0.0 && net(way) > 0.0);
-        ways.max_by(|a, b| net(a).total_cmp(&net(b))).map(|(way, _, cost)| (way, cost))
+        let reshard = 2.0 * (self.start + self.save) + redone + extra;
+        let pays = |seconds: f64, cost: f64| gain > 0.0 && gain * seconds > cost;
+        if self.walked > self.left / 2.0 && pays(self.walked.min(self.left), RESHARD_MARGIN * reshard) {
+            return Some((Way::Reshard, reshard));
+        }
+        pays(self.left - self.walked, shift).then_some((Way::Shift, shift))
     }
 }

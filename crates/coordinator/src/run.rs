@@ -32,10 +32,11 @@ pub(crate) enum Destination {
 pub(crate) enum Change {
     /// The first tasks may start.
     Began,
-    /// The node's incarnation has been fenced off. If it had run, work is lost.
+    /// The node's incarnation has been fenced off. If it had run, its work up to `prefix` is lost.
     Restarted {
         node: NodeId,
         had_run: bool,
+        prefix: Position,
     },
     /// A node has been assigned to another machine.
     Moved,
@@ -81,6 +82,9 @@ pub(crate) struct Run {
     pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
     pub to_spawn: BTreeMap<NodeId, (Destination, Time)>,
+    /// When this coordinator took the run on, and how long it then took to begin, if it had not.
+    taken_on: Time,
+    pub start_took: Duration,
     /// How many nodes have yet to answer the newest probe.
     unprobed: u64,
     changes: Vec<Change>,
@@ -98,6 +102,8 @@ impl Run {
             walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
+            taken_on: now,
+            start_took: Duration::ZERO,
             unprobed: 0,
             changes: Vec::new(),
             outcome: None,
@@ -151,10 +157,17 @@ impl Run {
         fraction(self.walks.end(), self.nodes.tally.tasks_done, self.progress())
     }
 
+    /// How long the whole run will have taken at its mean pace so far. With no better knowledge, it is half done.
+    pub fn expected_length(&self) -> Duration {
+        let done = self.fraction_done().filter(|&done| done > 0.0).unwrap_or(0.5);
+        self.record.ran_for.unwrap_or_default().div_f64(done.clamp(1e-6, 1.0))
+    }
+
     /// Lets the first tasks start, and starts the run's clock.
     pub fn begin(&mut self) {
         if !self.has_begun() {
             self.record.ran_for = Some(Duration::ZERO);
+            self.start_took = self.now() - self.taken_on;
             self.outbox.record_changed();
             self.note(Change::Began);
         }
@@ -344,6 +357,7 @@ impl Run {
         assignment.counters = Counters::default();
         self.note(Change::Restarted {
             node,
+            prefix: old.status.prefix,
             had_run: old.may_have_run() && self.is_in_layout(node) && !self.is_resharding(),
         });
         self.clock.wake_at(now);

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use ledgerline_core::control::Order;
 use ledgerline_core::manifest::Ack;
+use ledgerline_core::walk::stop_after;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::doubled;
 use crate::commit_test::readers_behind;
 use crate::interval::Situation;
+use crate::lull::Lull;
 use crate::run::{Change, Destination, Run};
 use crate::walks::ADVICE;
-use crate::{Action, Time};
+use crate::{Action, SaveEvery, Time};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -36,6 +38,16 @@ struct Round {
 /// The bytes that the nodes have sent for saves.
 fn bytes_sent(run: &Run) -> u64 {
     run.nodes.ids().map(|node| run.nodes[node].status.counters.backup_bytes).sum()
+}
+
+/// The seconds that the slowest node would need to redo a second of the run, with all the run's cores of a machine.
+fn replay_time(run: &Run) -> f64 {
+    let micros = run.record.ran_for.unwrap_or_default().as_micros().max(1) as f64;
+    let of = |node| {
+        let cores = run.config.workers + run.machine_of(node).map_or(0, |machine| run.hosts[machine].spare_workers);
+        run.nodes[node].status.counters.busy_micros as f64 / micros / f64::from(cores)
+    };
+    run.nodes.ids().map(of).fold(0.0, f64::max)
 }
 
 /// Saves that keep failing.
@@ -65,6 +77,10 @@ pub(crate) struct Saves {
     unsettled: bool,
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
     behind: BTreeMap<NodeId, Position>,
+    lull: Lull,
+    /// At the last commit: how long the run was expected to take, and how long a second's work to replay.
+    length: Duration,
+    replay_time: f64,
     overruns: u32,
     /// Whether the next save is wanted at once.
     hurried: bool,
@@ -121,9 +137,21 @@ impl Saves {
 
     pub fn rolled_back(&mut self) {
         self.behind.clear();
+        self.lull = Lull::default();
+    }
+
+    /// A node has lost its work up to `prefix`. It redoes that at least as fast as it did it.
+    pub fn await_replay(&mut self, run: &Run, node: NodeId, prefix: Position) {
+        self.lull.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
+    }
+
+    /// Tiles are about to change nodes. By the stop after the shift, most have.
+    pub fn await_shift(&mut self, run: &Run, position: Position) {
+        self.lull.extend(run.nodes.ids(), stop_after(position), run.now(), run.config.patience);
     }
 
     pub fn advanced(&mut self, node: NodeId, prefix: Position) {
+        self.lull.advanced(node, prefix);
         if self.behind.get(&node).is_some_and(|&needed| prefix >= needed) {
             self.behind.remove(&node);
         }
@@ -160,7 +188,8 @@ impl Saves {
         if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) {
             return;
         }
-        if self.settle(run) {
+        let may_wait = run.config.save_every == SaveEvery::Auto && !self.hurried && !run.is_resharding();
+        if (!may_wait || self.lull.is_over(&mut run.clock)) && self.settle(run) {
             self.announce(run);
         }
     }
@@ -202,6 +231,8 @@ impl Saves {
             saved_tasks,
             unsaved_tasks: tally.tasks_done.saturating_sub(saved_tasks),
             progress,
+            length: self.length,
+            replay_time: self.replay_time,
             replay_heavy: replays && tally.replay_heavy > 0,
             near_budget: replays && tally.near_budget > 0,
         };
@@ -294,6 +325,7 @@ impl Saves {
         } else {
             self.duration = Some(run.now() - self.announced_at);
             self.since = self.announced_at;
+            (self.length, self.replay_time) = (run.expected_length(), replay_time(run));
         }
         // The folders that moved nodes have left behind are useless now.
         for (machine, node) in run.hosts.take_unused_folders() {

@@ -1,5 +1,6 @@
 //! Other node counts, slow machines and lossy links.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -309,4 +310,47 @@ fn a_save_is_found_without_its_record_although_one_part_had_not_heard_of_a_shift
         assert_eq!(stage.view().tasks_saved, tasks);
         assert_eq!(stage.nodes[&0].start.as_ref().is_some_and(|start| start.layout == shifted), tasks > 0);
     }
+}
+
+#[test]
+fn by_default_no_save_begins_until_a_lost_node_has_caught_up_or_is_overdue() {
+    for catches_up in [true, false] {
+        let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
+        walk_and_compute(&mut stage, 20, 0.1, |_| (1.0, 1.0));
+        let prefix = stage.nodes[&3].status.prefix;
+        stage.kill(3, None);
+        stage.set(0, |status| status.counters.tasks_done += 1000);
+        stage.wait(4);
+        assert!(!stage.view().nodes[0].saving);
+        if catches_up {
+            stage.set(3, |status| status.prefix = prefix)
+        } else {
+            stage.wait(4)
+        }
+        stage.settle();
+        assert!(stage.view().nodes[0].saving);
+    }
+}
+
+fn save_slowly(stage: &mut Stage, began: &Cell<Option<Time>>) {
+    if stage.now >= began.get().unwrap_or(stage.now) + Duration::from_secs(10) {
+        began.set(None);
+        stage.acknowledge(stage.nodes[&0].status.counters.tasks_done.max(stage.view().tasks_saved / 12));
+    } else {
+        began.set(began.get().or(Some(stage.now)));
+    }
+}
+
+#[test]
+fn a_run_whose_saves_are_slow_is_resharded_only_if_much_more_is_left() {
+    let is_resharded = |progress: f64| {
+        let mut stage = Stage::new(12, 6, |_| {});
+        compute(&mut stage, 180, progress, |_| (1.0, 1.0));
+        // Saves take 10 s from now on.
+        let began = Cell::new(None);
+        compute_and_save(&mut stage, 12, progress, |_| (1.0, 1.0), |stage| save_slowly(stage, &began));
+        compute_and_save(&mut stage, 80, progress, one_slow, |stage| save_slowly(stage, &began));
+        !stage.layout().is_equal()
+    };
+    assert_eq!([0.7, 0.01].map(is_resharded), [false, true]);
 }
