@@ -90,26 +90,36 @@ fn a_node_lost_with_its_disk_before_the_resume_is_taken_from_its_backup() {
 }
 
 #[test]
-fn a_machine_that_is_held_up_most_of_the_time_gets_fewer_tiles() {
+fn a_machine_that_is_held_up_most_of_the_time_gets_fewer_of_a_lists_tiles_with_no_restart() {
+    assert!(!is_restarted_for_a_smaller_share(|scene, list| scene.tasks(list).into()));
+}
+
+#[test]
+fn so_does_it_by_a_reshard_if_the_program_has_walked_to_its_end() {
+    assert!(is_restarted_for_a_smaller_share(|scene, list| scene.braked(list, list.tasks())));
+}
+
+/// Holds one machine up until its share has changed. `job` gives the words that run the list.
+fn is_restarted_for_a_smaller_share(job: fn(&Scene, &List) -> String) -> bool {
     let (scene, mut list) = (Scene::new(), List::default());
     let tiles = list.tiles(4096, 0..96);
     for turn in 0..96 * 150 {
         list.task(Task { work: 1_000_000, ..Task::update(tiles[turn % 96], &[tiles[(turn + 1) % 96]]) });
     }
-    let mut run = scene.start("--nodes 3 --workers 1 --machines 3", scene.tasks(&list));
+    let mut run = scene.start("--nodes 3 --workers 1 --machines 3", &job(&scene, &list));
     let victim = run.until("the start", |now| now.state == "running").nodes[1].pid() as i32;
     let rebalanced = AtomicBool::new(false);
     std::thread::scope(|threads| {
         threads.spawn(|| {
             for (number, millis) in [(libc::SIGSTOP, 40), (libc::SIGCONT, 5)].into_iter().cycle() {
                 // SAFETY: `kill` touches no memory. It fails once the node has been restarted.
-                if unsafe { libc::kill(victim, number) } != 0 || rebalanced.load(Relaxed) {
+                if unsafe { libc::kill(victim, number) } != 0 || number == libc::SIGCONT && rebalanced.load(Relaxed) {
                     break;
                 }
                 sleep(Duration::from_millis(millis));
             }
         });
-        run.until("new shares", |now| now.nodes[1].pid.is_some_and(|pid| pid as i32 != victim));
+        run.until("new shares", |now| now.nodes[1].share.is_some());
         rebalanced.store(true, Relaxed);
     });
     let shares = run.until("the next start", |now| now.state == "running" && now.nodes[1].share.is_some()).nodes;
@@ -118,4 +128,5 @@ fn a_machine_that_is_held_up_most_of_the_time_gets_fewer_tiles() {
     let right = list.results(3);
     let right: Vec<_> = right.iter().map(|line| ["tile", "version", "stamp", "xxh3"].map(|key| &line[key])).collect();
     assert_eq!((ended.values(), ended.count("recoveries")), (right, 0));
+    shares[1].pid() as i32 != victim
 }

@@ -10,6 +10,7 @@ use std::mem::take;
 
 use ledgerline_core::Position;
 use ledgerline_core::control::{Order, RunLayout};
+use ledgerline_core::walk::shift_position;
 
 use crate::run::{Change, Run};
 
@@ -56,7 +57,8 @@ impl Shifts {
             run.probe();
         } else if self.holding && run.is_probed() {
             let stops: Option<Vec<Position>> = run.nodes.ids().map(|node| run.nodes[node].status.holds_at).collect();
-            if let Some(position) = stops.and_then(|stops| stops.into_iter().chain(run.layout().shifts()).max()) {
+            let last = stops.and_then(|stops| stops.into_iter().chain(run.layout().shifts()).max());
+            if let Some(position) = last.map(shift_position) {
                 if run.record.save.is_some() {
                     run.record.saved_layout.shift(position, shares);
                 }

@@ -25,10 +25,12 @@
 
 mod moves;
 mod shift;
+mod split;
 
 use std::ops::Range;
 
 use self::moves::Moves;
+use self::split::Split;
 use crate::control::{RunLayout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
@@ -66,6 +68,11 @@ impl Group {
     /// The number that identifies it.
     pub fn id(self) -> u64 {
         self.id
+    }
+
+    fn node_among(self, nodes: NodeId, spillover: &Spillover) -> NodeId {
+        let node = (self.node % u64::from(nodes)) as NodeId;
+        if self.exact { node } else { spillover.node_of(self.id, node) }
     }
 }
 
@@ -136,7 +143,7 @@ pub(crate) enum Op<K> {
     Owe { name: Name, reader: NodeId, position: Position },
     /// Another node overwrites one of this node's versions.
     HandOver { name: Name, writer: NodeId, position: Position },
-    /// A version of which this node holds a copy is overwritten.
+    /// A version of which this node holds a copy is overwritten, or never used again.
     Retire(Name),
     /// The list has ended, and another node owns the final version of a tile that this node delivers.
     Fetch { position: Position, input: Use },
@@ -244,6 +251,8 @@ pub struct Walk {
     tiles: Vec<TileState>,
     groups: Vec<u64>,
     moves: Moves,
+    /// See [`Walk::let_shifts_split_groups`].
+    split: Option<Split>,
     /// See [`Walk::delivered`].
     delivered: Vec<TileId>,
     position: Position,
@@ -283,6 +292,12 @@ pub fn stop_after(position: Position) -> Position {
     next_mark(position).min((position + 1).next_multiple_of(STOP_EVERY))
 }
 
+/// Where the shares shift, if no walk has passed `stop`. A shift at an even position is one that release 0.3.0 made,
+/// and splits no group.
+pub fn shift_position(stop: Position) -> Position {
+    stop | 1
+}
+
 impl Walk {
     /// The walk of node `me` of `nodes`, which skips the tasks in `restored`.
     pub fn new(me: NodeId, nodes: NodeId, restored: Option<&Cut>) -> Self {
@@ -297,6 +312,7 @@ impl Walk {
             tiles: Vec::new(),
             groups: Vec::new(),
             moves: Moves::default(),
+            split: None,
             delivered: Vec::new(),
             position: 0,
             tasks: 0,
@@ -321,7 +337,7 @@ impl Walk {
         Self { nodes: layout.nodes(), spillover: Spillover::new(&layout), schedule, layout, ..self }
     }
 
-    /// Takes on the further shifts of `layout`. They must be at stops that the walk has yet to make.
+    /// Takes on the further shifts of `layout`. None may come before the walk's next stop.
     pub fn follow(&mut self, layout: &RunLayout) {
         if layout.shifts().len() > self.schedule.shifts().len() {
             self.schedule = layout.clone();
@@ -366,6 +382,9 @@ impl Walk {
         let (tile, owner) = (count - 1, self.moves.home_of(group.id).unwrap_or_else(|| self.node_of(group)));
         self.tiles.push(TileState { version: 0, size: bytes as u32, owner, home: owner });
         self.groups.push(group.id);
+        if let Some(split) = &mut self.split {
+            split.declare(group);
+        }
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
         if owner == self.me {
@@ -394,6 +413,15 @@ impl Walk {
     pub fn shrink(&mut self, tile: TileId) {
         let state = &mut self.tiles[tile as usize];
         state.size = state.size & TileState::COPIED | 1;
+    }
+
+    /// No later task or read uses this tile, so this node's copy can go, as it would at the list's end. That of a
+    /// tile which it delivers stays, for the results.
+    pub fn let_go<K>(&mut self, tile: TileId, batch: &mut Batch<K>) {
+        if self.tiles[tile as usize].is_copied() && !self.delivers(tile) {
+            self.tiles[tile as usize].set_copied(false);
+            batch.ops.push(Op::Retire(self.current(tile)));
+        }
     }
 
     /// Passes a task if it doesn't concern this node, and says whether it did. If not, call [`Walk::task`].
@@ -491,7 +519,8 @@ impl Walk {
             self.shifts_passed += 1;
             self.shift(self.schedule.after(self.shifts_passed));
         }
-        self.next_stop = stop_after(position);
+        let next_shift = self.schedule.shifts().nth(self.shifts_passed).filter(|&at| at > position);
+        self.next_stop = stop_after(position).min(next_shift.unwrap_or(Position::MAX));
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
@@ -541,8 +570,7 @@ impl Walk {
 
     /// The node that `group` names, whether or not it has been moved since.
     pub fn node_of(&self, group: Group) -> NodeId {
-        let node = (group.node % u64::from(self.nodes)) as NodeId;
-        if group.exact { node } else { self.spillover.node_of(group.id, node) }
+        group.node_among(self.nodes, &self.spillover)
     }
 
     /// The tiles that this node declared, ascending. It knows their names and exports, so it writes them into the

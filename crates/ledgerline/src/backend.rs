@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use ledgerline_core::TileId;
 use ledgerline_core::control::Values;
 use ledgerline_core::walk::{Group, Step, Walk};
+use ledgerline_core::{Position, TileId};
 pub use ledgerline_node_io::WaitWrapper;
 
 use crate::exports::Exports;
@@ -42,6 +42,14 @@ pub(crate) trait Backend: Send {
 
     /// Returns once this process's tasks and recipes since [`Backend::begin_call`] have run.
     fn end_call(&mut self) {}
+
+    /// See [`Flow::await_start`](crate::Flow::await_start).
+    fn await_start(&mut self, _walk: &mut Walk, _position: Position, _spent: &[TileId]) {}
+
+    /// See [`Flow::workers`](crate::Flow::workers).
+    fn workers(&self) -> u32 {
+        1
+    }
 
     /// Returns a tile's current value.
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>>;

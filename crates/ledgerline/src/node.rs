@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use ledgerline_core::TileId;
 use ledgerline_core::control::{PART_FILE, Values};
 use ledgerline_core::walk::{Step, Walk};
+use ledgerline_core::{Position, TileId};
 use ledgerline_node_io::{Courier, Program, WaitWrapper};
 use ledgerline_results::{PartWriter, READS_FILE, trace_share};
 
@@ -84,6 +84,14 @@ impl Backend for OnNode {
 
     fn end_call(&mut self) {
         self.program.end_call();
+    }
+
+    fn await_start(&mut self, walk: &mut Walk, position: Position, spent: &[TileId]) {
+        self.program.await_start(walk, position, spent);
+    }
+
+    fn workers(&self) -> u32 {
+        self.program.launch().settings.workers
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {

@@ -69,6 +69,25 @@ impl Flow {
         self.backend.wrap_waits(wrapper)
     }
 
+    /// How many workers each node has. The list must not depend on it.
+    pub fn workers(&self) -> u32 {
+        self.backend.workers()
+    }
+
+    /// Waits until this node has started its part of the first `steps` tasks and reads. It changes no result. Work
+    /// can be taken off a lost or slow machine only beyond what all nodes have walked, so it pays to stay near.
+    ///
+    /// The rest of the list must not use the `spent` tiles. Their copies go now, and not at its end.
+    pub fn await_start(&mut self, steps: u64, spent: &[TileId]) {
+        self.backend.await_start(&mut self.walk, steps, spent);
+    }
+
+    /// Lets single tiles be taken off a lost or slow machine, in place of whole groups. Call it before any tile is
+    /// declared, and only in a program that moves no group itself.
+    pub fn let_shifts_split_groups(&mut self) {
+        self.walk.let_shifts_split_groups();
+    }
+
     /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.
     pub fn read_raw(&mut self, tile: TileId) -> Result<Vec<u8>> {
         self.check()?;

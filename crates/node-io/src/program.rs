@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_core::control::{Launch, Report, Values};
 use ledgerline_core::engine::Content;
 use ledgerline_core::walk::{Group, Step, Walk, WalkError};
-use ledgerline_core::{Buffer, Name, TileId};
+use ledgerline_core::{Buffer, Name, Position, TileId};
 use ledgerline_node::{Diverged, Findings, Gauges, Wait, Walker};
 use parking_lot::MutexGuard;
 
@@ -88,6 +88,13 @@ impl Program {
         if let Some(wait) = self.walker.end_call() {
             self.wait_for(wait);
         }
+    }
+
+    /// Returns once this node has started its tasks up to `position`. The `spent` tiles are not used again.
+    pub fn await_start(&mut self, walk: &mut Walk, position: Position, spent: &[TileId]) {
+        let mut found = self.begin_step();
+        let wait = self.walker.await_start(walk, &mut found, position, spent);
+        self.hand_over(found, Some(wait));
     }
 
     /// Returns a tile's current value.

@@ -193,6 +193,7 @@ impl<K: Named> Node<K> {
                 }
                 Wait::Release => self.hold.at.is_none(),
                 Wait::Window => engine.window_has_room(),
+                Wait::Started(position) => engine.has_started(*position) && !engine.window_is_full(),
                 Wait::Call => engine.call_is_done() && !engine.window_is_full(),
                 Wait::Read(_) => engine.value_read().is_some(),
                 Wait::Computed => engine.is_computed(),

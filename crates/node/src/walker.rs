@@ -24,6 +24,8 @@ pub enum Wait {
     Release,
     /// The window has room.
     Window,
+    /// The node has started its tasks up to this position, and the window is not full.
+    Started(Position),
     /// The tasks and recipes of the program's call have run, and the window is not full.
     Call,
     /// The value of a `flow.read`, which has this place in the log of reads.
@@ -159,6 +161,18 @@ impl Walker {
             found.written.extend(own.map(|access| (walk.position(), access.tile)));
         }
         Ok(())
+    }
+
+    /// Waits until the node has started its tasks up to `position`. The rest of the list doesn't use the `spent` tiles.
+    pub fn await_start<K>(
+        &self,
+        walk: &mut Walk,
+        found: &mut Findings<K>,
+        position: Position,
+        spent: &[TileId],
+    ) -> Wait {
+        spent.iter().for_each(|&tile| walk.let_go(tile, &mut found.batch));
+        Wait::Started(position)
     }
 
     /// The tasks and recipes from here to [`Walker::end_call`] run on the program's thread.

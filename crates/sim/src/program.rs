@@ -238,6 +238,13 @@ impl Program {
         }
     }
 
+    /// Half of the programs that move no group let shifts split theirs.
+    pub fn prepare(&self, walk: &mut Walk) {
+        if self.tiles.len().is_multiple_of(2) && self.steps.iter().all(|step| step.moves.is_empty()) {
+            walk.let_shifts_split_groups();
+        }
+    }
+
     /// The same list, with the owners that it has in another layout.
     pub fn in_layout(&self, layout: &RunLayout) -> Self {
         let mut program = Self { nodes: layout.nodes(), ..self.clone() };
@@ -245,6 +252,7 @@ impl Program {
         let mut own = |name: Name, walk: &Walk| {
             program.versions.get_mut(&name).expect("the list writes it").owner = walk.owner(name.tile);
         };
+        self.prepare(&mut walk);
         for step in self.steps.iter().map(Some).chain([None]) {
             for tile in &self.tiles[walk.tiles() as usize..step.map_or(self.tiles.len(), |step| step.declared)] {
                 let tile = walk.declare(tile.bytes, tile.group.into(), 0, &mut batch, || None).expect("it is valid");

@@ -10,6 +10,7 @@ mod error;
 mod line;
 pub mod mix;
 mod program;
+mod stretches;
 
 pub use compile::compile;
 pub use compiled::{Entries, Entry, List, Malformed, Tile};

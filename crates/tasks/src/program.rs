@@ -5,6 +5,7 @@ use std::path::Path;
 use ledgerline::raw::{Kernel, Shape};
 use ledgerline::{Flow, Result};
 
+use crate::stretches::Stretches;
 use crate::{Entry, List, Tile, mix};
 
 /// How many entries pass between two reports of progress.
@@ -13,7 +14,10 @@ const PROGRESS_EVERY: u64 = 1 << 14;
 /// Adds the tiles and tasks of the compiled list at `path` to `flow`.
 pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
     let list = List::open(path)?;
-    let mut entries = list.entries();
+    if list.is_loose()? {
+        flow.let_shifts_split_groups();
+    }
+    let (mut entries, mut stretches) = (list.entries(), Stretches::new(flow.nodes(), flow.workers()));
     let bytes = entries.bytes_left() as f64;
     for count in 1_u64.. {
         if count.is_multiple_of(PROGRESS_EVERY) {
@@ -21,7 +25,10 @@ pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
         }
         let Some(entry) = entries.next_entry()? else { break };
         match entry {
-            Entry::Tile(tile) => declare(flow, tile)?,
+            Entry::Tile(tile) => {
+                stretches.tile(tile.bytes);
+                declare(flow, tile)?;
+            }
             Entry::Task(task, accesses) => {
                 flow.expect_seconds(|| task.extra_seconds());
                 flow.task_raw(mix::NAME, task.fingerprint(), accesses, || {
@@ -31,6 +38,10 @@ pub fn program(flow: &mut Flow, path: &Path) -> Result<()> {
                         Ok(())
                     })
                 })?;
+                if let Some(earlier) = stretches.task(task, accesses) {
+                    flow.progress(1.0 - entries.bytes_left() as f64 / bytes);
+                    flow.await_start(earlier, stretches.spent(&list)?);
+                }
             }
         }
     }

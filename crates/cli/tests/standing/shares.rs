@@ -1,11 +1,12 @@
 //! Shares that shift when machines go and return.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde::Deserialize;
 
 use crate::stand_in::StandIn;
-use crate::support::{Scene, Status, wait_for};
+use crate::support::{List, Scene, Status, Task, wait_for};
 
 /// Waits until all nodes run with a save that has all its copies, and just the `parked` ones have next to no share.
 fn until_parked(cluster: &StandIn, parked: &[usize]) -> Status {
@@ -42,4 +43,29 @@ fn a_lost_machines_work_goes_to_the_others_and_comes_back_while_they_run_on() {
     until_parked(&cluster, &[2]);
     scene.release();
     assert_eq!(cluster.ask("ana", "wait 1 --out out").complete().values(), reference.values());
+}
+
+#[test]
+fn a_lost_machines_one_group_of_a_list_is_dealt_out_to_all_the_others_while_they_run_on() {
+    let (scene, mut list) = (Scene::new(), List::default());
+    let tiles = list.tiles(4096, (0..48).map(|tile| tile / 12));
+    for turn in (0..48).step_by(2).chain((1..48).step_by(2)).cycle().take(48 * 150) {
+        list.task(Task::update(tiles[turn], &[tiles[(turn + 1) % 48]]).sleeping(10_000));
+    }
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    cluster.json("ana", &format!("submit --nodes 4 --save-every 0.2 {}", scene.tasks(&list)));
+    let before = until_parked(&cluster, &[]);
+    let victim = cluster.machines.iter().position(|machine| Some(&machine.name) == before.nodes[1].machine.as_ref());
+    cluster.kill(&[victim.unwrap()]);
+    let after = until_parked(&cluster, &[1]);
+    assert_eq!([0, 2, 3].map(|node| after.nodes[node].pid), [0, 2, 3].map(|node| before.nodes[node].pid));
+
+    let ended = cluster.ask("ana", "wait 1 --out out").complete();
+    let (results, right) = (ended.tiles.as_ref().unwrap(), list.results(4));
+    assert_eq!(
+        ended.values(),
+        Vec::from_iter(right.iter().map(|it| ["tile", "version", "stamp", "xxh3"].map(|key| &it[key])))
+    );
+    let writers = BTreeSet::from_iter(results[12..24].iter().map(|tile| tile["node"].as_u64().unwrap()));
+    assert_eq!((writers.len(), cluster.json("ana", "ps 1 --json")["reshards"].as_u64()), (4, Some(0)));
 }

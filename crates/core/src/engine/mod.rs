@@ -210,6 +210,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         own.min(self.reached.position).max(self.cuts.restored.prefix())
     }
 
+    /// Whether this node has started all the tasks up to `position` that it has taken in.
+    pub fn has_started(&self, position: Position) -> bool {
+        self.tasks.earliest().is_none_or(|task| task.position > position)
+    }
+
     /// Whether the walk has ended and all of this node's tasks have finished.
     pub fn is_computed(&self) -> bool {
         self.reached.ended && self.tasks.earliest().is_none() && self.schedule.running.is_empty()

@@ -6,7 +6,7 @@
 
 use foldhash::HashMap;
 
-use super::Walk;
+use super::{Walk, shift_position};
 use crate::NodeId;
 use crate::control::{RunLayout, Spillover};
 
@@ -23,17 +23,24 @@ struct Load {
 
 impl Walk {
     pub(super) fn shift(&mut self, to: RunLayout) {
-        let (old, new) = (parts(&self.layout), parts(&to));
+        if self.split.is_some() && self.position == shift_position(self.position) {
+            self.shift_tiles(&parts(&self.schedule.after(0)), &parts(&to));
+        } else {
+            self.shift_groups(&parts(&self.layout), &parts(&to));
+        }
+        (self.spillover, self.layout) = (Spillover::new(&to), to);
+    }
+
+    fn shift_groups(&mut self, old: &[f64], new: &[f64]) {
         // Groups at work and groups at rest are dealt apart, since giving up the latter relieves nobody for now.
         let (in_use, at_rest): (Vec<Load>, Vec<Load>) = self.loads().into_iter().partition(|load| load.is_in_use);
         for mut loads in [in_use, at_rest] {
-            deal(&mut loads, &old, &new);
+            deal(&mut loads, old, new);
             // Those that stay are noted too, so that a tile that is declared later joins its group.
             for Load { group, home, origin, .. } in loads {
                 self.rehome(group, home as NodeId, Some(origin as NodeId));
             }
         }
-        (self.spillover, self.layout) = (Spillover::new(&to), to);
     }
 
     /// The groups, in the order of their first tiles.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::walk::{self, Group, Lane, Walk};
-use ledgerline_core::{NodeId, TileId};
+use ledgerline_core::{NodeId, Position, TileId};
 use ledgerline_node::{Findings, Turn, Wait, Walker};
 
 use super::work::Kernel;
@@ -30,6 +30,8 @@ enum Call {
     Value(usize),
     /// A stop, if the walk is at one.
     Stop,
+    /// Waits until the node has started its tasks up to this position, and lets go of tiles that are not used again.
+    AwaitStart(Position),
     End,
     Collect,
     Deliver,
@@ -42,6 +44,7 @@ impl Script {
     /// In some programs, runs of tasks and declarations are calls whose kernels run on the program's thread.
     pub fn new(dice: &mut Dice, program: &Program) -> Self {
         let (enter_one_in, leave_one_in) = (dice.pick(&[u64::MAX, u64::MAX, 1, 4]), dice.pick(&[1, 3, 10]));
+        let lead = [None, None, Some(0), Some(3), Some(10)][program.steps.len() % 5];
         let (mut calls, mut inside, mut declared) = (Vec::new(), false, 0);
         let mut add = |call: Call, may_be_inside: bool| {
             if inside && (!may_be_inside || dice.one_in(leave_one_in)) {
@@ -56,6 +59,8 @@ impl Script {
             if let Call::Step(index) = call {
                 calls.extend((!may_be_inside).then_some(Call::Value(index)));
                 calls.push(Call::Stop);
+                let behind = lead.filter(|_| !inside && index % 3 == 0).map(|lead| (index + 1).saturating_sub(lead));
+                calls.extend(behind.map(|position| Call::AwaitStart(position as Position)));
             }
         };
         for (index, step) in program.steps.iter().enumerate() {
@@ -114,7 +119,9 @@ impl Driver {
             Turn::Run(work) => return self.run(world, Lane::Program, work),
             Turn::Go => {}
         }
-        self.thread.walking.get_or_insert_with(|| self.node.begin_walk());
+        if self.thread.walking.is_none() {
+            world.program.prepare(&mut self.thread.walking.insert(self.node.begin_walk()).0);
+        }
         let wait = (0..world.dice.pick(&[2, 2, 6, 16])).find_map(|_| self.call(world));
         if world.conditions.window_varies && world.dice.one_in(4) {
             self.node.set_window(world.dice.pick(&WINDOWS));
@@ -183,9 +190,14 @@ impl Driver {
                 }
             }
             Call::Stop if !walk.at_stop() => {}
-            Call::Stop | Call::End if let wait @ Some(_) = walker.before_step() => return wait,
+            Call::Stop | Call::AwaitStart(_) | Call::End if let wait @ Some(_) = walker.before_step() => return wait,
             Call::Stop if let wait @ Some(_) = self.node.before_stop(walk) => return wait,
             Call::Stop => walker.stop(walk, found, String::new).expect("the walk is the one that was saved"),
+            Call::AwaitStart(position) => {
+                let later = || program.steps[walk.position() as usize..].iter().flat_map(|step| &step.accesses);
+                let spent = Vec::from_iter((0..walk.tiles()).filter(|&tile| later().all(|access| access.tile != tile)));
+                wait = Some(walker.await_start(walk, found, position, &spent));
+            }
             Call::End => wait = Some(walker.end(walk, found).expect("no save is longer than the list")),
             Call::Collect => wait = Some(self.node.collect(walk)),
             Call::Deliver => wait = Some(self.node.delivered()),
