@@ -5,22 +5,21 @@
 //! from huge pages. Before the pool takes fresh memory it gives as much idle memory back, so the process stays
 //! close to the most that it has held in tiles at once.
 
-use std::alloc::{Layout, handle_alloc_error};
+mod unused;
+
 use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 
+pub use self::unused::touch_ahead;
+
 const ALIGN: usize = 64;
 /// The size of a small page.
 pub const PAGE: usize = 4 << 10;
 /// The size of a huge page.
 pub const HUGE_PAGE: usize = 2 << 20;
-/// Address space is taken in pieces of this size. Only what is touched is memory.
-const REGION: usize = 64 << 20;
-/// The pool's first bytes stay on small pages, so that a node with a few small tiles stays small.
-const SMALL_START: usize = 512 << 10;
 /// From this size, blocks are whole pages, and so can be given back.
 const WHOLE_PAGES: usize = 32 << 10;
 /// A smaller block is copied through a socket about as fast as it is mapped.
@@ -49,9 +48,6 @@ static FREE: [[Padded; CLASSES]; 2] =
 fn free(is_lendable: bool, class: usize) -> &'static Mutex<Class> {
     &FREE[usize::from(is_lendable)][class].0
 }
-
-/// The addresses that are still unused in the newest region.
-static UNUSED: Mutex<Range<usize>> = Mutex::new(0..0);
 
 static SOURCE: OnceLock<&'static dyn Source> = OnceLock::new();
 
@@ -148,13 +144,7 @@ fn fresh(class: usize) -> usize {
         return address;
     }
     // Large blocks are not aligned to huge pages: a small block between two of them would take a whole one.
-    let align = if size >= WHOLE_PAGES { PAGE } else { ALIGN };
-    let mut unused = UNUSED.lock();
-    if unused.start.next_multiple_of(align) + size > unused.end {
-        *unused = map(size.max(REGION), unused.end == 0);
-    }
-    unused.start = unused.start.next_multiple_of(align) + size;
-    unused.start - size
+    unused::cut(size, if size >= WHOLE_PAGES { PAGE } else { ALIGN })
 }
 
 fn fresh_from(source: &dyn Source, class: usize) -> Option<usize> {
@@ -162,21 +152,6 @@ fn fresh_from(source: &dyn Source, class: usize) -> Option<usize> {
     let address = cold.inspect(|&address| source.reclaim(address..address + size)).or_else(|| source.cut(size))?;
     give_back(size);
     Some(address)
-}
-
-/// Maps a region of at least `size` bytes, with huge pages from a huge page's boundary on.
-fn map(size: usize, first: bool) -> Range<usize> {
-    let (length, flags) = (size + 2 * HUGE_PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
-    // SAFETY: a new anonymous mapping touches nothing else, and the advice stays inside it.
-    unsafe {
-        let start = libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
-        if start == libc::MAP_FAILED {
-            handle_alloc_error(Layout::from_size_align(size, ALIGN).expect("tile sizes are bounded"));
-        }
-        let huge = (start.expose_provenance() + SMALL_START).next_multiple_of(HUGE_PAGE);
-        libc::madvise(start.with_addr(huge), size, libc::MADV_HUGEPAGE);
-        huge - if first { SMALL_START } else { 0 }..huge + size
-    }
 }
 
 /// Gives about `bytes` of idle blocks back to the system, if more than the slack is idle.
@@ -195,15 +170,20 @@ fn give_back(bytes: usize) {
             let Some(address) = class.lock().warm.pop() else { break };
             match SOURCE.get().filter(|_| is_lendable) {
                 Some(source) => source.release(address..address + size),
-                // SAFETY: the block is free, and these pages of a private mapping lie inside it. They then read as zeros.
-                None => unsafe {
-                    let pages = pages_within(address..address + size, libc::sysconf(libc::_SC_PAGESIZE) as usize);
-                    libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
-                },
+                None => release(address..address + size),
             }
             class.lock().cold.push(address);
             excess = excess.saturating_sub(size);
         }
+    }
+}
+
+/// Gives the pages within `free`, which no live block has, back to the system. They then read as zeros.
+fn release(free: Range<usize>) {
+    // SAFETY: nothing uses these pages of a private mapping.
+    unsafe {
+        let pages = pages_within(free, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+        libc::madvise(ptr::with_exposed_provenance_mut(pages.start), pages.len(), libc::MADV_DONTNEED);
     }
 }
 
@@ -214,6 +194,7 @@ fn pages_within(block: Range<usize>, page: usize) -> Range<usize> {
 
 #[cfg(test)]
 mod tests {
+    use super::unused::REGION;
     use super::*;
     use crate::names::MAX_TILE_BYTES;
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Instant;
 
-use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, LISTENER_FD, Launch, NODE_ENV, Report};
+use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, Cores, LISTENER_FD, Launch, NODE_ENV, Report};
 use ledgerline_core::walk::Walk;
 use ledgerline_node::{Config, Disk, Gauges, Node};
 use ledgerline_store::{RealFs, Spill, Store};
@@ -57,6 +57,9 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
     process.take_turns(&mut None);
     let (walk, walker) = process.lock().node.begin_walk();
     process.spawn("pump", SMALL_STACK, || process.pump_for_ever());
+    if process.launch.cores == Cores::Spare {
+        process.spawn("touch-ahead", SMALL_STACK, ledgerline_core::pool::touch_ahead);
+    }
     for index in 0..process.wake_workers.len() as u32 {
         process.spawn("worker", worker::STACK, move || process.work(index));
     }
