@@ -82,7 +82,7 @@ impl Live {
     /// The sizes that the runs which have never started would get now, where the cluster chooses them.
     ///
     /// A run that doesn't fit the free cores is shaped to them, once nothing has started for as long as that would cost
-    /// it. So it loses at most twice what it would by the better choice.
+    /// it. So it loses at most twice what it would by the better choice. It never gives up a copy of its saves for that.
     pub(super) fn sizes_now(
         &self,
         registry: &Registry,
@@ -113,6 +113,7 @@ impl Live {
             let (whole, seconds) = (whole?, |shape: Shape| job.core_seconds as f64 / f64::from(shape.cores()));
             let is_worth_it = |&left: &Shape| {
                 job.core_seconds > 0
+                    && left.nodes >= whole.nodes.min(options.copies.into())
                     && left.cores() >= job.wants(0, memory)
                     && seconds(left) - seconds(whole) <= standstill.as_secs_f64()
             };

@@ -41,6 +41,22 @@ fn a_run_gets_the_machines_that_it_can_use_and_is_fitted_again_when_one_is_lost(
 }
 
 #[test]
+fn a_run_waits_for_a_second_machine_rather_than_start_without_a_backup() {
+    let (scene, mut pair) = (Scene::new(), List::default());
+    for tile in pair.tiles(8, 0..2) {
+        pair.task(Task::update(tile, &[]).sleeping(1_000_000));
+    }
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 2");
+    cluster.json("ana", &format!("submit --nodes 2 --workers 2 {}", scene.tasks(&endless())));
+    until(&cluster, 1, |now| now.state == "running");
+    cluster.json("ana", &format!("submit {}", scene.tasks(&pair)));
+    // The third machine's cores would do for it, and the queue has weighed that once a later run has had them.
+    cluster.ask("ana", &format!("submit --nodes 1 --wait {}", scene.tasks(&pair))).says(0, &[]);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    assert_eq!(cluster.ask("ana", "wait 2 --out out").right(&pair).count("nodes"), 2);
+}
+
+#[test]
 fn a_resumed_run_is_fitted_to_the_machines_that_are_up_if_the_cluster_chose_its_size() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 5 --voters 5");
