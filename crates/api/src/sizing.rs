@@ -13,6 +13,9 @@ const LOCAL_CORES: u32 = 8;
 const SPARE_ONE_IN: u32 = 8;
 /// On unequal machines, larger nodes are preferred as long as they can use this part of the cores.
 const LEAST_FIT: f64 = 0.85;
+/// A machine with this many bytes of tiles gets two nodes, if its run takes this many seconds and has this many workers
+/// there. When it is lost, two machines restore, replay and hand on its work. journal/short-recoveries.md has the figures.
+const PAIRED_FROM: (u64, u64, u32) = (192 << 20, 10, 4);
 
 /// What a job can put to use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,9 @@ pub struct JobSize {
     pub memory: u64,
     /// Whether a node runs its kernels on one thread, however many workers it has.
     pub single_threaded: bool,
+    /// Whether it deals its work evenly to any number of nodes, and sends little more between smaller ones.
+    #[serde(default)]
+    pub divisible: bool,
 }
 
 /// How a run is divided.
@@ -46,7 +52,7 @@ impl Shape {
 
 impl JobSize {
     /// For a program that can't say.
-    pub const UNKNOWN: Self = Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false };
+    pub const UNKNOWN: Self = Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false, divisible: false };
 
     /// The cores that it asks for: its `share` if it can use them, and more only if its tiles need the memory.
     pub fn wants(self, share: u32, memory_per_core: u64) -> u32 {
@@ -70,6 +76,17 @@ impl JobSize {
         let largest = workers.or_else(|| (1..=most).rev().find(suits)).unwrap_or(1);
         let nodes = wanted.div_ceil(largest).min(slots(largest).sum()).clamp(fewest, MAX_NODES as u32);
         Shape { nodes: nodes as u16, workers: workers.unwrap_or(wanted.div_ceil(nodes).min(largest)) }
+    }
+
+    /// Twice the nodes with half the workers, rounded up, if `shape` has at most one node on each of the `machines` and
+    /// would be slow to recover from the loss of one.
+    pub fn paired(self, shape: Shape, machines: usize) -> Option<Shape> {
+        let (bytes, seconds, workers) = PAIRED_FROM;
+        let is_heavy =
+            self.memory >= bytes * u64::from(shape.nodes) && self.core_seconds >= seconds * u64::from(shape.cores());
+        let is_sparse = (3..=machines.min(MAX_NODES / 2)).contains(&shape.nodes.into());
+        (self.divisible && is_heavy && is_sparse && shape.workers >= workers)
+            .then(|| Shape { nodes: shape.nodes * 2, workers: shape.workers.div_ceil(2) })
     }
 }
 
@@ -107,6 +124,16 @@ mod tests {
         assert_eq!(fit(using(5000), &[(3, 2)], u32::MAX, None), (3, 2));
         assert_eq!(fit(using(5000), &[(2, 64)], u32::MAX, None), (6, 16));
         assert_eq!(fit(using(50_000), &[(2000, 2)], u32::MAX, None), (1000, 2));
+    }
+
+    #[test]
+    fn a_long_flood_with_much_on_each_machine_gets_two_nodes_there() {
+        let storm = JobSize { core_seconds: 2500, memory: 4 * GIB, divisible: true, ..using(500) };
+        let paired = |job: JobSize, nodes, workers| job.paired(Shape { nodes, workers }, 12);
+        assert_eq!(paired(storm, 12, 7), Some(Shape { nodes: 24, workers: 4 }));
+        let (short, small) = (JobSize { core_seconds: 400, ..storm }, JobSize { memory: GIB, ..storm });
+        assert_eq!([short, small, JobSize { divisible: false, ..storm }].map(|job| paired(job, 12, 7)), [None; 3]);
+        assert_eq!([paired(storm, 12, 2), paired(storm, 16, 4), paired(storm, 2, 7)], [None; 3]);
     }
 
     #[test]

@@ -60,7 +60,8 @@ impl Job {
             }
             (Some(BuiltIn::Flood), Some(scenario)) => {
                 let effort = Model::new(Scenario::open(scenario).map_err(bad_input)?).map_err(bad_input)?.effort();
-                JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
+                let (cores, core_seconds, memory) = (effort.cores, effort.core_seconds, effort.memory);
+                JobSize { cores, core_seconds, memory, divisible: true, ..unknown }
             }
             _ => unknown,
         })

@@ -111,6 +111,12 @@ impl Live {
                 [fits(whole, &capacity).map(|_| whole), fits(left, &free).filter(|_| is_needed).map(|_| left)]
             });
             let (whole, seconds) = (whole?, |shape: Shape| job.core_seconds as f64 / f64::from(shape.cores()));
+            // The pairs also take the cores that are otherwise left spare, so a run never waits for them.
+            let pairs = job.paired(whole, capacity.len()).filter(|_| options.workers.is_none());
+            let pairs = pairs.map(|shape| shaped(options.clone(), shape, memory));
+            if let Some(size) = pairs.filter(|size| resized(schedule::demand(id, run), size).place(&free).is_some()) {
+                return Some((id, size));
+            }
             let is_worth_it = |&left: &Shape| {
                 job.core_seconds > 0
                     && left.nodes >= whole.nodes.min(options.copies.into())

@@ -100,3 +100,17 @@ fn a_run_whose_given_size_no_longer_fits_says_so() {
     scene.release();
     cluster.ask("ana", "resume 1 --nodes 3 --out out").right(&list);
 }
+
+#[test]
+fn a_large_flood_gets_two_nodes_on_each_machine_unless_its_user_gives_their_size() {
+    let scene = Scene::new();
+    let storm = "terrain = { seed = 1, rows = 3072, cols = 3584, cell_m = 30 }\nduration_s = 100000\nrain_mm_h = 20\n";
+    std::fs::write(scene.path("storm.toml"), storm).unwrap();
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 4");
+    for (submit, nodes) in [("submit", 6), ("submit --workers 4", 3)] {
+        let run = cluster.json("ana", &format!("{submit} flood storm.toml"));
+        let started = || cluster.json("ana", &format!("ps {run} --json"))["nodes"].as_array().map(Vec::len);
+        assert_eq!(wait_for("its start", || started().filter(|&count| count > 0)), nodes);
+        cluster.ask("ana", &format!("cancel {run}")).says(0, &[]);
+    }
+}
