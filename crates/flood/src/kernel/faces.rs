@@ -8,6 +8,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 
 use super::momentum::{self, Advected, Faces};
+use super::prefetch::Coming;
 use super::schedule::{Beat, Place, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
 use super::vector::{all, apart, store};
@@ -95,12 +96,16 @@ pub struct Step<'a> {
 }
 
 /// Room for the vectors that are on their way.
-pub struct Stages<S: Simd>([[Faces<S>; 2]; AT_ONCE]);
+pub struct Stages<S: Simd> {
+    faces: [[Faces<S>; 2]; AT_ONCE],
+    /// What to ask for meanwhile.
+    pub coming: Coming,
+}
 
 impl<S: Simd> Stages<S> {
     /// With none.
     pub fn new(simd: S) -> Self {
-        Self([[Faces::new(simd); 2]; AT_ONCE])
+        Self { faces: [[Faces::new(simd); 2]; AT_ONCE], coming: Coming::default() }
     }
 
     /// Finds some vectors' new flows.
@@ -111,11 +116,11 @@ impl<S: Simd> Stages<S> {
         }
         let Boundary { fed, levels, weirs, .. } = step.boundary;
         for (places, flows) in places.chunks(AT_ONCE).zip(waiting.flows.chunks_mut(AT_ONCE)) {
-            let faces = &mut self.0[..places.len()];
+            let faces = &mut self.faces[..places.len()];
             if !levels.is_empty() && levels.any_in(&step.rows(places)) {
-                step.drive::<S, true>(simd, *constants, places, faces);
+                step.drive::<S, true>(simd, *constants, places, faces, &mut self.coming);
             } else {
-                step.drive::<S, false>(simd, *constants, places, faces);
+                step.drive::<S, false>(simd, *constants, places, faces, &mut self.coming);
             }
             if !fed.is_empty() || !weirs.is_empty() {
                 step.limit(constants, places, faces);
@@ -132,11 +137,13 @@ impl Step<'_> {
         constants: Constants,
         places: &[Place],
         faces: &mut [[Faces<S>; 2]],
+        coming: &mut Coming,
     ) {
         apart!(simd, {
             let (shape, water, bed) = (Shape::of(simd, &self.sheet.block), &*self.sheet.water, self.ground.bed);
             let (flux, beat, constants) = (&self.sheet.flux[..water.len()], self.beat, constants);
             for (place, faces) in places.iter().zip(faces) {
+                coming.ask([water, flux], bed);
                 let (water, flux) =
                     (shape.around(water, place.water as usize), shape.around(flux, place.water as usize));
                 let (bed, after) = shape.beside(bed, place.cell as usize);

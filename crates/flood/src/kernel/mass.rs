@@ -4,12 +4,13 @@ use fearless_simd::prelude::*;
 use ledgerline_flood_io::SoilLaw;
 
 use super::momentum;
+use super::prefetch::{ROWS_AHEAD, prefetch};
 use super::records::{self, ARRIVAL, CARRY};
 use super::schedule::{Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
 use super::soil::{self, SOAKED};
 use super::vector::{CHUNK, all, apart, larger, load, mask, smaller, store, vectors};
-use super::{Constants, DEPTH};
+use super::{Constants, DEPTH, U, V};
 use crate::ground::{Ground, OUTSIDE};
 
 /// What one step of the mass balance needs of a task.
@@ -54,6 +55,10 @@ impl Balance<'_, '_> {
         for spot in spots {
             let (cell, at, due) = (spot.place.cell as usize, spot.place.water as usize, mask(simd, spot.due));
             let (near, old) = (shape.around(flux, at), shape.around(water, at).get(DEPTH, 0, 0));
+            let ahead = at + ROWS_AHEAD * shape.pitch;
+            [U, V, TIMER].into_iter().for_each(|layer| prefetch(flux, ahead + layer * stride));
+            prefetch(water, ahead + DEPTH * stride);
+            prefetch(ground.bed, cell + ROWS_AHEAD * stride);
             let timer = Timer::<S>(near.get(TIMER, 0, 0));
             let steps = due.select(all(simd, taken as f32) - timer.taken(), zero);
             let rain = match rain {
@@ -86,6 +91,7 @@ impl Balance<'_, '_> {
                 count += u64::from((spot.due & spot.own).count_ones());
                 let records =
                     &mut records[spot.record as usize..spot.record as usize + ARRIVAL * stride + S::f32s::LEN];
+                records::prefetch_below(records, stride, [records::DEPTH, CARRY]);
                 let carried = load(simd, records, CARRY * stride);
                 store::<S>(own.select(carried + (change - (new - old)), carried), records, CARRY * stride);
                 note_depth(simd, constants, (records, stride), [old, own.select(new, zero)], dt, time_s);

@@ -11,6 +11,7 @@ mod gauges;
 mod mass;
 mod momentum;
 mod pace;
+mod prefetch;
 pub mod records;
 mod schedule;
 pub mod sections;

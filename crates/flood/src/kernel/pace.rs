@@ -2,7 +2,7 @@
 
 use fearless_simd::prelude::*;
 
-use super::records::{HAZARD2, SPEED2};
+use super::records::{self, HAZARD2, SPEED2};
 use super::schedule::{Beat, LEVELS, Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
 use super::vector::{all, apart, larger, load, mask, smaller, store};
@@ -142,6 +142,7 @@ impl Judge<'_, '_> {
                 let speed2 = outflow2(simd, fluxes) / (per_speed * per_speed);
                 let speed2 = (own & depth.simd_ge(SPEED_DEPTH_M)).select(speed2, zero);
                 let peaks = &mut records[spot.record as usize..spot.record as usize + HAZARD2 * stride + S::f32s::LEN];
+                records::prefetch_below(peaks, stride, [SPEED2, HAZARD2]);
                 for (line, now) in [(SPEED2, speed2), (HAZARD2, speed2 * (depth * depth))] {
                     store::<S>(larger::<S>(load(simd, peaks, line * stride), now), peaks, line * stride);
                 }

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use ledgerline::grid::Block;
 
+use super::prefetch::{ROWS_AHEAD, prefetch};
+
 /// The line of each row that holds the greatest depths.
 pub const DEPTH: usize = 0;
 /// The line that holds the squares of the greatest speeds.
@@ -16,6 +18,7 @@ pub const CARRY: usize = 2;
 pub const HAZARD2: usize = 3;
 /// The line that holds the arrival times, which are infinite until the flood comes.
 pub const ARRIVAL: usize = 4;
+const LINES: usize = 5;
 
 /// Part of some lines of one row.
 #[allow(missing_docs, reason = "they are the lines above")]
@@ -27,7 +30,13 @@ pub struct Row<'a> {
 
 /// The length of a row.
 pub fn pitch(block: &Block) -> usize {
-    5 * block.stride
+    LINES * block.stride
+}
+
+/// Asks for some lines of the records below those that start a slice.
+#[inline(always)]
+pub fn prefetch_below(records: &[f32], stride: usize, lines: [usize; 2]) {
+    lines.into_iter().for_each(|line| prefetch(records, (ROWS_AHEAD * LINES + line) * stride));
 }
 
 /// The length of a block's tile.

@@ -84,15 +84,3 @@ pub fn smaller<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
 pub fn vectors<S: Simd>(len: usize) -> impl Iterator<Item = usize> {
     (0..len / S::f32s::LEN).map(|vector| vector * S::f32s::LEN)
 }
-
-/// Starts to bring cells into the L2 cache, on the CPUs where that has been found to pay.
-#[inline(always)]
-#[allow(unused_variables)]
-pub fn prefetch(cells: &[f32]) {
-    #[cfg(target_arch = "x86_64")]
-    for chunk in cells.chunks(CHUNK) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 CPU has the instruction, and it changes nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(chunk.as_ptr().cast()) };
-    }
-}

@@ -13,11 +13,12 @@ use super::faces::{self, Stages, Waiting};
 use super::gauges::Traces;
 use super::mass::{self, Balance};
 use super::pace::Judge;
+use super::prefetch::Coming;
 use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
-use super::vector::{CHUNK, all, apart, load, prefetch, store, vectors};
-use super::{Constants, DEPTH, FILM_M, Tiles, U, V, Work, effort, records, sections};
+use super::vector::{CHUNK, all, apart, load, store, vectors};
+use super::{Constants, DEPTH, FILM_M, Tiles, U, V, Work, effort, sections};
 use crate::{GRAVITY, Model, ground};
 
 /// A step computes this many rows before the next one takes its turn.
@@ -104,8 +105,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 clamp(front)..clamp(front + BAND)
             };
             self.scan(behind(0, &all_rows));
+            self.stages.coming = Coming::new(block, front + BAND..all_rows.end.min(front + 2 * BAND));
             for (taken, stage) in stages.iter_mut().enumerate() {
-                self.prefetch(front, taken, last + 1);
                 let needed = grown(ground::own_rows(block), last - taken);
                 let depths = behind(LAG * taken + 1, &(needed.start..needed.end + usize::from(taken > 0)));
                 if !depths.is_empty() {
@@ -164,22 +165,6 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             }
         });
         self.pin(rows);
-    }
-
-    /// Asks for one stage's part of the rows that are about to come from memory, which spreads the fetching over the task.
-    fn prefetch(&self, front: usize, part: usize, parts: usize) {
-        let (block, Tiles { ground, records, .. }) = (&self.work.block, &*self.tiles);
-        let share = |lines: usize| (BAND * lines * block.stride).div_ceil(parts * CHUNK) * CHUNK;
-        let fetch = |array: &[f32], row: usize, lines: usize| {
-            let first = (row * lines * block.stride + part * share(lines)).min(array.len());
-            prefetch(&array[first..array.len().min(first + share(lines))]);
-        };
-        fetch(self.sheet.water, front + BAND, block.layers);
-        fetch(self.sheet.flux, front + BAND, block.layers);
-        fetch(ground.bed, front + BAND, 1);
-        if let Some(row) = (front + BAND).checked_sub(block.halo) {
-            fetch(records, row, records::pitch(block) / block.stride);
-        }
     }
 
     /// Makes the cells of some rows that have sources due at every step.
