@@ -1,10 +1,11 @@
 //! The mass balance, and the records of depth.
 
 use fearless_simd::prelude::*;
+use ledgerline::grid::prefetch;
 use ledgerline_flood_io::SoilLaw;
 
 use super::momentum;
-use super::prefetch::{ROWS_AHEAD, prefetch};
+use super::prefetch::ROWS_AHEAD;
 use super::records::{self, ARRIVAL, CARRY};
 use super::schedule::{Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};

@@ -143,6 +143,10 @@ impl Judge<'_, '_> {
                 let speed2 = (own & depth.simd_ge(SPEED_DEPTH_M)).select(speed2, zero);
                 let peaks = &mut records[spot.record as usize..spot.record as usize + HAZARD2 * stride + S::f32s::LEN];
                 records::prefetch_below(peaks, stride, [SPEED2, HAZARD2]);
+                if STARTS_CYCLE {
+                    // The loop that needs these is too quick to wait for main memory.
+                    records::prefetch_below(peaks, stride, [records::DEPTH, records::CARRY]);
+                }
                 for (line, now) in [(SPEED2, speed2), (HAZARD2, speed2 * (depth * depth))] {
                     store::<S>(larger::<S>(load(simd, peaks, line * stride), now), peaks, line * stride);
                 }

@@ -5,25 +5,12 @@
 
 use std::ops::Range;
 
-use ledgerline::grid::Block;
+use ledgerline::grid::{Block, prefetch};
 
 use super::vector::CHUNK;
 
 /// A loop asks for what it will need this many rows further down.
 pub const ROWS_AHEAD: usize = 2;
-
-/// Starts to bring the chunk at a place in an array into the L2 cache, on the CPUs where that has been found to pay.
-/// The place may be past the array's end.
-#[inline(always)]
-#[allow(unused_variables)]
-pub fn prefetch(array: &[f32], at: usize) {
-    #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 CPU has the instruction, which takes any address and changes nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(array.as_ptr().wrapping_add(at).cast()) };
-    }
-}
 
 /// The chunks of the next band that have not been asked for.
 #[derive(Default)]

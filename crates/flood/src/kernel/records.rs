@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
-use ledgerline::grid::Block;
+use ledgerline::grid::{Block, prefetch};
 
-use super::prefetch::{ROWS_AHEAD, prefetch};
+use super::prefetch::ROWS_AHEAD;
 
 /// The line of each row that holds the greatest depths.
 pub const DEPTH: usize = 0;

@@ -19,8 +19,9 @@
 //! in turn, so that every task of a sweep sees its neighbours as they were before that sweep.
 
 mod layout;
+mod prefetch;
 
-use std::ops::Index;
+use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
@@ -30,6 +31,7 @@ use crate::raw::{Rows, TileId};
 use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Read, Result, Tile, Written, npy};
 use layout::RimLine;
 pub use layout::{Block, Layout};
+pub use prefetch::prefetch;
 
 /// A grid of `T`s in blocks.
 pub struct Grid<T> {
@@ -330,6 +332,7 @@ fn fill_halo<T: Pod>(layout: &Layout, block: &Block, reach: &[usize], rims: [Opt
     for (direction, rim) in rims.into_iter().enumerate() {
         if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
             neighbour.rim(7 - direction, block, reach, |RimLine { all, sent }| {
+                prefetch_below(block, cells, &all);
                 clear_line(&mut cells[all.start..sent.start]);
                 clear_line(&mut cells[sent.end..all.end]);
                 copy_line(rim.split_off(..sent.len()).expect("a rim holds its lines"), &mut cells[sent]);
@@ -342,12 +345,20 @@ fn fill_rims<T: Pod>(block: &Block, reach: &[usize], cells: &[T], rims: [Option<
     for (direction, rim) in rims.into_iter().enumerate() {
         let Some(mut rim) = rim else { continue };
         block.rim(direction, block, reach, |RimLine { sent, .. }| {
+            prefetch_below(block, cells, &sent);
             copy_line(&cells[sent.clone()], rim.split_off_mut(..sent.len()).expect("a rim holds its lines"));
         });
     }
 }
 
-/// A side rim is many short lines, each a cache miss. Copying them without a call lets the misses overlap.
+/// A side rim is many short lines, each a cache miss, so each asks for the one some rows below it.
+#[inline(always)]
+fn prefetch_below<T>(block: &Block, cells: &[T], line: &Range<usize>) {
+    const ROWS: usize = 8;
+    [line.start, line.end].into_iter().for_each(|at| prefetch(cells, at + ROWS * block.pitch()));
+}
+
+/// Copying short lines without a call lets their misses overlap.
 #[inline(always)]
 fn copy_line<T: Pod>(from: &[T], to: &mut [T]) {
     match from.len() {
