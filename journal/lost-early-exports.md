@@ -30,6 +30,22 @@ It now also looks when a machine comes or goes, and before a collection counts.
 
 The coordinator knows only that it must roll back, and the simulator asks for that at any moment. The rest has tests with real agents.
 
+## A registry that is put back
+
+It forgets parts, while the run goes on from the newer save on the disks. In a test, a run without three of its 60 files was called complete, and only `fetch` refused it.
+
+| option | verdict |
+| --- | --- |
+| Each save lists its parts | Dropped on paper. It needs a new format of saves, lists that survive shifts and other node counts, and trust in the 0.3.0 saves that have none |
+| Count each file's bytes in the registry | A piece that is written again would stand in for a missing one |
+| **The leader adds up the pieces' ranges before the run is complete** | built. It tests the promise itself, whatever lost the part, and stores nothing |
+
+An agent reads each part anyway to adopt it, and now reports its ranges. Node 0's final part has the files' sizes. So a run with no fault pays no further
+message. After a change of leader, a resume or a lost part, the older parts are read once more, at the end. If files are short, the run rolls back once, as
+`run` does, and then fails with their names. Joined ranges can't tell a lost piece from two that overlap, so the error names both causes.
+
+A run whose older parts are out of reach at that moment now fails, and needs `resume` once the machines are back. Before, it turned complete by itself.
+
 ## A paused machine
 
 A fetch leaves a silent machine after 2 s, which had ended a stall of 20 s for final parts. But each early part paid those 2 s
@@ -48,6 +64,6 @@ final parts' loop.
 
 - A part that a save covers is not computed again, since no earlier save is kept. A cluster then names the machines to bring back, and not the files.
 - A part stays where it was put when its node moves, so an old pair of machines can still take it.
-- A registry that is put back forgets parts that the saves on the disks rely on. The run is then called complete, and `fetch` refuses it.
+- Parts that an old registry has forgotten are still on the disks for a while, but a part doesn't name its run. They are not taken back.
 - `run` writes each early export twice before the end, off the tasks' path. A program that does nothing but export 360 MB on four nodes
   took 1.06, 1.08 and 1.01 s, against 0.63, 0.55 and 0.56 s with the one copy of `--save-every never`. Its processor time went from 1.7 to 3.3 s.

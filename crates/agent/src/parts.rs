@@ -2,24 +2,44 @@
 
 use std::io;
 
-use ledgerline_blobs::{Offer, Store};
+use ledgerline_blobs::{Blob, Offer, Store};
 use ledgerline_host::disk::blocking;
-use ledgerline_registry::Contents;
-use ledgerline_registry::session::Answer;
+use ledgerline_registry::session::{Answer, Wanted};
+use ledgerline_registry::{Contents, Coverage};
+use ledgerline_results::Found;
 
-/// Syncs and checks a part. The answer has up to `room` bytes of its tiles' names.
-pub async fn adopt(store: &Store, offer: Offer, mut room: usize) -> io::Result<Answer> {
+/// Syncs and checks a part.
+pub async fn adopt(store: &Store, offer: Offer, wanted: Wanted) -> io::Result<Answer> {
     let blob = offer.keep().await?;
     // The held copy is what is checked, since the hash vouches for those bytes from here on.
+    let (contents, coverage) = check(store, blob, wanted).await?;
+    Ok(Answer::Adopted(blob, contents, coverage))
+}
+
+/// Says what is in an early part. A damaged copy is removed, so that a sound one can take its place.
+pub async fn survey(store: &Store, blob: Blob) -> io::Result<Answer> {
+    let checked = check(store, blob, Wanted::Pieces).await;
+    if checked.is_err() {
+        store.verify(blob).await?;
+    }
+    checked.map(|(_, coverage)| Answer::Surveyed(coverage))
+}
+
+async fn check(store: &Store, blob: Blob, mut wanted: Wanted) -> io::Result<(Contents, Coverage)> {
     let held = store.path(blob);
     blocking(move || {
-        let mut contents = Contents::default();
-        let notes = ledgerline_results::check_part(&held, |name| {
-            room = room.saturating_sub(name.len() + 1);
-            contents.tiles += 1;
-            contents.names.extend((room > 0).then_some(name));
+        let (mut contents, mut coverage) = (Contents::default(), Coverage::default());
+        let notes = ledgerline_results::check_part(&held, |found| match (found, &mut wanted) {
+            (Found::Tile(name), Wanted::Names(room)) => {
+                *room = room.saturating_sub(name.len() + 1);
+                contents.tiles += 1;
+                contents.names.extend((*room > 0).then_some(name));
+            }
+            (Found::Piece(file, bytes), Wanted::Pieces) => coverage.pieces.entry(file).or_default().push(bytes),
+            (Found::Size(file, bytes), _) => _ = coverage.sizes.insert(file, bytes),
+            (Found::Tile(_) | Found::Piece(..), _) => {}
         })?;
-        Ok(Answer::Adopted(blob, Contents { notes: first_of(notes, Contents::NOTE_BYTES), ..contents }))
+        Ok((Contents { notes: first_of(notes, Contents::NOTE_BYTES), ..contents }, coverage))
     })
     .await
 }

@@ -287,10 +287,11 @@ impl Runs {
             Ask::Hold(blob, sources) => executable::fetch(store, blob, &sources).await.map(|()| Answer::Held),
             Ask::Offer(run, node) => self.offer(run, folder(run, node).join(PART_FILE)).await,
             Ask::OfferEarly(run, node, part) => self.offer(run, early_part(&folder(run, node), part)).await,
-            Ask::Adopt(run, blob, room) => {
+            Ask::Adopt(run, blob, wanted) => {
                 let offer = self.state.lock().hosted.get_mut(&run).and_then(|hosted| hosted.offers.remove(&blob));
-                parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, room).await
+                parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, wanted).await
             }
+            Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -410,6 +411,51 @@ fn a_cluster_says_so_if_a_saved_part_is_lost() {
     let parts = parts_in(&scene, "cluster").into_iter().filter(|(name, _)| !before.contains_key(name));
     parts.map(|(_, copies)| copies).find(is_early).unwrap().iter().for_each(remove);
     cluster.ask("ana", "fetch 2 --out out").says(3, &[words]);
+}
+
+/// Kills all three agents, does `meanwhile` with each one's registry and a place for its copy, and starts them again.
+fn stop_all(scene: &Scene, cluster: &mut StandIn, meanwhile: impl Fn(&Path, &Path)) {
+    cluster.kill(&[0, 1, 2]);
+    for machine in &cluster.machines {
+        meanwhile(&machine.dir.join("registry"), &scene.path(&machine.name));
+    }
+    (0..3).for_each(|machine| cluster.restart(machine));
+}
+
+#[test]
+fn a_run_whose_saved_parts_an_old_registry_has_forgotten_is_never_complete() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    let frames = Frames::new(&scene, 1000, &["brake-30", "brake-33"]);
+    cluster.json("ana", "submit --nodes 3 --save-every 0.1 ./model");
+    until_saved(&cluster, HALF);
+    stop_all(&scene, &mut cluster, |registry, copy| {
+        assert!(Command::new("cp").arg("-a").args([registry, copy]).status().unwrap().success());
+    });
+    frames.take("brake-30");
+    until_saved(&cluster, 33);
+    stop_all(&scene, &mut cluster, |registry, copy| {
+        fs::remove_dir_all(registry).and_then(|()| fs::rename(copy, registry)).unwrap();
+    });
+    frames.take("brake-33");
+    let words = "frames/031.bin, frames/032.bin, frames/033.bin: the registry names no part";
+    cluster.ask("ana", "wait 1").says(3, &[words, "put back, submit the run again"]);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "failed");
+    assert_eq!(frames.partial(cluster.ask("ana", "resume 1 --out out").says(3, &[words])), STEPS - 3);
+}
+
+#[test]
+fn a_new_leader_that_cannot_read_a_saved_part_names_its_files() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    let frames = Frames::new(&scene, 1000, &["brake-30"]);
+    cluster.json("ana", "submit --nodes 3 --save-every 0.1 ./model");
+    until_saved(&cluster, HALF);
+    parts_in(&scene, "cluster").values().flatten().for_each(damage);
+    stop_all(&scene, &mut cluster, |_, _| {});
+    frames.take("brake-30");
+    let words = ["frames/001.bin", "and 20 more: no machine has a copy"];
+    assert_eq!(frames.partial(cluster.ask("ana", "wait 1 --out out").says(3, &words)), HALF);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use ledgerline_coordinator::{Event, Instance, MachineId, Record};
 use ledgerline_core::SaveId;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_host::Command;
-use ledgerline_registry::session::{Ask, Down};
+use ledgerline_registry::session::{Ask, Down, Wanted};
 use ledgerline_registry::{Edit, Run};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -60,11 +60,16 @@ impl EarlyParts {
         self.tasks.spawn(async move {
             let offer = || Ask::OfferEarly(run, node, part);
             let next = leader.group.peek(|registry| registry.runs.get(&run).map(|run| backups_of(run, machine)));
-            let answer = match collection.copy(machine, &next.unwrap_or_default(), offer, 0, &turns, drop).await {
-                Ok((pinned, _)) => match leader.register_part(run, pinned).await {
-                    true => Ok(()),
-                    false => return part,
-                },
+            let copied = collection.copy(machine, &next.unwrap_or_default(), offer, Wanted::Pieces, &turns, drop).await;
+            let answer = match copied {
+                Ok((pinned, _, coverage)) => {
+                    let blob = pinned.blob;
+                    if !leader.register_part(run, pinned).await {
+                        return part;
+                    }
+                    collection.tally.count(blob, coverage);
+                    Ok(())
+                }
                 Err(error) => Err(error),
             };
             if let Some(session) = leader.live.lock().session(machine) {
@@ -89,6 +94,11 @@ impl EarlyParts {
             self.redo = Some(Redo { parts, save: record.save(), saves: record.saves() });
             true
         })
+    }
+
+    /// The lost parts whose tasks are being run again.
+    pub fn given_up(&self) -> BTreeSet<Blob> {
+        self.redo.as_ref().map(|redo| redo.parts.clone()).unwrap_or_default()
     }
 
     /// The edit to commit before `record`, if that has a save which was made since the run went back.

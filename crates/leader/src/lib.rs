@@ -19,6 +19,7 @@ mod schedule;
 mod sessions;
 mod sizes;
 mod submit;
+mod tally;
 
 use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};

@@ -8,9 +8,12 @@ use ledgerline_coordinator::{Cause, MachineId, Outcome, State};
 use ledgerline_registry::{Ending, Registry, Run};
 
 use super::Live;
+use super::tally::Gap;
 
 /// How many names a message gives.
 const NAMES_SHOWN: usize = 10;
+const UNACCOUNTED: &str = "the registry names no part with the rest. If an old copy of it was put back, submit the run \
+                           again. If not, the program writes some of their bytes twice";
 
 /// Some files that no machine that is up holds.
 struct Missing<T> {
@@ -42,6 +45,18 @@ impl Live {
             Some(ending) => self.show_lost_results(registry, run, ending, shown),
             None => self.show_lost_inputs(registry, run, shown),
         }
+    }
+
+    /// How a run ends whose early exports are not whole.
+    pub fn failure_for(&self, registry: &Registry, gap: &Gap) -> Outcome {
+        let why = match self.missing(gap.unread.iter().map(|&part| ((), part))) {
+            Some(missing) => missing.advice(registry),
+            None if gap.unread.is_empty() => UNACCOUNTED.into(),
+            None => "their machines were out of reach".into(),
+        };
+        let files = some_of(gap.files.iter().cloned(), gap.files.len());
+        let error = format!("these early exports are not whole: {files}: {why}");
+        Outcome::Failed { error, cause: Cause::MissingExports, missing_tiles: Vec::new() }
     }
 
     fn show_lost_results(&self, registry: &Registry, run: &Run, ending: &Ending, shown: &mut RunView) {

@@ -122,6 +122,7 @@ pub fn launch(
         with_processes: HashSet::new(),
         persisting: None,
         collecting: None,
+        has_met_gap: false,
         logging: None,
         parts: Vec::new(),
         log: Log::default(),
@@ -164,6 +165,8 @@ struct Runner {
     with_processes: HashSet<MachineId>,
     persisting: Option<BoxFuture<'static, ()>>,
     collecting: Option<AbortOnDropHandle<Collected>>,
+    /// Whether the run has gone back to its save for exports that no part has. If they still lack, that save has their tasks.
+    has_met_gap: bool,
     logging: Option<BoxFuture<'static, ()>>,
     collection: Arc<Collection>,
     early: EarlyParts,
@@ -196,7 +199,10 @@ impl Runner {
                 }
                 Some(collected) = OptionFuture::from(self.collecting.as_mut()) => {
                     self.collecting = None;
-                    self.collected(collected.expect("a collection neither panics nor is aborted while it is awaited"));
+                    let collected = collected.expect("a collection neither panics nor is aborted while it is awaited");
+                    if let Some(failure) = self.collected(collected) {
+                        return Some(failure);
+                    }
                 }
                 Some(()) = OptionFuture::from(self.logging.as_mut()) => self.logging = None,
                 () = drive::until(deadline.map(|deadline| self.leader.began + deadline)) => {}
@@ -311,7 +317,7 @@ impl Runner {
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
-                    let collect = self.collection.clone().collect(parts);
+                    let collect = self.collection.clone().collect(parts, self.early.given_up());
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
                 Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
@@ -363,15 +369,21 @@ impl Runner {
         goes_back
     }
 
-    fn collected(&mut self, collected: Collected) {
+    /// Returns the outcome, if the run can't be completed.
+    fn collected(&mut self, collected: Collected) -> Option<Outcome> {
         match collected {
-            Ok(_) if self.redo_lost_exports() => {}
-            Ok(parts) => {
+            Collected::Failed(instance, error) => self.handle(Event::CollectFailed(instance, error)),
+            _ if self.redo_lost_exports() => {}
+            Collected::Whole(parts) => {
                 self.parts = parts;
                 self.handle(Event::Collected);
             }
-            Err((instance, error)) => self.handle(Event::CollectFailed(instance, error)),
+            Collected::Short(gap) if gap.unread.is_empty() && !replace(&mut self.has_met_gap, true) => {
+                self.handle(Event::ExportsLost);
+            }
+            Collected::Short(gap) => return Some(self.leader.with(|live, registry| live.failure_for(registry, &gap))),
         }
+        None
     }
 
     /// Shows clients and the queue where the run stands.

@@ -2,6 +2,7 @@
 //!
 //! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and nothing more.
 
+mod coverage;
 pub mod format_2;
 mod log;
 mod run;
@@ -22,6 +23,7 @@ use ledgerline_queue::Allotment;
 use ledgerline_wire::credentials::Role;
 use serde::{Deserialize, Serialize};
 
+pub use crate::coverage::Coverage;
 pub use crate::log::Log;
 pub use crate::run::{Contents, Ending, Run, Spec, Stage};
 use crate::session::Keep;

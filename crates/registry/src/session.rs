@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
-use crate::{Contents, Profile, Revoked, Spec};
+use crate::{Contents, Coverage, Profile, Revoked, Spec};
 
 /// The longest that either end says nothing.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -140,11 +140,21 @@ pub enum Ask {
     Offer(RunId, NodeId),
     /// The same for its early part of this number.
     OfferEarly(RunId, NodeId, u64),
-    /// Check this part that the run has on offer, and hold it. The number is how many bytes of tile names the answer may
-    /// have.
-    Adopt(RunId, Blob, usize),
+    /// Check this part that the run has on offer, and hold it.
+    Adopt(RunId, Blob, Wanted),
+    /// Check this early part that the machine holds, and say what is in it.
+    Survey(Blob),
     /// The end of this node's log.
     Log(RunId, NodeId),
+}
+
+/// What the leader is to hear of a part, beside the sizes that it gives of early exports.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Wanted {
+    /// Of a final part, up to this many bytes of its tiles' names.
+    Names(usize),
+    /// Of an early part, where its pieces lie.
+    Pieces,
 }
 
 /// The answer to an [`Ask`].
@@ -155,7 +165,9 @@ pub enum Answer {
     /// The part can be read as this file.
     Offered(Blob),
     /// The part is now this file, and has these tiles.
-    Adopted(Blob, Contents),
+    Adopted(Blob, Contents, Coverage),
+    /// What the early part has.
+    Surveyed(Coverage),
     /// The end of the log.
     Log(String),
 }

@@ -38,7 +38,7 @@ pub use names::{
     EARLIER_FOLDER, PARTIAL_FOLDER, READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file,
     trace_share,
 };
-pub use part::{PartWriter, check_part};
+pub use part::{Found, PartWriter, check_part};
 pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};
 pub use report::{Report, Status, TileLine, check_field_name, read_tiles};
 

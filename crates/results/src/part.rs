@@ -6,6 +6,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use ledgerline_core::{Digest, NodeId, TileId};
@@ -170,14 +171,28 @@ impl PartWriter {
     }
 }
 
-/// Reads the part at `path` to its end, checks all its checksums, and gives each tile's name to `each_tile`. Returns
-/// the texts in its field `notes`.
-pub fn check_part(path: &Path, mut each_tile: impl FnMut(String)) -> Result<Vec<String>> {
+/// Something that [`check_part`] finds.
+pub enum Found {
+    /// A tile of this name.
+    Tile(String),
+    /// These bytes of this file.
+    Piece(String, Range<u64>),
+    /// How many bytes the pieces of this file, which is exported early, must have.
+    Size(String, u64),
+}
+
+/// Reads the part at `path` to its end, checks all its checksums, and gives what it finds to `each`. Returns the texts
+/// in its field `notes`.
+pub fn check_part(path: &Path, mut each: impl FnMut(Found)) -> Result<Vec<String>> {
     let (mut reader, mut notes) = (PartReader::new(path, File::open(path).at(path)?)?, Vec::new());
     loop {
         match reader.next()? {
-            PartEntry::Piece { file, span, staged: false } => reader.payload(&file, span).map(drop)?,
-            PartEntry::Tile { name, .. } => each_tile(name),
+            PartEntry::Piece { file, span, staged: false } => {
+                reader.payload(&file, span)?;
+                each(Found::Piece(file, span.offset..span.end()));
+            }
+            PartEntry::Tile { name, .. } => each(Found::Tile(name)),
+            PartEntry::Whole { file, bytes } => each(Found::Size(file, bytes)),
             PartEntry::Field { key, json } if key == "notes" => notes = serde_json::from_str(&json).unwrap_or_default(),
             PartEntry::End => return Ok(notes),
             _ => {}
