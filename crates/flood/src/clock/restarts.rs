@@ -98,3 +98,18 @@ impl Restarts {
         progress.at_stake >= most && !is_nearly_over && !(have_room && self.is_only_rain)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_early_redo_brings_no_copy_forward_and_a_later_one_does() {
+        let at = |taken| Progress { taken, at_stake: taken, left: 64_000 - taken, redone: 100 };
+        for (broken, is_due) in [(1500, false), (2500, true)] {
+            let mut restarts = Restarts { shocks_s: Vec::new(), is_only_rain: false, alarmed_until: 0 };
+            restarts.alarm(at(broken));
+            assert_eq!([broken, 6000].map(|taken| restarts.is_due(at(taken), false)), [is_due; 2]);
+        }
+    }
+}
