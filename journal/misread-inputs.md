@@ -31,4 +31,11 @@ refusal. Rivers entering rotated, ragged or doubled mouths, diagonal weirs and r
 - A swapped header was first judged by the count of lines alone, which refused a grid that was wrapped unevenly. It now needs lines of `nrows` values.
 
 **Left as it is,** since a right file can look the same: two stations whose rows alternate at different times under an unknown heading (so do high and
-low tides), hours of the day as `6, 7, 8`, an undeclared 255 in a raster of bytes, a 0 that another column flags as missing, a map of levels given as depths, and a stage that is within 30 m of the ground.
+low tides), hours of the day as `6, 7, 8`, a 0 that another column flags as missing, and a stage that is within 30 m of the ground.
+
+**Two that were first left, and have a rule after all.**
+
+- An undeclared 255 in a raster of bytes gave 255 mm/h of rain or infiltration, or 255 m of water. A true 255 there is the type's very end, so it is more likely
+  clipped than meant, and it is refused. A scaled raster is spared, since packing maps the greatest value to 255. So is a terrain, except beside a cliff, since height maps are stretched in the same way.
+- Levels as depths. "Deeper than the ground is high" alone would refuse a dam break on a bed at 0, and a deep reservoir. But true depths on real ground go to 0 at a
+  shore, where levels meet the ground's height. The rule asks for that in every wet cell, on ground of 10 m or more. Near the datum the two differ too little to tell.

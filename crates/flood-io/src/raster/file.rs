@@ -80,7 +80,8 @@ fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
         [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path),
         _ => ascii::open(path),
     }?;
-    let (source, rivals) = sidecar::apply(path, &mut header)?;
+    let (mut source, rivals) = sidecar::apply(path, &mut header)?;
+    source.has_bytes = cells.has_bytes();
     let (grid, flips) = place(&header, &source)?;
     rivals.check(&source, &grid)?;
     let open_mask = |path: &Path| match geotiff::open(path)? {

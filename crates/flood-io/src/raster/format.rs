@@ -27,6 +27,11 @@ pub(super) enum Format {
 pub(super) trait Reader: Send + Sync {
     /// The stored numbers of a window that lies inside the grid, with NaN for those that the format itself blanks.
     fn read(&self, window: Window) -> Result<Vec<f64>>;
+
+    /// Whether the numbers are stored as bytes, from 0 to 255.
+    fn has_bytes(&self) -> bool {
+        false
+    }
 }
 
 pub(super) fn apply_mask(values: &mut [f64], mask: Vec<f64>) {

@@ -173,6 +173,10 @@ impl Reader for GeoTiff {
     fn read(&self, window: Window) -> Result<Vec<f64>> {
         self.values(window).map_err(|error| damaged(&self.path, error))
     }
+
+    fn has_bytes(&self) -> bool {
+        (self.layout.sample_format, self.layout.bits_per_sample) == (1, 8)
+    }
 }
 
 impl GeoTiff {

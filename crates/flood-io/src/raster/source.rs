@@ -23,6 +23,7 @@ pub(crate) struct Source {
     pub crs: Arc<Crs>,
     /// It has a nodata value or a mask.
     pub declares_gaps: bool,
+    pub(super) has_bytes: bool,
     pub(super) mask: Option<PathBuf>,
     /// A `.prj` beside a TIFF, which GDAL doesn't look for.
     pub(super) unseen_prj: Option<PathBuf>,
@@ -47,6 +48,12 @@ impl Source {
     /// The number that the file stores for a value.
     pub fn stored(&self, value: f64) -> f64 {
         (value - self.notes.offset.unwrap_or(0.0)) / self.notes.scale.unwrap_or(1.0)
+    }
+
+    /// Whether a stored number is the usual marker of a raster of bytes that declares none. A scale may have been chosen
+    /// to make that number of the greatest value.
+    pub fn is_last_byte(&self, stored: f64) -> bool {
+        stored == 255.0 && self.has_bytes && !self.declares_gaps && self.notes.scale.is_none_or(|scale| scale == 1.0)
     }
 
     pub fn error(&self, what: impl Display) -> Error {

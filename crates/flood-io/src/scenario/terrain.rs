@@ -122,7 +122,9 @@ fn is_doubtful(source: &Source, stored: f64, height_m: f64) -> bool {
 /// Whether a stored number is more likely a marker than a height, if it stands beside a cliff. GDAL fills with 0
 /// where a file has no way to mark a gap.
 fn is_suspect(source: &Source, stored: f64) -> bool {
-    stored == 0.0 && !source.declares_gaps || !UNLIKE_MARKERS.contains(&stored) && is_like_a_marker(stored)
+    stored == 0.0 && !source.declares_gaps
+        || source.is_last_byte(stored)
+        || !UNLIKE_MARKERS.contains(&stored) && is_like_a_marker(stored)
 }
 
 /// Turns a file's values into heights in metres.
@@ -187,7 +189,7 @@ impl Heights {
             [lows.into_iter().fold(f64::INFINITY, f64::min), highs.into_iter().fold(f64::NEG_INFINITY, f64::max)];
         let stored = ends.map(|value| self.source.stored(value));
         ends.iter().all(|value| (LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&(value * self.to_m)))
-            && stored.iter().all(|stored| UNLIKE_MARKERS.contains(stored))
+            && stored.iter().all(|stored| UNLIKE_MARKERS.contains(stored) && !self.source.is_last_byte(*stored))
             && (self.source.declares_gaps || stored[0] * stored[1] > 0.0)
     }
 

@@ -4,6 +4,7 @@ mod advice;
 mod basin;
 mod dates;
 mod labels;
+mod layers;
 mod maps;
 mod rasters;
 mod scenarios;
