@@ -94,7 +94,8 @@ impl Balance<'_, '_> {
                     &mut records[spot.record as usize..spot.record as usize + ARRIVAL * stride + S::f32s::LEN];
                 records::prefetch_below(records, stride, [records::DEPTH, CARRY]);
                 let carried = load(simd, records, CARRY * stride);
-                store::<S>(own.select(carried + (change - (new - old)), carried), records, CARRY * stride);
+                // Choosing between two values to store would become a masked store, which is slow on some CPUs.
+                store::<S>(carried + own.select(change - (new - old), zero), records, CARRY * stride);
                 note_depth(simd, constants, (records, stride), [old, own.select(new, zero)], dt, time_s);
             }
         }
@@ -125,7 +126,7 @@ pub fn settle<S: Simd>(
         let carry = load(simd, records, CARRY * block.stride);
         let new = (own & old.simd_gt(0.0)).select(larger::<S>(old + carry, zero), old);
         store::<S>(new, sheet.water, first + col);
-        store::<S>(own.select(carry - (new - old), carry), records, CARRY * block.stride);
+        store::<S>(carry - own.select(new - old, zero), records, CARRY * block.stride);
         note_depth(simd, constants, (records, block.stride), [old, own.select(new, zero)], zero, time_s);
         deepest = larger::<S>(deepest, own.select(new, zero));
     }

@@ -13,7 +13,7 @@ use crate::GRAVITY;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
-/// A faster face speeds up at most this many times the water that it carries. Otherwise a film that falls into a pool
+/// A face gives the next at most this many times the momentum that it carries. Otherwise a film that falls into a pool
 /// would give all the pool its speed.
 const MOST_DRAWN: f32 = 16.0;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
@@ -122,10 +122,9 @@ impl<S: Simd> Faces<S> {
         let parallel =
             [at(water, LAYER, -1, 0), at(water, LAYER, 1, 0), at(water, LAYER, 0, -1), at(water, LAYER, 0, 1)];
         let (behind, ahead) = (at(flux, LAYER, -1, 0), at(flux, LAYER, 1, 0));
-        let (between, most) = ([behind + own_flux, own_flux + ahead], [behind * MOST_DRAWN, ahead * MOST_DRAWN]);
         let entering = [
-            larger::<S>((parallel[0].simd_gt(own) & between[0].simd_gt(most[0])).select(most[0], between[0]), zero),
-            smaller::<S>((parallel[1].simd_lt(own) & between[1].simd_lt(most[1])).select(most[1], between[1]), zero),
+            larger::<S>(behind + own_flux, zero),
+            smaller::<S>(own_flux + ahead, zero),
             larger::<S>(at(flux, crosswise, 0, -1) + at(flux, crosswise, 1, -1), zero),
             smaller::<S>(at(flux, crosswise, 0, 0) + at(flux, crosswise, 1, 0), zero),
         ];
@@ -136,11 +135,14 @@ impl<S: Simd> Faces<S> {
         for side in 0..4 {
             gained[side] = parallel[side].simd_eq(0.0).select(rounded, parallel[side]) - own;
         }
-        let forward = entering[0].mul_add_precise(gained[0], entering[2] * gained[2]);
+        let in_line = |side: usize, flux: S::f32s| {
+            smaller::<S>(entering[side] * gained[side], flux * parallel[side] * MOST_DRAWN)
+        };
+        let forward = entering[2].mul_add_precise(gained[2], in_line(0, behind));
         let across = (before + after) * 0.25;
         self.sideways = (own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5;
         Advected {
-            brought: forward - entering[1].mul_add_precise(gained[1], entering[3] * gained[3]),
+            brought: forward - entering[3].mul_add_precise(gained[3], in_line(1, ahead)),
             entering: (entering[0] - entering[1]) + (entering[2] - entering[3]),
         }
     }

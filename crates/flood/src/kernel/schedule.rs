@@ -199,6 +199,13 @@ impl Schedule {
         Writer(self.levels.each_mut().map(|level| &mut level[first..len]))
     }
 
+    /// For each chunk of a row, the cells that have any level.
+    #[inline(always)]
+    pub fn awake_mut(&mut self, row: usize) -> &mut [Lanes] {
+        let first = self.chunk(row * self.block.stride);
+        &mut self.levels[LEVELS - 1][first..][..self.own.len()]
+    }
+
     /// Makes a cell due at every step.
     pub fn pin(&mut self, row: usize, col: usize) {
         let chunk = self.chunk(row * self.block.stride + col);

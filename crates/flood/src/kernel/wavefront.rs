@@ -17,8 +17,8 @@ use super::prefetch::Coming;
 use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
-use super::vector::{CHUNK, all, apart, load, store, vectors};
-use super::{Constants, DEPTH, FILM_M, Tiles, U, V, Work, effort, sections};
+use super::vector::{CHUNK, Lanes, apart, load, vectors};
+use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, Work, effort, sections};
 use crate::{GRAVITY, Model, ground};
 
 /// A step computes this many rows before the next one takes its turn.
@@ -144,24 +144,22 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
 
     /// Finds the cells of some rows that are awake, and clears their fluxes.
     fn scan(&mut self, rows: Range<usize>) {
-        let (simd, block, pace, zero) = (self.simd, &self.work.block, self.constants.pace, all(self.simd, 0.0));
+        let (simd, block, pace) = (self.simd, &self.work.block, self.constants.pace);
         apart!(simd, {
-            let (mut schedule, stride) = (self.schedule.writer(), block.stride);
+            let (stride, pace) = (block.stride, pace);
             for row in rows.clone() {
-                let (first, bed) = (self.sheet.at(0, row, 0), &self.tiles.ground.bed[row * stride..][..stride]);
-                let (water, flux) =
-                    (&self.sheet.water[first..][..3 * stride], &mut self.sheet.flux[first..][..3 * stride]);
-                for col in vectors::<S>(stride) {
-                    let moving =
-                        load(simd, water, U * stride + col).to_bits() | load(simd, water, V * stride + col).to_bits();
-                    let awake = pace.awake::<S>(load(simd, bed, col), load(simd, water, DEPTH * stride + col), moving);
-                    let mut levels = [S::mask32s::splat(simd, false); LEVELS];
-                    levels[LEVELS - 1] = awake;
-                    schedule.set::<S>(row * stride + col, levels);
-                    for layer in [U, V, TIMER] {
-                        store::<S>(zero, flux, layer * stride + col);
+                let first = self.sheet.at(0, row, 0);
+                let line = |layer: usize| self.sheet.water[first + layer * stride..][..stride].chunks_exact(CHUNK);
+                let beds = self.tiles.ground.bed[row * stride..][..stride].chunks_exact(CHUNK);
+                let chunks = line(U).zip(line(V)).zip(line(DEPTH).zip(beds));
+                for (awake, ((east, south), (depth, bed))) in self.schedule.awake_mut(row).iter_mut().zip(chunks) {
+                    for lane in vectors::<S>(CHUNK) {
+                        let moving = load(simd, east, lane).to_bits() | load(simd, south, lane).to_bits();
+                        let lanes = pace.awake::<S>(load(simd, bed, lane), load(simd, depth, lane), moving);
+                        *awake |= (lanes.to_bitmask() as Lanes) << lane;
                     }
                 }
+                self.sheet.flux[first..][..LAYERS * stride].fill(0.0);
             }
         });
         self.pin(rows);
