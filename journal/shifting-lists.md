@@ -48,6 +48,9 @@ On 12 machines of 8 vCPUs with default options, one run each. None resharded, an
 
 The others work on for over a second after the loss, and the lost node shares its host for about 3 s before its walk comes to the shift.
 
+A longer `basin` lost a machine after 210 s, and took 435. Its pace went from 3,230 tasks a second to 2,890, where eleven machines of twelve would do 2,960. By the first pace
+it would have taken 404 s with no fault and 422 s on the cores that were left, so the loss added 3% beyond those.
+
 ## When a run still reshards
 
 A program that has walked most of what is left can't shift. It reshards only if that part repays three times the cost, in which the program's start now counts as it was timed. On 600 nodes

@@ -43,6 +43,9 @@ Earlier single runs made this look 5 to 8% slower with no fault. Taken in turn i
 The two nodes save to different partners, which is the likely reason for the shorter saves. Only floods are paired. A list may have no groups for
 twice the nodes, and each node fetches its own copy of what it reads. Small floods gain nothing, since they have little to restore. It was not timed on more than 12 machines.
 
+By default, on other hosts: losses at 55 and 88% gave 32.2 and 28.8 s, against 26.7 with no fault, and one at 66% gave 32.8 against 27.8. Both runs with no fault had a
+[needless shift](#a-shift-was-priced-too-low), so by the pace before each loss it added 5 to 8.5 s. Two machines lost 3.5 s apart gave 37.9 s, and the same maps.
+
 ## An interval that knows the replay
 
 Forty times a save's price can leave 8 s unsaved in a 30 s run, and a list that keeps its cores busy replays no faster than it ran. So the interval is
@@ -52,8 +55,9 @@ also bounded by the time that a replay may take, for the run's expected length. 
 ## A shift was priced too low
 
 The rule took a shift to cost half a save for a node's whole share. In a storm with no fault, one machine's share was cut to 64%, at an expected 0.4 s. The run
-stood still for 1 s, needed 1.3 s more at its end, and was no faster between. A shift away from equal shares is now priced at half a save plus a whole one for each
-whole share, and only half of the gain that slow machines' loads promise is believed. Those two constants rest on a few runs.
+stood still for 1 s, needed 1.3 s more at its end, and was no faster between. A shift away from equal shares is now priced at one and a half saves, and only half
+of the gain that slow machines' loads promise is believed. A first, lower price still let a storm shift at 7 s, and run no faster: until a save had been timed, a shift counted as free. It is
+now priced by a save of 5 s until then. These constants rest on a few runs, and the last change was not timed.
 
 The way back is cheap: about 0.7 s, by its timeline. A machine that paused for 3 s had once not got its share back. Saves then lasted 7.9 s, so by the rule's own sums the return
 cost 7 s and gained 3, and no other cause was found. In a 100 s storm the same pause now gave the share back 10 s later.

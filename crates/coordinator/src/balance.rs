@@ -151,13 +151,10 @@ impl Balance {
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
         let fresh_save = saves.last_duration().unwrap_or(run.config.patience).as_secs_f64();
         let layout = layout_of(run, &proposal);
-        let choice = Outlook::of(run, saves.seconds()).choose(
-            run,
-            &layout,
-            proposal.gain * BELIEVED,
-            at_risk.min(fresh_save),
-            0.0,
-        );
+        let choose =
+            |save| Outlook::of(run, save).choose(run, &layout, proposal.gain * BELIEVED, at_risk.min(fresh_save), 0.0);
+        // Before the first save, a reshard starts afresh and sends no tile. A shift sends them all the same.
+        let choice = choose(saves.seconds()).filter(|&(way, _)| way == Way::Reshard).or_else(|| choose(fresh_save));
         // The imbalance may pass, so it must first have cost a part of what the change will.
         let is_due = |&(_, cost): &(Way, f64)| proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
         let Some((way, _)) = choice.filter(|_| is_lasting && proposal.gain >= LEAST_GAIN).filter(is_due) else {

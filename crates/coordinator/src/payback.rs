@@ -55,7 +55,7 @@ impl Outlook {
         let moved = (0..).zip(shares.shares()).map(part).fold(0.0, f64::max);
         // Sending a node's tiles takes half as long as saving them. Those that leave their own nodes go back for the
         // results, and a program may cut its patches anew.
-        let shift = self.save * if shares.is_equal() { moved / 2.0 } else { moved + 0.5 } + extra;
+        let shift = self.save * if shares.is_equal() { moved / 2.0 } else { 1.5 } + extra;
         // A reshard sends all tiles to their new owners, and then saves them, before any task runs.
         let reshard = 2.0 * (self.start + self.save) + redone + extra;
         let pays = |seconds: f64, cost: f64| gain > 0.0 && gain * seconds > cost;

@@ -238,6 +238,13 @@ fn a_slow_machine_gets_a_smaller_share_with_no_restart_if_the_walks_are_not_far_
 }
 
 #[test]
+fn a_shift_is_not_taken_to_be_free_before_a_save_has_been_timed() {
+    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Fixed(Duration::from_secs(60)));
+    walk_and_compute(&mut stage, 10, 0.4, one_slow);
+    assert!(stage.layout().is_equal());
+}
+
+#[test]
 fn only_a_lost_machines_nodes_restart_and_it_has_its_share_back_unless_it_is_lost_twice() {
     let mut stage = under_way(|_| {});
     let others = |stage: &Stage| stage.incarnations().into_iter().filter(|&incarnation| incarnation == 0).count();
