@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use ledgerline_core::NodeId;
 
+use crate::clock::doubled;
 use crate::{Machine, MachineId, Time};
 
 /// How long a machine that gave trouble is the last choice for nodes.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
+/// How soon it is tried again by a run that has too few machines for its copies. It doubles each time.
+const FIRST_RETRY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -23,7 +26,10 @@ pub(crate) struct Host {
     pub draining: bool,
     /// Whether the coordinator itself is emptying it. Unlike draining, this outlasts a reconnection.
     pub evacuating: bool,
-    pub avoided_until: Time,
+    avoided_until: Time,
+    /// When it is tried again, if the run's copies need it.
+    pub retry_at: Time,
+    retries: u32,
     /// The nodes that are assigned to it.
     pub nodes: BTreeSet<NodeId>,
 }
@@ -102,7 +108,15 @@ impl Hosts {
 
     /// Makes a machine the last choice for a while.
     pub fn avoid(&mut self, machine: MachineId, now: Time) {
-        self.entry(machine).avoided_until = now + AVOIDED_FOR;
+        let host = self.entry(machine);
+        host.avoided_until = now + AVOIDED_FOR;
+        host.retry_at = now + doubled(FIRST_RETRY, host.retries).min(AVOIDED_FOR);
+    }
+
+    /// Stops avoiding a machine.
+    pub fn retry(&mut self, machine: MachineId) {
+        let host = self.entry(machine);
+        (host.avoided_until, host.retries) = (Time::ZERO, host.retries + 1);
     }
 
     pub fn evacuate(&mut self, machine: MachineId, now: Time) {

@@ -61,14 +61,18 @@ impl Relocation {
             // A run that started on few machines keeps to those that it was allotted. One that has lost a machine may
             // take any.
             let narrowed = run.record.nodes.iter().any(|assignment| assignment.incarnation > 0);
-            let vacant = hosts().filter(|host| host.nodes.is_empty() && (narrowed || host.share > 0));
-            let vacant: Vec<&Host> = vacant.filter(|host| host.connected && !host.draining).collect();
-            if vacant.iter().any(|host| host.accepts_nodes(run.now())) {
+            let is_vacant = |host: &Host| host.nodes.is_empty() && !host.draining && (narrowed || host.share > 0);
+            let vacant = Vec::from_iter(run.hosts.connected().filter(|(_, host)| is_vacant(host)));
+            if vacant.iter().any(|(_, host)| host.accepts_nodes(run.now())) {
                 let fullest = in_use.iter().max_by_key(|host| host.nodes.len());
                 leaving.extend(fullest.iter().flat_map(|host| host.nodes.iter().skip(1).step_by(2)));
-            } else if let Some(time) = vacant.iter().map(|host| host.avoided_until).min() {
+            } else if let Some((time, machine)) = vacant.iter().map(|&(id, host)| (host.retry_at, id)).min() {
+                // One machine's loss could now end the run, which is worse than more trouble with an avoided one.
                 self.changed = true;
-                run.clock.wake_at(time);
+                if run.clock.due(time) {
+                    run.hosts.retry(machine);
+                    return self.poll(run);
+                }
             }
         }
         move_some(run, leaving.into_iter().map(|node| (node, Destination::Elsewhere)));

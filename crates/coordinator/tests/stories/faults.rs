@@ -119,6 +119,20 @@ fn a_small_run_keeps_its_copies_on_different_machines_even_where_there_is_no_roo
 }
 
 #[test]
+fn a_run_that_trouble_has_driven_onto_one_machine_soon_tries_the_other_again_and_then_ever_more_seldom() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    let spans = |stage: &Stage| BTreeSet::from_iter(stage.view().nodes.into_iter().map(|node| node.machine)).len();
+    for (round, pause) in [(1, 10), (2, 20), (3, 40)] {
+        stage.save(round);
+        (0..2).for_each(|_| stage.say(1, Report::Broken("the disk is full".into())));
+        stage.wait(pause - 1);
+        assert_eq!(spans(&stage), 1);
+        stage.wait(2);
+        assert_eq!(spans(&stage), 2);
+    }
+}
+
+#[test]
 fn a_run_that_is_resumed_with_another_number_of_copies_gets_them() {
     let mut stage = Stage::new(6, 3, |_| {});
     stage.save(5);
