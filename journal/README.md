@@ -14,6 +14,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [waiting](waiting.md) | what a flood's step waits for on separate machines, and the default nodes and workers |
 | [loans](loans.md) | passing large tiles between nodes of one machine without a copy |
 | [trips](trips.md) | what a flood on twelve machines waits for, and what each cure gained |
+| [idle-workers](idle-workers.md) | why a large flood's workers idle |
 | [packed-rims](packed-rims.md) | sending a tile as its difference from what its last versions predict |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |
 | [task-list-format](task-list-format.md) | parsing a list once, its compiled form, and the `mix` kernel |
@@ -24,6 +25,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [kernels-at-the-call](kernels-at-the-call.md) | why Python, C and Fortran kernels run when they are called, and what that costs |
 | [variables-that-differ](variables-that-differ.md) | catching a Python kernel that reads something that differs between nodes |
 | [early-exports](early-exports.md) | results that leave a run while it goes on, and stay out of its saves |
+| [lost-early-exports](lost-early-exports.md) | where their copies go, and computing a lost one again |
 
 ## Saves and recovery
 
@@ -41,6 +43,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [resharding](resharding.md) | going on with another node count from any save, without aligning one |
 | [balancing](balancing.md) | telling a slow machine from a busy one, and when new shares pay |
 | [shifting-shares](shifting-shares.md) | spreading a lost machine's work from a position onward, with no restart |
+| [shifting-lists](shifting-lists.md) | moving single tiles of a task list, with no restart |
+| [short-recoveries](short-recoveries.md) | two nodes a machine, and the other changes that halved a late loss |
 
 ## The standing cluster
 
@@ -49,6 +53,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [agents](agents.md) | what counts as silence, the leader's load, and machines that are half alive |
 | [forgetful-voters](forgetful-voters.md) | keeping Raft safe when a voter's disk comes back empty or old |
 | [disk-identities](disk-identities.md) | two leaders after a wipe, a Raft id for each disk, and seeded faults |
+| [founding](founding.md) | emptied disks that hung a cluster, or founded a second |
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
@@ -71,8 +76,12 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-full-equations](flood-full-equations.md) | the shallow-water scheme, what each addition gains, and redoing a step that was too long |
 | [local-steps](local-steps.md) | letting slow cells take 2, 4 or 8 steps at once |
 | [checking-levels](checking-levels.md) | the search for those steps' wrong answers, and the ripples that grew |
+| [mid-wait-flux](mid-wait-flux.md) | the cure for hydrographs' peaks, and for false currents in pools |
+| [prefetching](prefetching.md) | what the kernel waited for, and asking for cells early |
 | [flood-planning](flood-planning.md) | choosing Δt through a storm, so that few steps are redone |
+| [flood-planning-slack](flood-planning-slack.md) | the steps that the plan wasted, and breaches on time |
 | [flood-restart-points](flood-restart-points.md) | when to copy the state that a broken batch goes back to |
+| [flood-bounding-redos](flood-bounding-redos.md) | a bound on what a broken batch costs, and a smaller copy |
 | [flood-edges](flood-edges.md) | free edges, where rivers enter, the sides of seas, and holes of nodata |
 | [flood-mouths](flood-mouths.md) | a rule for a river's mouth, in place of a guess |
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
@@ -94,11 +103,14 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
 | [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
 | [whole-headings](whole-headings.md) | taking units and time zones only from headings that are understood whole |
+| [misread-inputs](misread-inputs.md) | units, times and markers that were still misread |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
 | [placing-lines](placing-lines.md) | which system a line is in, datums, and labels that leave doubt |
 | [result-maps](result-maps.md) | writing one map from many owners |
 | [compressed-maps](compressed-maps.md) | compressing maps whose offsets depend on the data, and fetching them with one write |
 | [around-the-steps](around-the-steps.md) | a flood's time outside its steps. It replaces the last page's cache and predictor |
+| [rounded-maps](rounded-maps.md) | halving the maps of a large grid |
+| [fresh-pages](fresh-pages.md) | what new pages of memory cost a client and a node |
 | [generated-terrain](generated-terrain.md) | terrain of any size that drains |
 
 ## Checks and measurements

@@ -8,7 +8,7 @@ are against 6420355 at `alpha = 0.3`.
 `bench/flood_accuracy.py` was run with seeds 7141 and 90210: 17 kinds of flood, on cells of 1 to 100 m, and some real terrains.
 Depths, speeds, outflow and the peaks' times hold in all of them. The peaks' heights miss 1% under infiltration, under
 radar rain and on part of Missoula, by up to 2.3%, where 6420355's own default errs by up to 0.5%. The error is of first
-order in the wait, and nothing cheap removes it:
+order in the wait, and no shorter wait is cheap. [The cure came later](mid-wait-flux.md), with the cause of the pit's sloshing below.
 
 | change | sections' peaks, %: Horton, Green-Ampt, constant, radar | more updates |
 | --- | --- | --- |

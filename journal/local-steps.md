@@ -69,9 +69,11 @@ Errors are against 6420355 at `alpha = 0.3`.
 - Letting a cell slow down only at a cycle's start, with the margin for all waves, also took Missoula's RMSE from 1.6 to 0.5 mm.
 
 A kick that covers the mean of the last wait and the next would remove the cause of the last three. It needs the next level before the
-velocity that sets it, and I did not build it.
+velocity that sets it, and I did not build it. The error in hydrographs was cured by [the flux of the middle of a wait](mid-wait-flux.md).
 
-## The roofline now
+## The roofline
+
+This proved [half wrong](prefetching.md): with AVX-512, a quarter of the time went to waiting for memory.
 
 A vector that is due takes about 850 instructions: 260 for advection and slope, 190 for judging, 150 for friction, 120 for the depth, and the
 rest for lists and commits. The old kernel took about 500 for every vector. With two threads on a core, both run at about 3.3 instructions
