@@ -28,6 +28,10 @@ parts are registered. The registry keeps that set. It is a little small, as it l
 I first looked for lost parts on the leader's tick of 250 ms. The test's restarted nodes finished the whole list inside one tick.
 It now also looks when a machine comes or goes, and before a collection counts.
 
+A part is named by its bytes, and tasks that run again may give the very part that was lost. Forgetting it then lost it a second time, in 5 of 24 runs of the test side by side. The registry now keeps a part
+that comes twice. The price is that it counts as saved, so it is not computed again if all its copies go. One run in 48 then still rolled back twice, as a fetch found the lost parts in two waves. A roll-back
+now gives up every unsaved part, since it makes them all again.
+
 The coordinator knows only that it must roll back, and the simulator asks for that at any moment. The rest has tests with real agents.
 
 ## A registry that is put back

@@ -31,7 +31,7 @@ pub struct EarlyParts {
     redo: Option<Redo>,
 }
 
-/// Lost parts whose tasks are being run again. The registry names them until that is done, since a search of the disks
+/// Parts whose tasks are being run again, since some are lost. The registry names them until that is done, since a search of the disks
 /// may yet choose a later save, which needs them.
 struct Redo {
     parts: BTreeSet<Blob>,
@@ -85,18 +85,19 @@ impl EarlyParts {
         self.leader.with(|live, registry| {
             let Some(run) = registry.runs.get(&self.run) else { return false };
             let is_known = |part| self.redo.as_ref().is_some_and(|redo| redo.parts.contains(part));
-            let lost = run.unsaved_parts.iter().filter(|&part| !is_known(part) && live.out_of_reach(*part).is_some());
-            let mut parts = BTreeSet::from_iter(lost.copied());
-            let Some(record) = run.record().filter(|record| !parts.is_empty() && record.saves() == saves()) else {
+            let is_lost = run.unsaved_parts.iter().any(|part| !is_known(part) && live.out_of_reach(*part).is_some());
+            let Some(record) = run.record().filter(|record| is_lost && record.saves() == saves()) else {
                 return false;
             };
+            // All of them are made again, so one that is found lost later needs no second roll-back.
+            let mut parts = run.unsaved_parts.clone();
             parts.extend(self.redo.take().into_iter().flat_map(|redo| redo.parts));
             self.redo = Some(Redo { parts, save: record.save(), saves: record.saves() });
             true
         })
     }
 
-    /// The lost parts whose tasks are being run again.
+    /// The parts whose tasks are being run again.
     pub fn given_up(&self) -> BTreeSet<Blob> {
         self.redo.as_ref().map(|redo| redo.parts.clone()).unwrap_or_default()
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, stream};
 use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
-use ledgerline_registry::Coverage;
 use ledgerline_registry::session::{Answer, Ask};
+use ledgerline_registry::{Coverage, Run};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -39,7 +39,8 @@ impl Tally {
     /// Only parts from before this leader or before a loss are read for that.
     pub async fn gap(&self, leader: &Leader, run: RunId, given_up: &BTreeSet<Blob>, last: Coverage) -> Option<Gap> {
         let uncounted = {
-            let named = leader.group.peek(|registry| registry.runs.get(&run).map(|run| &run.early_parts - given_up));
+            let counting = |run: &Run| &run.early_parts - &(given_up & &run.unsaved_parts);
+            let named = leader.group.peek(|registry| registry.runs.get(&run).map(counting));
             let (named, tally) = (named.unwrap_or_default(), &mut *self.0.lock());
             if !tally.0.is_subset(&named) {
                 *tally = Default::default();

@@ -3,6 +3,7 @@
 //! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and nothing more.
 
 mod coverage;
+mod early;
 pub mod format_2;
 mod log;
 mod run;
@@ -134,7 +135,7 @@ pub enum Edit {
     SkipTo(RunId),
     /// Adds an early part, which has its copies, to a run that is not complete.
     EarlyPart(RunId, Blob),
-    /// Forgets lost early parts, whose tasks have run again.
+    /// Forgets early parts whose tasks have run again.
     Redone(RunId, BTreeSet<Blob>),
 }
 
@@ -218,14 +219,11 @@ impl Registry {
             }
             Edit::EarlyPart(id, part) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
-                run.unsaved_parts.extend(run.early_parts.insert(part).then_some(part));
+                early::EarlyParts::of(run).add(part);
             }
             Edit::Redone(id, parts) => {
-                let run = self.runs.get_mut(&id)?;
-                parts
-                    .iter()
-                    .filter(|part| run.unsaved_parts.remove(part))
-                    .for_each(|it| _ = run.early_parts.remove(it));
+                let mut early = early::EarlyParts::of(self.runs.get_mut(&id)?);
+                parts.iter().for_each(|part| early.forget(part));
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

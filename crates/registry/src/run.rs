@@ -71,7 +71,7 @@ pub struct Run {
     /// What its nodes have exported while it went on. Its saves don't hold that.
     #[serde(default)]
     pub early_parts: BTreeSet<Blob>,
-    /// Those of them that have come since its record last named another save. That save has none of their tasks.
+    /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
 }
