@@ -66,3 +66,8 @@ Twice is what conserves momentum, but it also acts in every ordinary wave, and w
 ## An outlet under rain
 
 A rule of 0.3.0 widened the outlet's valley from 2 m to 5 m above its floor, which [raised one storm's outflow by 3.2%](checking-levels.md). Neither height is more exact, so a scenario with no inflow has 2 m again, and that storm is within 0.07%.
+
+## On fresh seeds
+
+Seeds 40417 and 77120 and four real terrains give 38 floods. All are within every bound but one section's peak, under Green-Ampt soil, which is 1.4% too high for half a minute as a steep front passes. The correction fades
+out in such a front, which is the likely cause. The next worst is 0.63%.
