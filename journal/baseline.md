@@ -73,3 +73,7 @@ Missoula, by `run` and `verify`, three runs each in turn on a busy Zen 3 host. T
 | --- | --- | --- | --- |
 | none, on 8 cores | 5.60, 5.55, 5.15 | 2.61, 2.41, 2.50 | 38.5, then 18.7 |
 | `--nodes 16`, on 32 | 6.87, 4.90, 4.92 | 3.69, 2.51, 2.78 | 51.7, then 62.4, over half of it in the system |
+
+## 0.4.0
+
+Missoula with no option, `run` and `verify` on 8 vCPUs with AVX2, in turn: 19c1bec took 4.41, 5.36 and 4.61 s, and 896e598 took 2.19, 1.85 and 1.90. That is 2.4 times as fast, with the full equations.

@@ -253,3 +253,23 @@ Second copies now go to the next machine with nodes, so pausing idle machines no
 final collection shuts an owner's port, and asserts that no other disk has the part before it is wiped.
 
 A seed means something else after any change to the order of events, so replay the last two at that commit.
+
+## The check of 0.4.0
+
+A model that wrote none of the code ran Rust, Python, C and Fortran programs, task lists, floods and ensembles under faults, with no save or recovery option. It then wrote the first two fixes below. The counts are from its records.
+
+| commit | complete runs on one machine, all right | faults | simulator seeds |
+| --- | --- | --- | --- |
+| ac95b6c | 78 | 200 | 1,000,000 |
+| 896e598 | 26 | 72 | 240,000 |
+
+On six separate machines the checker recorded 180 complete runs of Rust, Python, lists and floods through 42 recoveries, with no promise broken.
+
+| fault | state |
+| --- | --- |
+| After full disks, a run avoided all machines but one for ten minutes, and its saves counted with both copies there | It tries another machine after 10 s. Until then `short_of_copies` does not show the risk |
+| On a busy cluster a flood started on one node, with no backup | Fixed: it waits for a second machine |
+| A resumed run of six whole machines could never start once one was replaced by a machine with 3 KB less memory | Open. `ps` says so, and `resume` with fewer nodes gives the right maps. A node's memory should be settled again unless it was given |
+| `disks` 9300833665: after rot in every copy of a node's save, twice, and three lost records, the run stops and names the tile | Open. No value is wrong, but the simulator does not excuse the stop |
+
+In the run of 600 nodes, one machine was emptied because its link seemed to lose packets. No loss had been set, and the link was not examined.
