@@ -1,6 +1,7 @@
 //! A stand-in cluster in a scene's folder, and its users.
 
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
@@ -88,7 +89,10 @@ impl<'a> StandIn<'a> {
     /// `options` is given an agent's number, and the addresses of all.
     fn on_loopback(scene: &'a Scene, count: usize, env: &str, options: impl Fn(usize, &[String]) -> String) -> Self {
         make_credentials(scene);
-        let listeners = Vec::from_iter((0..count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        // The system gives no connection a port this low, so an agent finds its own free when it starts again.
+        let ports = (0..).map(|draw: u32| 2000 + (RandomState::new().hash_one(draw) % 5000) as u16);
+        let listeners =
+            Vec::from_iter(ports.filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).take(count));
         let addresses = Vec::from_iter(listeners.into_iter().map(|listener| listener.local_addr().unwrap()));
         let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
         let machine = |(number, &address)| {
@@ -149,7 +153,9 @@ impl<'a> StandIn<'a> {
         let pids = || machines.iter().map(|&machine| self.machines[machine].pid);
         pids().for_each(|pid| signal(pid, libc::SIGSTOP));
         pids().for_each(|pid| signal(pid, libc::SIGKILL));
-        wait_for("the agents to die", || (!pids().any(is_alive)).then_some(()));
+        // The main thread may be dead while another still holds the agent's port.
+        let has_threads = |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.count() > 1);
+        wait_for("the agents to die", || (!pids().any(|pid| is_alive(pid) || has_threads(pid))).then_some(()));
     }
 
     pub fn restart(&mut self, machine: usize) {
