@@ -264,12 +264,18 @@ A model that wrote none of the code ran Rust, Python, C and Fortran programs, ta
 | 896e598 | 26 | 72 | 240,000 |
 
 On six separate machines the checker recorded 180 complete runs of Rust, Python, lists and floods through 42 recoveries, with no promise broken.
+Beside it, all kinds of job ran through 23 faults: destroyed and replaced machines, power losses, partitions, a lost leader, full disks and wrong clocks.
+40 runs on ac95b6c and 26 on 896e598 completed, all right. An earlier round, on 8e3b5cc, had 74 runs and 22 faults. In neither round did the wiping of several disks
+at once stop a live run, so there only a stall that ends, and lost results, were seen.
+
+[The table of promises](../checker/README.md) has no row for these: a count of 0 in `cluster status` means that a machine may be lost; healthy runs compute with most voters
+down; a removed run's variables are erased; and two releases refuse each other.
 
 | fault | state |
 | --- | --- |
 | After full disks, a run avoided all machines but one for ten minutes, and its saves counted with both copies there | It tries another machine after 10 s. Until then `short_of_copies` does not show the risk |
 | On a busy cluster a flood started on one node, with no backup | Fixed: it waits for a second machine |
 | A resumed run of six whole machines could never start once one was replaced by a machine with 3 KB less memory | Open. `ps` says so, and `resume` with fewer nodes gives the right maps. A node's memory should be settled again unless it was given |
-| `disks` 9300833665: after rot in every copy of a node's save, twice, and three lost records, the run stops and names the tile | Open. No value is wrong, but the simulator does not excuse the stop |
+| `disks` 9300833665: after rot in every copy of a node's save, twice, and three lost records, the run stops and names the tile | Open. No value is wrong. A search had adopted a save of 22 tasks that never committed, and both its copies of a tile then rotted. That node's part of the committed save, of 15 tasks, was still whole, and the run did not go back to it |
 
 In the run of 600 nodes, one machine was emptied because its link seemed to lose packets. No loss had been set, and the link was not examined.
