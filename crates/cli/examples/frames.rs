@@ -1,7 +1,7 @@
 //! A test program that exports a frame at every step: `frames STEPS WORDS FOLDER`.
 //!
 //! Files in the folder steer it. It goes slowly while `slow` exists, stops after step N while `brake-N` does, and fails
-//! after step N if `fail-N` does.
+//! after step N if `fail-N` does. With `late-N`, one export of step N falls behind.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -35,7 +35,9 @@ fn main() -> ExitCode {
                 // The last tile goes by way of a copy on another node, which moves before it is discarded.
                 let (mut all, group) = (tiles, 100 + u64::from(step));
                 all[TILES - 1] = flow.tile(&file, len, group);
-                flow.task("copy", (all[TILES - 1].fill(), tiles[TILES - 1].read()), |(to, from)| {
+                let delay = Duration::from_secs(folder.join(format!("late-{step}")).exists().into());
+                flow.task("copy", (all[TILES - 1].fill(), tiles[TILES - 1].read()), move |(to, from)| {
+                    sleep(delay);
                     to.copy_from_slice(from)
                 });
                 flow.place(group, step as usize / 2);

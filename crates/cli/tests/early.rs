@@ -122,6 +122,15 @@ fn early_exports_stay_in_no_nodes_memory_and_in_no_save() {
 }
 
 #[test]
+fn an_export_that_falls_behind_makes_no_old_versions_pile_up() {
+    let scene = Scene::new();
+    let frames = Frames::new(&scene, 1 << 16, &["late-5"]);
+    let ended = frames.complete(scene.run("--nodes 2 --workers 4 --recovery roll-back", "./model"));
+    let peak = ended.count("peak_memory_bytes");
+    assert!(peak < 4 * frames.right[0].len() as u64, "{peak}");
+}
+
+#[test]
 fn an_interrupted_run_leaves_what_is_ready_and_goes_on_through_a_loss_on_other_nodes() {
     let scene = Scene::new();
     let frames = Frames::new(&scene, 1000, &["slow", "brake-30", "brake-55"]);

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use foldhash::{HashMap, HashSet};
+use ledgerline_core::Position;
 use ledgerline_results::PartWriter;
 
 use crate::raw::{Access, Kernel, Mode, Rows, Shape, TileId, View};
@@ -61,6 +62,10 @@ pub(crate) struct Early {
     receipts: HashMap<u64, TileId>,
     /// The group of the last tile that was exported.
     last_group: Option<Group>,
+    /// The groups that the present call has exported from.
+    groups: HashSet<u64>,
+    /// By group, the position at which the last call to export from it ended.
+    ended_at: HashMap<u64, Position>,
 }
 
 impl Early {
@@ -68,6 +73,11 @@ impl Early {
     pub fn check(&self) -> Result<()> {
         ensure!(self.depth == 0, "an `export_now` has begun and not ended");
         Ok(())
+    }
+
+    /// The present call ends at `position`. Returns where the last call that shares a group with it ended.
+    fn end_call(&mut self, position: Position) -> Option<Position> {
+        self.groups.drain().filter_map(|group| self.ended_at.insert(group, position)).max()
     }
 
     pub fn is_receipt(&self, tile: TileId, group: Group) -> bool {
@@ -79,7 +89,8 @@ impl Flow {
     /// Has the exports and files that `export` makes take their present values, and leave the nodes as the run goes on.
     ///
     /// They stay in no node's memory and in no save, and `ledgerline fetch` gets them before the run is complete. Each
-    /// file is whole when the call ends, so nothing outside it may write to one. It doesn't stop the walk.
+    /// file is whole when the call ends, so nothing outside it may write to one. The call doesn't wait for its
+    /// own exports, but for the last call's from the same groups to start.
     ///
     /// ```
     /// # fn main() -> std::process::ExitCode { let mut flow = ledgerline::Flow::sequential(None);
@@ -122,13 +133,20 @@ impl Flow {
                 Ok(())
             })?;
             parts.closed(&Vec::from_iter(files.keys().map(|name| &**name)))
-        })
+        })?;
+        // Nothing else waits for an export. One that fell behind would hold back this node's watermark, and so keep
+        // every later version that the node reads in its owner's memory.
+        if let Some(earlier) = self.early.end_call(self.walk.position()) {
+            self.await_start(earlier, &[]);
+        }
+        Ok(())
     }
 
     pub(super) fn export_tile_now(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         let (name, rows) = (self.exports.name(file)?, Rows::of(&self.walk, tile, rows, file)?);
         self.exports.now.get_or_insert_default().entry(name.clone()).or_default().cover(offset, rows);
         let group = *self.early.last_group.insert(self.group_raw(tile)?);
+        self.early.groups.insert(group.id());
         self.export_task(rows.fingerprint(tile, file, offset), Some(tile), group, move |parts, value| {
             parts.write(&|part| rows.deliver(value, part, &name, offset))
         })
