@@ -130,6 +130,7 @@ impl RunOptions {
             workers: settings.workers,
             balance: !self.fixed_shares,
             copies: self.copies,
+            machines: self.copies,
             save_every: self.save_every,
             force_roll_back: self.roll_back,
             stall_timeout: self.stall_timeout,

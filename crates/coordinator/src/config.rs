@@ -28,6 +28,9 @@ pub struct Config {
     pub balance: bool,
     /// How many disks hold each save: 2, or 3 for a third copy.
     pub copies: u8,
+    /// On how many different machines those disks must be. No save commits on fewer, and a run of fewer nodes gets
+    /// processes that only keep copies. It is `copies`, unless the driver has fewer machines by the user's choice.
+    pub machines: u8,
     /// When to save.
     pub save_every: SaveEvery,
     /// The nodes' `Settings::replay_budget`. With 0, every loss is a roll-back.
@@ -57,6 +60,7 @@ impl Config {
             workers: 1,
             balance: true,
             copies: 2,
+            machines: 2,
             save_every: SaveEvery::Auto,
             replay_budget,
             force_roll_back: false,

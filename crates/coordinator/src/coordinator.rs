@@ -95,22 +95,19 @@ impl Coordinator {
             // A reshard that has not committed is simply given up, if the save has the count that is wanted.
             let saved = Some(this.run.record.saved_layout.clone()).filter(|saved| saved.nodes() == nodes);
             this.search.change_layout(&mut this.run, saved.unwrap_or(RunLayout::equal(nodes)));
-            this.pass_on_changes();
         }
+        this.run.grow_to(this.run.keepers());
+        this.pass_on_changes();
         this
     }
 
     /// Makes the lost copies of a stopped run's save again, and moves those on draining machines. The nodes run no
-    /// task and make no save. The outcome is [`Outcome::Complete`] once every copy is made.
-    ///
-    /// A save of fewer nodes than copies gets processes that only back it up. They end when the run next saves.
+    /// task and make no save. The outcome is [`Outcome::Complete`] once each part is on enough machines.
     pub fn repairing(config: Config, record: Record, now: Time) -> Self {
         let record = record.with_layouts();
         let config = Config { nodes: record.saved_layout.nodes(), time_limit: None, ..config };
         let mut this = Self::new(config, Some(record), now);
         this.run.repairs = true;
-        this.run.grow_to(this.run.keepers());
-        this.pass_on_changes();
         this
     }
 
@@ -194,6 +191,7 @@ impl Coordinator {
             Self::start_nodes,
             |this| startup::go(&mut this.run),
             |this| this.saves.confirm(&mut this.run),
+            |this| this.saves.watch_machines(&mut this.run),
             |this| {
                 if this.relocation.prepare_reshard(&mut this.run) && !this.shifts.is_under_way() {
                     this.saves.announce_if_due(&mut this.run);
@@ -212,9 +210,9 @@ impl Coordinator {
         if run.outcome().is_some() {
             run.outbox.close();
         }
+        let copies_wait = run.record.save.is_some() && !run.copies_are_made();
         run.outbox.drain(|| {
-            // A process that only backs a save up is short of nothing itself, yet its new folder is empty.
-            run.record.short_of_copies = run.nodes.tally.short_of_copies > 0 || run.repairs && !run.nodes.all_running();
+            run.record.short_of_copies = copies_wait;
             run.record.clone()
         })
     }
@@ -321,11 +319,13 @@ impl Coordinator {
             }
             Change::Resized => {
                 self.recovery.reshaped();
+                self.relocation.look_again();
                 self.stall.forget_nodes_beyond(&self.run);
                 self.run.clock.wake_at(now);
             }
             Change::NewLayout => {
                 self.recovery.reshaped();
+                self.relocation.look_again();
                 // The walk's hash covers the placement.
                 self.run.walks = Walks::default();
             }
@@ -341,7 +341,8 @@ impl Coordinator {
 
     fn rebalance(&mut self) {
         let (run, save) = (&mut self.run, self.saves.seconds());
-        if self.shifts.is_under_way() {
+        // New shares wait for a save, or must be saved themselves.
+        if self.shifts.is_under_way() || !run.is_spread() {
             return;
         }
         match self.crowding.poll(run, save).or_else(|| self.balance.poll(run, &mut self.saves)) {
@@ -373,7 +374,9 @@ impl Coordinator {
         self.startup.order_backups(&mut self.run);
     }
 
-    fn machine_up(&mut self, machine: Machine) {
+    fn machine_up(&mut self, mut machine: Machine) {
+        // A repair doesn't start the run's program.
+        machine.has_no_cores &= !self.run.repairs;
         let arrival = self.run.hosts.connect(&machine);
         let mut absent = self.run.hosts[machine.id].nodes.clone();
         self.relocation.look_again();

@@ -135,7 +135,8 @@ fn total(shares: &RunLayout) -> f64 {
 
 /// The time that the fullest machine needs under `shares`, if one node alone would do all the work in 1.
 fn time(run: &Run, shares: &RunLayout) -> f64 {
-    let of =
-        |host: &Host| host.nodes.iter().map(|&node| shares.share(node)).sum::<f64>() / host.capacity().max(1) as f64;
+    let of = |host: &Host| {
+        host.nodes.range(..shares.nodes()).map(|&node| shares.share(node)).sum::<f64>() / host.capacity().max(1) as f64
+    };
     run.hosts.iter().map(|(_, host)| of(host)).fold(1.0, f64::max) / total(shares)
 }

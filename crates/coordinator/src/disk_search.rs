@@ -296,7 +296,7 @@ impl DiskSearch {
         }
     }
 
-    /// Puts each node in the folder that holds most of `save`. One on a draining machine is a last resort.
+    /// Puts each node in the folder that holds most of `save`. One on a machine that takes no nodes is a last resort.
     fn return_to_folders_with(&self, run: &mut Run, save: SaveId) {
         for node in run.nodes.ids() {
             let folders = self.manifests.range((node, 0)..=(node, MachineId::MAX));
@@ -304,7 +304,7 @@ impl DiskSearch {
                 folders.map(|(&(_, machine), acks)| (acks.iter().filter(|ack| ack.save == save).count(), machine));
             let home = run.machine_of(node);
             let best = held.filter(|&(_, machine)| run.hosts.is_connected(machine)).max_by_key(|&(count, machine)| {
-                (count > 0 && !run.hosts[machine].draining, count, Some(machine) == home)
+                (count > 0 && !run.hosts[machine].is_closed(), count, Some(machine) == home)
             });
             if let Some((_, machine)) = best.filter(|&(_, machine)| Some(machine) != home) {
                 run.restart(node, Destination::At(machine));

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use ledgerline_core::NodeId;
 
-use crate::clock::doubled;
 use crate::{Machine, MachineId, Time};
 
 /// How long a machine that gave trouble is the last choice for nodes.
@@ -21,6 +20,7 @@ pub(crate) struct Host {
     room: Option<u32>,
     pub spare_workers: u32,
     pub connected: bool,
+    pub has_no_cores: bool,
     /// Whether it has ever connected to this leader.
     met: bool,
     pub draining: bool,
@@ -37,7 +37,12 @@ pub(crate) struct Host {
 impl Host {
     /// Whether it is a good place for a node.
     pub fn accepts_nodes(&self, now: Time) -> bool {
-        self.connected && !self.draining && self.avoided_until <= now
+        self.connected && !self.is_closed() && self.avoided_until <= now
+    }
+
+    /// Whether its admin wants no nodes on it.
+    pub fn is_closed(&self) -> bool {
+        self.draining || self.has_no_cores
     }
 
     /// How many nodes it has cores for. Unless that is known, it is those that it has.
@@ -83,6 +88,11 @@ impl Hosts {
         self.iter().filter(|(_, host)| host.connected)
     }
 
+    /// The connected machines that can run a node.
+    pub fn with_cores(&self) -> impl Iterator<Item = (MachineId, &Host)> + Clone {
+        self.connected().filter(|(_, host)| !host.has_no_cores)
+    }
+
     pub fn is_connected(&self, machine: MachineId) -> bool {
         self.hosts.get(&machine).is_some_and(|host| host.connected)
     }
@@ -109,8 +119,9 @@ impl Hosts {
     /// Makes a machine the last choice for a while.
     pub fn avoid(&mut self, machine: MachineId, now: Time) {
         let host = self.entry(machine);
-        host.avoided_until = now + AVOIDED_FOR;
-        host.retry_at = now + doubled(FIRST_RETRY, host.retries).min(AVOIDED_FOR);
+        // Each try costs the work since the last save, so the pauses must grow until the run can end in one.
+        host.retry_at = now + FIRST_RETRY * (1 << host.retries.min(20));
+        host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
     }
 
     /// Stops avoiding a machine.
@@ -128,7 +139,7 @@ impl Hosts {
         self.unheard.remove(&machine.id);
         let host = self.entry(machine.id);
         let arrival = Arrival { was_away: !host.connected, first_meeting: !host.met };
-        (host.connected, host.met, host.draining) = (true, true, false);
+        (host.connected, host.met, host.draining, host.has_no_cores) = (true, true, false, machine.has_no_cores);
         (host.name, host.share, host.spare_workers) = (machine.name.clone(), machine.share, machine.spare_workers);
         arrival
     }
@@ -167,7 +178,7 @@ impl Hosts {
     /// The machines to place nodes on, with their shares. Those that are avoided count only if there are no others.
     pub fn shares(&self, now: Time) -> Option<Vec<(MachineId, u32)>> {
         let shares = |accepting: bool| -> Vec<(MachineId, u32)> {
-            let usable = self.connected().filter(|(_, host)| host.accepts_nodes(now) == accepting);
+            let usable = self.with_cores().filter(|(_, host)| host.accepts_nodes(now) == accepting);
             usable.map(|(id, host)| (id, host.share)).collect()
         };
         [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty())

@@ -64,6 +64,8 @@ pub struct Machine {
     pub name: String,
     /// Its share of the nodes: they are first placed in proportion to this. With 0 it only takes over lost nodes.
     pub share: u32,
+    /// Whether it offers no cores, and so runs no program. It still holds the copies of a stopped run.
+    pub has_no_cores: bool,
     /// How many extra workers a restarted node may borrow here while it catches up.
     pub spare_workers: u32,
     /// The nodes of this run that have a folder here.

@@ -26,6 +26,7 @@ mod collection;
 mod commit_test;
 mod config;
 mod coordinator;
+mod copies;
 mod crowding;
 mod deadlock;
 mod disk_search;

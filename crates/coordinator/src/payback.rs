@@ -35,7 +35,10 @@ impl Outlook {
     /// It goes by the running nodes, so call it before they are restarted. `save` is the seconds that a save takes.
     pub fn of(run: &Run, save: f64) -> Self {
         let statuses = || {
-            run.nodes.ids().map(|node| &run.nodes[node]).filter(|it| it.phase == Phase::Running).map(|it| &it.status)
+            (0..run.layout().nodes())
+                .map(|node| &run.nodes[node])
+                .filter(|it| it.phase == Phase::Running)
+                .map(|it| &it.status)
         };
         let walked = statuses().map(|status| status.walked).max().unwrap_or(0);
         let started = statuses().map(|status| status.prefix).min().unwrap_or(0);

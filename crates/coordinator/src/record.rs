@@ -34,7 +34,7 @@ pub struct Record {
     pub(crate) retired: Counters,
     /// The tasks whose kernels have failed once.
     pub(crate) suspect_tasks: Vec<u64>,
-    /// One for each process. Those beyond the layout's nodes only serve the folders of an earlier layout.
+    /// One for each process. Those beyond the layout's nodes only keep copies, or serve the folders of an earlier layout.
     pub(crate) nodes: Vec<Assignment>,
     /// The layout of this epoch, and that of the save. While they differ, the run reshards.
     #[serde(default)]
@@ -123,7 +123,7 @@ impl Record {
         &self.saved_layout
     }
 
-    /// How many processes the run has. While it reshards to fewer nodes, that is still the old count.
+    /// How many processes the run has. That is more than its nodes while it reshards to fewer, or if some only keep copies.
     pub fn processes(&self) -> NodeId {
         self.nodes.len() as NodeId
     }

@@ -5,7 +5,6 @@ use std::mem::take;
 
 use ledgerline_core::NodeId;
 
-use crate::hosts::Host;
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
 use crate::{Action, MachineId, placement};
@@ -125,7 +124,7 @@ impl Recovery {
         self.moved |= in_any_case;
         let homes: Option<Vec<MachineId>> = run.nodes.ids().map(|node| run.machine_of(node)).collect();
         let Some(homes) = homes.filter(|_| take(&mut self.moved)) else { return };
-        // The layout's nodes back each other up, so that the other processes can end at the next commit.
+        // The keepers back each other up, so that the other processes can end at the next commit.
         let keepers = run.keepers();
         choose_backups(run, &homes[..keepers.into()], 0);
         if run.has_node(keepers) {
@@ -143,7 +142,8 @@ fn place_new_nodes(run: &mut Run) -> bool {
         let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
         let has_folder_at_home = folders.clone().any(|machine| machine == home);
         let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
-        let to = folder.or((!run.repairs).then_some(home)).map_or(Destination::Elsewhere, Destination::At);
+        let home = (!run.repairs && !(run.layout().nodes()..run.keepers()).contains(&node)).then_some(home);
+        let to = folder.or(home).map_or(Destination::Elsewhere, Destination::At);
         run.to_spawn.insert(node, (to, run.now()));
     }
     true
@@ -167,13 +167,13 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     let partners = run.nodes.ids().filter(|&other| backs_up(other, node) || backs_up(node, other));
     let partners: BTreeSet<MachineId> = partners.filter_map(|other| run.machine_of(other)).collect();
     // Safety comes before room: if the run spans too few machines, some save has two copies on one.
-    let is_shared = |host: &Host| host.nodes.iter().any(|&other| other != node);
-    let too_narrow = run.hosts.connected().filter(|(_, host)| is_shared(host)).count() < run.machines_needed();
-    let best = run.hosts.connected().min_by_key(|&(id, host)| {
+    let shared = run.machines_of_keepers(|other| other != node);
+    let too_narrow = shared.len() < run.machines_needed();
+    let best = run.hosts.with_cores().min_by_key(|&(id, host)| {
         (
             !host.accepts_nodes(run.now()),
             Some(id) == home,
-            too_narrow && is_shared(host),
+            too_narrow && shared.contains(&id),
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),
             host.overload(),

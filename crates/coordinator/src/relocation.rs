@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use ledgerline_core::NodeId;
 
-use crate::hosts::Host;
 use crate::run::{Destination, Run};
 use crate::{Time, placement};
 
@@ -16,6 +15,8 @@ pub(crate) struct Relocation {
     /// The nodes that have been sent to their places under a new node count, and when the last ones were.
     sent: BTreeSet<NodeId>,
     sent_at: Option<Time>,
+    /// Since when a run on too few machines has waited for its copies.
+    waiting_since: Option<Time>,
 }
 
 impl Relocation {
@@ -24,7 +25,7 @@ impl Relocation {
     }
 
     /// Before the first save with another node count, spreads the new layout's nodes over the machines as a new run's
-    /// would be, so that its copies are on different machines. Says whether the save may go ahead.
+    /// would be. Says whether the save may go ahead.
     pub fn prepare_reshard(&mut self, run: &mut Run) -> bool {
         if run.record.saved_layout.nodes() == run.layout().nodes() {
             (self.sent, self.sent_at) = (BTreeSet::new(), None);
@@ -34,7 +35,12 @@ impl Relocation {
         let is_due = |&(node, home): &(NodeId, _)| {
             run.machine_of(node) != Some(home) && !self.sent.contains(&node) && run.has_elsewhere(node)
         };
-        let moves: Vec<_> = (0..).zip(placement::blocks(run.layout().nodes(), &shares)).filter(is_due).collect();
+        let homes = placement::blocks(run.layout().nodes(), &shares);
+        // Some of the allotted machines are lost, so `poll` finds others.
+        if BTreeSet::from_iter(&homes).len() < run.machines_needed().min(homes.len()) {
+            return true;
+        }
+        let moves: Vec<_> = (0..).zip(homes).filter(is_due).collect();
         // Copies that can't be made must not hold the run up for ever.
         let limit = *self.sent_at.get_or_insert(run.now()) + run.config.stall_timeout;
         if moves.is_empty() || run.clock.due(limit) {
@@ -47,27 +53,24 @@ impl Relocation {
         false
     }
 
-    /// A move takes a disk out of reach for a while, so it waits until every save has all of its copies.
+    /// Empties the machines that are to be left, and then spreads a run that spans too few.
     pub fn poll(&mut self, run: &mut Run) {
-        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 && !run.all_computed();
-        if !steady || !std::mem::take(&mut self.changed) {
+        if !self.changed || !self.may_move(run) {
             return;
         }
-        let hosts = || run.hosts.iter().map(|(_, host)| host);
-        let in_use: Vec<&Host> = hosts().filter(|host| !host.nodes.is_empty()).collect();
-        let draining = in_use.iter().filter(|host| host.draining || host.evacuating);
-        let mut leaving: Vec<NodeId> = draining.flat_map(|host| &host.nodes).copied().collect();
+        (self.changed, self.waiting_since) = (false, None);
+        let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
+        let leaving = emptied.flat_map(|(_, host)| &host.nodes).copied();
+        let mut leaving = Vec::from_iter(leaving.filter(|&node| run.has_elsewhere(node)));
+        let in_use = run.machines_of_keepers(|_| true);
         if leaving.is_empty() && in_use.len() < run.machines_needed() {
-            // A run that started on few machines keeps to those that it was allotted. One that has lost a machine may
-            // take any.
-            let narrowed = run.record.nodes.iter().any(|assignment| assignment.incarnation > 0);
-            let is_vacant = |host: &Host| host.nodes.is_empty() && !host.draining && (narrowed || host.share > 0);
-            let vacant = Vec::from_iter(run.hosts.connected().filter(|(_, host)| is_vacant(host)));
-            if vacant.iter().any(|(_, host)| host.accepts_nodes(run.now())) {
-                let fullest = in_use.iter().max_by_key(|host| host.nodes.len());
-                leaving.extend(fullest.iter().flat_map(|host| host.nodes.iter().skip(1).step_by(2)));
-            } else if let Some((time, machine)) = vacant.iter().map(|&(id, host)| (host.retry_at, id)).min() {
-                // One machine's loss could now end the run, which is worse than more trouble with an avoided one.
+            let vacant = run.hosts.connected().filter(|(id, host)| !in_use.contains(id) && !host.is_closed());
+            if vacant.clone().any(|(_, host)| host.accepts_nodes(run.now())) {
+                let keepers = in_use.iter().map(|&machine| run.hosts[machine].nodes.range(..run.keepers()));
+                let fullest = keepers.max_by_key(|nodes| nodes.clone().count());
+                leaving.extend(fullest.into_iter().flatten().skip(1).step_by(2));
+            } else if let Some((time, machine)) = vacant.map(|(id, host)| (host.retry_at, id)).min() {
+                // The run can't save, which is worse than more trouble with an avoided machine.
                 self.changed = true;
                 if run.clock.due(time) {
                     run.hosts.retry(machine);
@@ -76,6 +79,18 @@ impl Relocation {
             }
         }
         move_some(run, leaving.into_iter().map(|node| (node, Destination::Elsewhere)));
+    }
+
+    /// A move takes a disk out of reach for a while, so it waits until all copies are made. A run on too few machines
+    /// has no saves whose failures would move it off a disk that takes no copy, so it doesn't wait for ever.
+    fn may_move(&mut self, run: &mut Run) -> bool {
+        if !run.nodes.all_running() || run.all_computed() {
+            self.waiting_since = None;
+            return false;
+        }
+        run.copies_are_made()
+            || !run.is_spread()
+                && run.clock.due(*self.waiting_since.get_or_insert(run.now()) + run.config.stall_timeout)
     }
 }
 

@@ -111,12 +111,15 @@ impl Run {
             config,
         };
         run.outbox.tasks_saved = run.record.tasks_saved();
-        // The processes that the record names are expected, until their agents say otherwise.
+        // The processes that the record names are expected, until their agents say otherwise. Their copies count only
+        // once they have reported them to this coordinator.
         for node in run.nodes.ids() {
             let &Assignment { machine: Some(machine), counters, .. } = run.assignment(node) else { continue };
             run.hosts.inherit(node, machine);
+            let has_part = run.has_part(node);
             run.nodes.edit(node, |state| {
                 (state.phase, state.inherited, state.status.counters) = (Phase::Launching, true, counters);
+                state.short_of_copies = has_part;
             });
         }
         run
@@ -190,7 +193,7 @@ impl Run {
         self.record.save.is_some() && self.record.saved_layout != self.record.layout
     }
 
-    /// Whether the node is one of the layout's. Any other only serves its folder.
+    /// Whether the node is one of the layout's. Any other only keeps copies, or serves its folder.
     pub fn is_in_layout(&self, node: NodeId) -> bool {
         node < self.layout().nodes()
     }
@@ -223,9 +226,9 @@ impl Run {
         grows
     }
 
-    /// Ends the processes beyond the layout's nodes.
+    /// Ends the processes beyond the keepers.
     pub fn shrink(&mut self) {
-        let count = self.layout().nodes();
+        let count = self.keepers();
         for node in count..self.nodes.ids().end {
             self.restart(node, Destination::Here);
             self.to_spawn.remove(&node);
@@ -274,16 +277,6 @@ impl Run {
             Some(machine) => format!("node {node} on {}", self.hosts.name_of(machine)),
             None => format!("node {node}"),
         }
-    }
-
-    /// How many processes back each other up: the layout's nodes, and in a repair at least one for each copy.
-    pub fn keepers(&self) -> NodeId {
-        self.layout().nodes().max(if self.repairs { self.config.copies.into() } else { 0 })
-    }
-
-    /// How many machines the run must span for each save's copies to be on different ones.
-    pub fn machines_needed(&self) -> usize {
-        usize::from(self.config.copies.max(2)).min(self.keepers().into())
     }
 
     /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
@@ -378,10 +371,9 @@ impl Run {
         self.probe();
         self.note(Change::SaveChosen);
         for ack in acks {
-            let is_holder = |disk: &NodeId| *disk != ack.node && usize::from(*disk) < acks.len();
+            let holders = ack.disks.iter().copied().filter(|&disk| disk != ack.node && self.has_node(disk)).collect();
             let assignment = self.assignment_mut(ack.node);
-            assignment.holders = ack.disks.iter().copied().filter(is_holder).collect();
-            (assignment.walked, assignment.tasks) = (ack.walked, ack.tasks);
+            (assignment.holders, assignment.walked, assignment.tasks) = (holders, ack.walked, ack.tasks);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::interval::Situation;
 use crate::lull::Lull;
 use crate::run::{Change, Destination, Run};
 use crate::walks::ADVICE;
-use crate::{Action, SaveEvery, Time};
+use crate::{Action, MachineId, SaveEvery, Time};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -50,12 +50,16 @@ fn replay_time(run: &Run) -> f64 {
     run.nodes.ids().map(of).fold(0.0, f64::max)
 }
 
+fn give_up_new_shares(run: &mut Run) {
+    run.log("the new shares can't be saved, so the run goes on with the old ones".into());
+    run.note(Change::ReshardFailed);
+}
+
 /// Saves that keep failing.
 struct Trouble {
     since: Time,
-    /// When they began to fail on `disk`.
-    disk_since: Time,
-    disk: NodeId,
+    /// When they began to fail on each machine. Full disks take turns to be the first to fail.
+    machines: BTreeMap<Option<MachineId>, Time>,
     failures: u32,
     error: String,
 }
@@ -87,6 +91,8 @@ pub(crate) struct Saves {
     /// How many numbers the next save skips.
     leap: u64,
     trouble: Option<Trouble>,
+    /// Since when the run has had too few machines for a save.
+    narrow_since: Option<Time>,
 }
 
 impl Saves {
@@ -147,7 +153,7 @@ impl Saves {
 
     /// Tiles are about to change nodes. By the stop after the shift, most have.
     pub fn await_shift(&mut self, run: &Run, position: Position) {
-        self.lull.extend(run.nodes.ids(), stop_after(position), run.now(), run.config.patience);
+        self.lull.extend(0..run.layout().nodes(), stop_after(position), run.now(), run.config.patience);
     }
 
     pub fn advanced(&mut self, node: NodeId, prefix: Position) {
@@ -185,7 +191,7 @@ impl Saves {
         let worthwhile =
             (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding()) && self.behind.is_empty();
         // Progress can only put a save off, and finding it takes a look at every node.
-        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) {
+        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) || !run.is_spread() {
             return;
         }
         let may_wait = run.config.save_every == SaveEvery::Auto && !self.hurried && !run.is_resharding();
@@ -198,10 +204,33 @@ impl Saves {
     /// it. A leader with an older record then either meets a node that exposes that record, or finds no node
     /// running, and searches the disks.
     pub fn confirm(&mut self, run: &mut Run) {
-        let steady = run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 && !run.is_resharding();
-        if steady && run.record.tasks_in_save() > run.record.tasks_saved && self.settle(run) {
+        let is_new = run.copies_are_made() && run.record.tasks_in_save() > run.record.tasks_saved;
+        if is_new && !run.is_resharding() && run.parts_short() == 0 && self.settle(run) {
             run.record.tasks_saved = run.record.tasks_in_save();
             run.outbox.record_changed();
+        }
+    }
+
+    /// A run with too few machines computes without saves. One that must reshard first can't, so it stalls.
+    pub fn watch_machines(&mut self, run: &mut Run) {
+        let Some(why) = run.lack_of_machines() else { return self.narrow_since = None };
+        if !run.nodes.all_running() {
+            return;
+        }
+        let since = *self.narrow_since.get_or_insert_with(|| {
+            run.log(format!("no save is made for now: {why}"));
+            run.now()
+        });
+        // The disks that failed have been left, and each new try of one starts afresh.
+        self.trouble = None;
+        if !run.is_resharding() {
+            return;
+        }
+        if run.record.saved_layout.nodes() == run.config.nodes {
+            give_up_new_shares(run);
+        } else if run.clock.due(since + run.config.stall_timeout) {
+            let (waited, nodes) = (run.config.stall_timeout.as_secs_f64(), run.record.saved_layout.nodes());
+            run.fail(format!("gave up resharding after {waited} s: {why}, or resume with --nodes {nodes}"));
         }
     }
 
@@ -243,7 +272,7 @@ impl Saves {
         // Time in which no save could be tried, as in a stall, doesn't count against the disks.
         let overdue = run.now().saturating_sub(self.not_before.max(self.announced_at));
         if let Some(trouble) = &mut self.trouble {
-            (trouble.since, trouble.disk_since) = (trouble.since + overdue, trouble.disk_since + overdue);
+            trouble.machines.values_mut().chain([&mut trouble.since]).for_each(|since| *since += overdue);
         }
         let after = run.record.save.filter(|save| save.epoch == run.record.epoch).map_or(0, |save| save.number);
         let number = run.record.announced + 1 + take(&mut self.leap);
@@ -287,6 +316,9 @@ impl Saves {
     fn conclude(&mut self, run: &mut Run, round: &Round) {
         let acks: Vec<&Ack> = round.acks.values().collect();
         self.trouble = None;
+        if !run.is_spread() {
+            return self.interrupt();
+        }
         if run.config.rules.on(Rule::CommitTest) {
             self.behind = readers_behind(&acks);
             if !self.behind.is_empty() {
@@ -345,29 +377,26 @@ impl Saves {
         let error = format!("saves can't be written to the disk of {}: {error}", run.describe(disk));
         let mut trouble = self.trouble.take().unwrap_or_else(|| {
             run.log(error.clone());
-            Trouble { since: now, disk_since: now, disk, failures: 0, error: String::new() }
+            Trouble { since: now, machines: BTreeMap::new(), failures: 0, error: String::new() }
         });
-        // Disks on one machine fill up together, and take turns to be the first to fail.
-        if run.machine_of(trouble.disk) != run.machine_of(disk) {
-            trouble.disk_since = now;
-        }
-        (trouble.disk, trouble.error) = (disk, error);
+        let machine = run.machine_of(disk);
+        let disk_since = *trouble.machines.entry(machine).or_insert(now);
+        trouble.error = error;
         self.not_before = now + doubled(RETRY_AFTER, trouble.failures.min(4));
         trouble.failures += 1;
         let limit = run.config.stall_timeout.max(run.config.patience * 2);
         // Saves that fit no machine must not go on filling one after another.
         let may_move = now < trouble.since + limit * MOVING_LIMITS && run.has_elsewhere(disk);
-        if now >= trouble.disk_since + run.config.patience && may_move {
+        if now >= disk_since + run.config.patience && may_move {
             run.log(format!("moving {}, whose disk takes no saves", run.describe(disk)));
             run.avoid_machine_of(disk);
             run.restart(disk, Destination::Elsewhere);
-            trouble.disk_since = now;
+            trouble.machines.insert(machine, now);
         } else if now >= trouble.since + run.config.patience
             && run.is_resharding()
             && run.record.saved_layout.nodes() == run.config.nodes
         {
-            run.log("the new shares can't be saved, so the run goes on with the old ones".into());
-            run.note(Change::ReshardFailed);
+            give_up_new_shares(run);
         } else if now < trouble.since + limit && run.is_resharding() && trouble.failures.is_multiple_of(4) {
             // Its part of the old save may have been damaged since it was restored, and a restart repairs that.
             run.restart(disk, Destination::Here);

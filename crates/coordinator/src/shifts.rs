@@ -56,7 +56,8 @@ impl Shifts {
             run.broadcast(Order::Hold);
             run.probe();
         } else if self.holding && run.is_probed() {
-            let stops: Option<Vec<Position>> = run.nodes.ids().map(|node| run.nodes[node].status.holds_at).collect();
+            let stops: Option<Vec<Position>> =
+                (0..run.layout().nodes()).map(|node| run.nodes[node].status.holds_at).collect();
             let last = stops.and_then(|stops| stops.into_iter().chain(run.layout().shifts()).max());
             if let Some(position) = last.map(shift_position) {
                 if run.record.save.is_some() {

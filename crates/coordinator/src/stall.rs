@@ -200,5 +200,5 @@ impl Stall {
 }
 
 fn has_no_machine(run: &Run) -> bool {
-    run.nodes.tally.of(Phase::Unplaced) > 0 && run.hosts.connected().next().is_none()
+    run.nodes.tally.of(Phase::Unplaced) > 0 && run.hosts.with_cores().next().is_none()
 }

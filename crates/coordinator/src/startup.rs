@@ -72,14 +72,18 @@ pub(crate) fn go(run: &mut Run) {
     }
 }
 
-/// Ends a repair once the save has all its copies, and the durable record says so.
+/// Ends a repair once the save has all the copies that it can have, and the durable record says so. It has failed if
+/// they are on too few machines.
 pub(crate) fn end_repair(run: &mut Run) {
-    if run.nodes.all_running() && run.nodes.tally.short_of_copies == 0 {
-        if run.record.short_of_copies {
-            run.outbox.record_changed();
-        } else if run.outbox.is_durable() {
-            run.end(Outcome::Complete);
-        }
+    if !run.copies_are_made() {
+        return;
+    }
+    if run.record.short_of_copies {
+        run.outbox.record_changed();
+    } else if run.outbox.is_durable() && run.parts_short() == 0 {
+        run.end(Outcome::Complete);
+    } else if let Some(why) = run.lack_of_machines().filter(|_| run.outbox.is_durable()) {
+        run.fail(why);
     }
 }
 

@@ -62,7 +62,7 @@ pub struct View {
     pub recoveries: u64,
     /// How many of those restarted every node.
     pub roll_backs: u64,
-    /// How many nodes have yet to make all copies of the committed save again.
+    /// How many nodes' parts of the committed save are not known to be on enough machines.
     pub short_of_copies: u32,
     /// From the moment that all nodes were ready until the last task ended, or until now.
     pub run_seconds: f64,
@@ -70,7 +70,7 @@ pub struct View {
     pub straggler: Option<NodeId>,
     /// The machines that run a node, or hold a folder that is still needed.
     pub machines: Vec<MachineId>,
-    /// The nodes, in order.
+    /// The nodes, in order, and then any processes that only keep copies.
     pub nodes: Vec<NodeView>,
     /// How many times the tiles were dealt out anew, for another node count or other shares.
     #[serde(default)]
@@ -141,7 +141,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         // A node may have been lost after its part was taken.
         counters.tasks_done = end.tasks;
     }
-    let copies_wait = run.nodes.tally.short_of_copies > 0;
+    let copies_wait = run.record.save.is_some() && !run.copies_are_made();
     let mut machines: Vec<MachineId> = run.record.nodes.iter().filter_map(|assignment| assignment.machine).collect();
     machines.extend(run.hosts.with_folders().filter(|_| copies_wait));
     machines.sort_unstable();
@@ -159,7 +159,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         save_seconds: saves.last_duration().map(|cost| cost.as_secs_f64()),
         recoveries: run.record.recoveries,
         roll_backs: run.record.roll_backs,
-        short_of_copies: run.nodes.tally.short_of_copies as u32,
+        short_of_copies: run.parts_short() as u32,
         run_seconds: 0.0,
         straggler: nodes
             .iter()
@@ -175,14 +175,16 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
 }
 
 fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<String>) {
-    match (run.outcome(), stalled) {
+    let lack = run.lack_of_machines().filter(|_| run.nodes.all_running());
+    let trouble = lack.as_ref().map(|why| format!("no save is made: {why}")).or_else(|| saves.error());
+    match (run.outcome(), stalled.or(lack.filter(|_| run.is_resharding()))) {
         (Some(Outcome::Complete), _) => (State::Complete, None),
         (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
         (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
         (None, Some(why)) => (State::Stalled, Some(why)),
         (None, None) if !run.has_begun() => (State::Starting, None),
-        (None, None) if run.nodes.all_running() && !run.is_resharding() => (State::Running, saves.error()),
-        (None, None) => (State::Recovering, saves.error()),
+        (None, None) if run.nodes.all_running() && !run.is_resharding() => (State::Running, trouble),
+        (None, None) => (State::Recovering, trouble),
     }
 }
 

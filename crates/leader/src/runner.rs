@@ -274,8 +274,10 @@ impl Runner {
         let spare_workers = share.saturating_sub(1) * self.spec.settings.workers;
         self.awaited.remove(&id);
         self.opened.remove(&id);
+        let has_no_cores = session.profile.size.cores == 0;
         self.sessions.insert(id, session);
-        self.handle(Event::MachineUp(coordinator::Machine { id, name, share, spare_workers, folders, processes }));
+        let machine = coordinator::Machine { id, name, share, has_no_cores, spare_workers, folders, processes };
+        self.handle(Event::MachineUp(machine));
     }
 
     fn measure_room(&mut self) {

@@ -132,7 +132,9 @@ impl Launcher {
         let resumed = load_record(&record, &notify).map(Record::resumed);
         let resumed = resumed.map(|record| if request.any_software { record.for_any_software() } else { record });
         let began = Instant::from_std(request.began);
-        let mut coordinator = Coordinator::new(options.config(&settings), resumed, began.elapsed());
+        let machines = request.machines.min(options.copies.into()) as u8;
+        let config = coordinator::Config { machines, ..options.config(&settings) };
+        let mut coordinator = Coordinator::new(config, resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
@@ -157,7 +159,7 @@ impl Launcher {
             create_durably(&dir).map_err(about(&dir))?;
             let (name, share) = (saves::machine_name(index), u32::from(index < request.machines));
             let folders = ledgerline_host::folders(&dir);
-            let machine = coordinator::Machine { id, name, share, spare_workers, folders, processes: Vec::new() };
+            let machine = coordinator::Machine { id, name, share, spare_workers, folders, ..Default::default() };
             coordinator.handle(began.elapsed(), Event::MachineUp(machine));
             let machine = Machine::on_loopback()?;
             let sink = Arc::new(move |event| drop(sender.send((id, event))));

@@ -70,10 +70,21 @@ impl World {
             id: index as u64,
             name: format!("m{index}"),
             share: u32::from(index < self.conditions.machines),
+            has_no_cores: !self.has_cores(index),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }
+    }
+
+    pub fn has_cores(&self, index: usize) -> bool {
+        index < self.conditions.machines + self.conditions.spares
+    }
+
+    /// The machines with cores that have not been destroyed.
+    pub fn machines_left(&self) -> impl Iterator<Item = &Machine> {
+        let with_cores = (0..).zip(&self.machines).filter(|&(index, _)| self.has_cores(index));
+        with_cores.map(|(_, machine)| machine).filter(|machine| machine.away_until < Micros::MAX)
     }
 
     /// How many times as long as usual a kernel takes on a machine now. Nodes beyond its room share cores.
@@ -121,6 +132,9 @@ impl World {
     }
 
     fn spawn(&mut self, index: usize, instance: Instance, borrowed_workers: u32) {
+        if !self.has_cores(index) {
+            self.violation(format!("node {} is started on a machine without cores", instance.node));
+        }
         if let Some(older) = self.machines[index].child(instance.node) {
             self.kill(index, older);
         }

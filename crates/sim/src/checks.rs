@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_coordinator::{Cause, Outcome, Record};
+use ledgerline_coordinator::{Cause, Config, NodeView, Outcome, Record, SaveEvery, State};
 use ledgerline_core::control::Counters;
 use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
@@ -12,7 +12,7 @@ use ledgerline_store::{Caller, MemFs, Store};
 
 use crate::agent::Folder;
 use crate::conditions::AMPLE;
-use crate::dice::Micros;
+use crate::dice::{Micros, SECOND};
 use crate::faults::Moment;
 use crate::program::{Program, Step};
 use crate::world::{Pid, World};
@@ -26,14 +26,21 @@ const SHIFTS: [(&str, &str); 5] = [
     ("whose link loses packets", "machines emptied for a lossy link"),
 ];
 
+/// How long a run that has its machines may go without the copies that a fault took.
+const REPAIR_TIME: Micros = 30 * SECOND;
+
 /// What the checks remember.
 #[derive(Default)]
 pub struct History {
     pub faults: u32,
-    /// For each node, the last time at which a fault destroyed part of one of its folders.
+    /// For each node, the last time at which a fault destroyed part of one of its folders, unless that has been mended.
     harmed: BTreeMap<NodeId, Micros>,
-    /// Whether the registry has ever been given an old record, or early exports have been lost.
-    pub may_roll_back: bool,
+    /// When the last fault came, or the run was last seen in no state to make copies.
+    pub troubled_at: Micros,
+    /// When the registry was given an old record, or early exports were lost, unless a later save has committed.
+    pub may_roll_back: Option<Micros>,
+    /// How many roll-backs have been accounted for.
+    roll_backs: u64,
     /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
     /// had to do without.
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
@@ -261,6 +268,9 @@ impl World {
             self.check_nothing_redone(tasks);
             (self.history.last_committed, self.history.unseen_without_record) = (Some((save, tasks)), None);
             self.history.destroyed_at_last_search = false;
+            self.check_roll_backs();
+            let announced = self.history.announced[&(save.epoch, save.number)];
+            self.history.may_roll_back.take_if(|since| *since < announced);
         }
         self.tally.note(if committed { "saves committed" } else { "saves chosen by the disks" });
         let program = self.program_in(record.saved_layout());
@@ -281,11 +291,76 @@ impl World {
         let Some(save) = last.save().filter(|&save| self.history.tasks_of(save) == record.tasks_saved()) else {
             return self.violation(format!("no save has the {} tasks that are called saved", record.tasks_saved()));
         };
-        for owner in 0..last.saved_layout().nodes() {
-            self.history.copies.insert((save.epoch, save.number, owner), [&[owner], last.backups(owner)].concat());
-        }
+        self.note_copies(&last, save);
         let verdict = self.check_copies(&last, save, Record::backups);
         verdict.unwrap_or_else(|what| self.violation(format!("save {} is called saved, and {what}", save.number)));
+    }
+
+    /// Once the leader counts no part as short, the copies must be on the disks, and the faults so far excuse nothing
+    /// any more. Only rot may have gone unnoticed.
+    pub fn check_repairs(&mut self) {
+        if self.history.harmed.values().all(|&time| time == Micros::MAX) {
+            return;
+        }
+        let Some((view, record)) = self.view().zip(self.registry.records.last().cloned()) else { return };
+        let is_in_place = |node: &NodeView| {
+            let Some(machine) = record.machine(node.node).map(|index| &self.machines[index as usize]) else {
+                return false;
+            };
+            let is_alive = node.pid.is_some_and(|pid| machine.child(node.node) == Some(pid as Pid));
+            machine.connected && is_alive && node.backups == record.backups(node.node)
+        };
+        let is_confirmed = |&save: &SaveId| {
+            let history = &self.history;
+            [history.tasks_of(save), history.confirmed, view.tasks_saved] == [record.floor(); 3]
+                && history.last_committed.is_none_or(|(_, tasks)| tasks <= history.confirmed)
+        };
+        let is_settled =
+            view.state == State::Running && view.nodes.iter().all(is_in_place) && view.saves == record.saves();
+        let Some(save) = record.save().filter(is_confirmed).filter(|_| is_settled) else {
+            return self.history.troubled_at = self.clock.now;
+        };
+        if view.short_of_copies > 0 {
+            let has_rot = self.history.harmed.values().any(|&time| time == Micros::MAX);
+            if view.error.is_some() || has_rot {
+                self.history.troubled_at = self.clock.now;
+            } else if self.clock.now > self.history.troubled_at + REPAIR_TIME {
+                self.violation(format!("the lost copies of save {} are not made again", save.number));
+            }
+            return;
+        }
+        self.tally.note("repairs checked");
+        self.history.harmed.clear();
+        for (index, machine) in (0..).zip(&mut self.machines) {
+            for (&node, folder) in &mut machine.folders {
+                folder.harmed_until.take_if(|time| *time < Micros::MAX);
+                if folder.harmed_until.is_some() && record.machine(node) == Some(index) {
+                    self.history.harm(node, Micros::MAX);
+                }
+            }
+        }
+        self.note_copies(&record, save);
+        let verdict = self.check_copies(&record, save, Record::backups);
+        verdict
+            .unwrap_or_else(|what| self.violation(format!("no part counts as short, and save {} {what}", save.number)));
+    }
+
+    fn note_copies(&mut self, record: &Record, save: SaveId) {
+        for owner in 0..record.saved_layout().nodes() {
+            self.history.copies.insert((save.epoch, save.number, owner), [&[owner], record.backups(owner)].concat());
+        }
+    }
+
+    /// With ample memory and replay budget, only lost nodes redo work.
+    fn check_roll_backs(&mut self) {
+        let Some(view) = self.view() else { return };
+        let engine = &self.conditions.engine;
+        let must_replay = [engine.replay_budget, engine.replay_memory, engine.memory] == [AMPLE; 3]
+            && !self.conditions.coordinator.force_roll_back;
+        let before = std::mem::replace(&mut self.history.roll_backs, view.roll_backs);
+        if must_replay && view.roll_backs > before && self.history.may_roll_back.is_none() {
+            self.violation("the run rolled back although nothing limited replay".into());
+        }
     }
 
     /// A node is started from this save.
@@ -319,7 +394,7 @@ impl World {
         }
     }
 
-    /// Each node's part of a save must be durable on its own disk and each backup's.
+    /// Each node's part of a save must be durable on its own disk and each backup's, on enough different machines.
     fn check_copies(
         &mut self,
         record: &Record,
@@ -338,11 +413,19 @@ impl World {
             })
             .collect();
         // A node may have been moved between the commit and its record.
-        let stayed = |node| self.registry.records.last().is_some_and(|last| last.machine(node) == record.machine(node));
+        let written_on = |node| self.registry.records.last()?.machine(node);
+        // Only a fault that changes the shares makes a run save that never should. It has no processes for copies alone.
+        let Config { machines, save_every, .. } = self.conditions.coordinator;
+        let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
+        let stayed = |node| written_on(node) == record.machine(node);
         for owner in 0..nodes {
             let holders = holders(record, owner);
             if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
+            }
+            let machines = BTreeSet::from_iter(holders.iter().chain([&owner]).filter_map(|&disk| written_on(disk)));
+            if machines.len() < needed {
+                return Err(format!("of node {owner} is only on the machines {machines:?}"));
             }
             for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
                 if disks[usize::from(holder)].as_ref().is_some_and(|disk| !hold([disk], owner, save)) {
@@ -389,14 +472,12 @@ impl World {
             {
                 return self.tally.note("runs stopped with every copy destroyed");
             }
+            Outcome::Failed { error, .. } if error.starts_with("gave up resharding") && self.has_too_few_machines() => {
+                return self.tally.note("reshards given up for want of machines");
+            }
             _ => return self.violation(format!("the run ended with {outcome:?}")),
         }
-        let engine = &self.conditions.engine;
-        let must_replay = [engine.replay_budget, engine.replay_memory, engine.memory] == [AMPLE; 3]
-            && !self.conditions.coordinator.force_roll_back;
-        if must_replay && view.roll_backs > 0 && !self.history.may_roll_back {
-            self.violation("the run rolled back although nothing limited replay".into());
-        }
+        self.check_roll_backs();
         if view.tasks_done != self.program.tasks {
             self.violation(format!("{} of {} tasks are said to be done", view.tasks_done, self.program.tasks));
         }
@@ -417,6 +498,10 @@ impl World {
                 self.violation("work was redone without a fault".into());
             }
         }
+    }
+
+    fn has_too_few_machines(&self) -> bool {
+        self.machines_left().filter(|machine| !machine.draining).count() < self.conditions.coordinator.machines.into()
     }
 
     /// Whether the newest save to count as saved has lost all copies of some node's part. An older one's loss

@@ -20,6 +20,8 @@ pub struct Conditions {
     /// How many machines the nodes start on, and how many spares there are.
     pub machines: usize,
     pub spares: usize,
+    /// Whether one more machine is there, which has no cores.
+    pub has_login_host: bool,
     /// How many nodes a machine can run at full speed.
     pub room: u32,
     pub workers: u32,
@@ -65,9 +67,14 @@ impl Conditions {
         let stretch = if is_long { 4 } else { 1 };
         let interval = Duration::from_millis(stretch * dice.pick(&[0, 20, 60, 60, 200, 200]));
         let workers = if is_long { dice.pick(&[1, 1, 1, 2]) } else { dice.pick(&[1, 1, 2, 3]) };
+        let machines = dice.pick(&[1, 2, 3, 4, nodes, nodes]).max(if is_long { 3 } else { 1 }).min(nodes);
+        let (spares, copies) = (dice.pick(&[0, 0, 1, 2]), dice.pick(&[2, 2, 2, 3]));
+        // A cluster wants a machine for each copy, and `run` only as many as it was given.
+        let for_copies = if dice.one_in(4) { machines } else { machines + spares };
         let coordinator = Config {
             workers,
-            copies: dice.pick(&[2, 2, 2, 3]),
+            copies,
+            machines: copies.min(for_copies as u8),
             save_every: match dice.between(0, 15) {
                 0 => SaveEvery::Never,
                 1 => SaveEvery::Auto,
@@ -81,10 +88,10 @@ impl Conditions {
             rules,
             ..Config::new(nodes, engine.replay_budget, 0)
         };
-        let machines = dice.pick(&[1, 2, 3, 4, nodes, nodes]).max(if is_long { 3 } else { 1 }).min(nodes);
         Self {
             machines: machines.into(),
-            spares: dice.pick(&[0, 0, 1, 2]),
+            spares: spares.into(),
+            has_login_host: dice.one_in(6),
             room: u32::from(nodes.div_ceil(machines)) + dice.pick(&[0, 0, 1]),
             workers,
             write_step_bytes: dice.pick(&[0, 40, 200, AMPLE]),

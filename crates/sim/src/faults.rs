@@ -178,6 +178,7 @@ impl World {
         self.faults.pop_front();
         self.tally.note(name);
         self.history.faults += 1;
+        self.history.troubled_at = self.history.troubled_at.max(until);
         inject(self, Target { machine, pid, node, until });
     }
 
@@ -307,7 +308,7 @@ impl World {
     }
 
     fn destroy(&mut self, target: Target) {
-        if self.machines.iter().filter(|machine| machine.away_until < Micros::MAX).count() > 1 {
+        if self.machines_left().count() > 1 {
             self.cut_power(target.machine, Micros::MAX);
             let folders = std::mem::take(&mut self.machines[target.machine].folders);
             folders.into_keys().for_each(|node| self.history.harm(node, self.clock.now));
@@ -385,7 +386,7 @@ impl World {
 
     fn put_old_registry_back(&mut self, target: Target) {
         self.restart_registry(target);
-        self.history.may_roll_back = true;
+        self.history.may_roll_back = Some(self.clock.now);
         let keep = self.dice.index(self.registry.records.len() + 1);
         self.registry.records.truncate(keep.max(1));
     }
@@ -407,7 +408,7 @@ impl World {
 
     /// The simulated programs export nothing early. This is the roll-back that a driver asks for, at any moment.
     fn lose_exports(&mut self, _: Target) {
-        self.history.may_roll_back = true;
+        self.history.may_roll_back = Some(self.clock.now);
         self.inform(coordinator::Event::ExportsLost);
     }
 

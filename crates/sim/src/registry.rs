@@ -168,6 +168,7 @@ impl World {
             self.note_folders_out_of_reach();
         }
         actions.into_iter().for_each(|action| self.act(action));
+        self.check_repairs();
     }
 
     fn act(&mut self, action: Action) {

@@ -88,7 +88,7 @@ impl World {
         if trace {
             println!("{conditions:?}\n{program}");
         }
-        let machines = conditions.machines + conditions.spares;
+        let machines = conditions.machines + conditions.spares + usize::from(conditions.has_login_host);
         Self {
             clock: Clock::new(),
             net: Net::new(machines),

@@ -1,5 +1,6 @@
 //! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
 
+mod copies;
 mod faults;
 mod races;
 mod shares;

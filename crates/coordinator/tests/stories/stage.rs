@@ -38,10 +38,15 @@ pub struct Stage {
 }
 
 impl Stage {
+    /// Unless `change` says otherwise, a save needs as many machines as it would under `run`.
     pub fn new(nodes: NodeId, machines: u64, change: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(nodes, 1000, 1);
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
+        config.machines = 0;
         change(&mut config);
+        if config.machines == 0 {
+            config.machines = machines.min(nodes.into()).min(config.copies.into()) as u8;
+        }
         let run = Coordinator::new(config.clone(), None, Time::ZERO);
         let (nodes, doomed, nameless, slow_to_copy, on_disks, own_parts, remains, actions) = Default::default();
         let mut stage = Self {
@@ -111,7 +116,9 @@ impl Stage {
             }
             Order::Start(start) if start.role != Role::Compute => self.note(node, Report::Restored),
             Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
-            Order::Hold => self.set(node, |status| status.holds_at = Some(status.walked + 1)),
+            Order::Hold if node < self.config.nodes => {
+                self.set(node, |status| status.holds_at = Some(status.walked + 1))
+            }
             Order::Release(layout) => {
                 let start = self.nodes.get_mut(&node).unwrap().start.as_mut();
                 if let Some(start) = start.filter(|start| start.role == Role::Compute && start.layout.leads_to(layout))

@@ -1,0 +1,78 @@
+//! The rule for a save's copies: each part is on [`Config::machines`](crate::Config::machines) different machines.
+//!
+//! A commit deletes the save before it, so the rule is tested before the commit, and not only before a save is called
+//! safe.
+
+use std::collections::BTreeSet;
+
+use ledgerline_core::NodeId;
+
+use crate::nodes::Phase;
+use crate::run::Run;
+use crate::{MachineId, SaveEvery};
+
+impl Run {
+    /// How many machines the run must span.
+    pub fn machines_needed(&self) -> usize {
+        let machines = usize::from(self.config.machines);
+        if self.config.save_every == SaveEvery::Never { machines.min(self.layout().nodes().into()) } else { machines }
+    }
+
+    /// How many processes back each other up: the layout's nodes, and at least one for each machine that is needed.
+    pub fn keepers(&self) -> NodeId {
+        self.layout().nodes().max(self.machines_needed() as NodeId)
+    }
+
+    /// The machines of these keepers. A process beyond them ends at the next commit, and keeps no copy.
+    pub fn machines_of_keepers(&self, counts: impl Fn(NodeId) -> bool) -> BTreeSet<MachineId> {
+        let machines = (0..self.keepers()).filter(|&node| counts(node)).filter_map(|node| self.machine_of(node));
+        machines.filter(|&machine| self.hosts.is_connected(machine)).collect()
+    }
+
+    /// A node and its backups.
+    fn disks_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+        [node].into_iter().chain(self.assignment(node).backups.iter().copied())
+    }
+
+    /// Whether a node and its backups are on enough different machines that are within reach.
+    fn is_apart(&self, node: NodeId) -> bool {
+        let machines = self.disks_of(node).filter_map(|disk| self.machine_of(disk));
+        let machines = machines.filter(|&machine| self.hosts.is_connected(machine));
+        let is_first = |&(at, machine): &(usize, MachineId)| !machines.clone().take(at).any(|other| other == machine);
+        machines.clone().enumerate().filter(is_first).count() >= self.machines_needed()
+    }
+
+    /// Whether a save that is written now would have each part on enough machines.
+    pub fn is_spread(&self) -> bool {
+        (0..self.layout().nodes()).all(|node| self.is_apart(node))
+    }
+
+    /// How many parts of the record's save are not known to be on enough machines.
+    pub fn parts_short(&self) -> usize {
+        let is_running = |disk: NodeId| self.has_node(disk) && self.nodes[disk].phase == Phase::Running;
+        let is_safe =
+            |node| !self.nodes[node].short_of_copies && self.disks_of(node).all(is_running) && self.is_apart(node);
+        self.nodes.ids().filter(|&node| self.has_part(node) && !is_safe(node)).count()
+    }
+
+    /// Whether every copy that the run's present machines allow has been made.
+    pub fn copies_are_made(&self) -> bool {
+        self.nodes.all_running() && self.nodes.tally.short_of_copies == 0
+    }
+
+    /// Why no save can be made, if the run has too few machines and there is no other to go to.
+    pub fn lack_of_machines(&self) -> Option<String> {
+        if self.config.save_every == SaveEvery::Never || self.is_spread() {
+            return None;
+        }
+        let mut usable = self.machines_of_keepers(|_| true);
+        usable.extend(self.hosts.iter().filter(|(_, host)| host.accepts_nodes(self.now())).map(|(id, _)| id));
+        let (has, needs) = (usable.len(), self.machines_needed());
+        (1..needs).contains(&has).then(|| {
+            format!(
+                "a save needs {needs} machines, and the run can use only {has}. Bring a machine back, or free some \
+                 space on its disk"
+            )
+        })
+    }
+}

@@ -1,0 +1,222 @@
+//! Each part of a save is on enough different machines, and counts as such only with proof.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_coordinator::*;
+use ledgerline_core::control::{Order, Report, Role, RunLayout};
+
+use crate::stage::Stage;
+
+/// The fewest machines that any of the layout's nodes and its backups are on.
+fn spread(stage: &Stage) -> usize {
+    let nodes = stage.view().nodes;
+    let of = |node: &NodeView| {
+        let disks = node.backups.iter().chain([&node.node]);
+        BTreeSet::from_iter(disks.map(|&disk| &nodes[usize::from(disk)].machine)).len()
+    };
+    nodes.iter().take(stage.config.nodes.into()).map(of).min().unwrap()
+}
+
+fn spare(id: MachineId) -> Event {
+    Event::MachineUp(Machine { id, name: format!("m{id}"), ..Machine::default() })
+}
+
+fn on_a_cluster(nodes: u16, machines: u64, copies: u8) -> Stage {
+    Stage::new(nodes, machines, |config| (config.copies, config.machines) = (copies, copies))
+}
+
+/// Stops the run's processes, and gives its record to a coordinator for `nodes` that has yet to hear of any machine.
+fn resume(stage: &mut Stage, nodes: u16) {
+    stage.nodes.clear();
+    (stage.config.nodes, stage.config.seed) = (nodes, stage.config.seed + 1);
+    stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+}
+
+fn repair(stage: &mut Stage) {
+    stage.nodes.clear();
+    stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
+}
+
+#[test]
+fn a_run_on_too_few_machines_keeps_its_last_save_and_says_so_until_another_is_up() {
+    for copies in [2, 3] {
+        let mut stage = on_a_cluster(6, copies.into(), copies);
+        stage.save(5);
+        let good = stage.announced();
+        stage.happen(Event::MachineLost(0));
+        stage.work(9);
+        stage.wait(3600);
+        let view = stage.view();
+        assert_eq!(
+            (stage.announced(), view.state, view.tasks_saved, view.short_of_copies),
+            (good, State::Running, 30, 6)
+        );
+        assert!(view.error.unwrap().contains(&format!("a save needs {copies} machines")));
+        stage.happen(spare(7));
+        stage.save(9);
+        let view = stage.view();
+        assert_eq!((spread(&stage), view.tasks_saved, view.short_of_copies, view.error), (copies.into(), 54, 0, None));
+    }
+}
+
+#[test]
+fn a_run_that_lost_a_machine_before_its_start_takes_one_that_it_was_not_allotted() {
+    let mut stage = on_a_cluster(2, 1, 2);
+    stage.happen(spare(7));
+    stage.save(5);
+    assert_eq!((spread(&stage), stage.view().tasks_saved), (2, 10));
+}
+
+#[test]
+fn a_reshard_that_has_only_one_of_its_allotted_machines_commits_on_two() {
+    let mut stage = on_a_cluster(4, 4, 2);
+    stage.save(5);
+    resume(&mut stage, 2);
+    (1..4).for_each(|id| stage.run.handle(stage.now, spare(id)));
+    stage.connect(1);
+    stage.wait(1);
+    assert_eq!(spread(&stage), 2);
+    stage.acknowledge(10);
+    assert_eq!((stage.view().reshards, spread(&stage)), (1, 2));
+}
+
+#[test]
+fn a_reshard_with_too_few_machines_stalls_and_then_fails_with_its_old_save() {
+    let mut stage = on_a_cluster(4, 2, 2);
+    stage.save(5);
+    let good = stage.announced();
+    resume(&mut stage, 2);
+    stage.connect(1);
+    stage.wait(20);
+    assert_eq!(stage.view().state, State::Stalled);
+    stage.wait(300);
+    stage.assert_failed(1, &["a save needs 2 machines", "--nodes 4"]);
+    assert_eq!((stage.announced(), stage.record.unwrap().save()), (good, good));
+}
+
+#[test]
+fn a_process_that_a_cancelled_reshard_left_does_not_count_as_a_machine_for_the_copies() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    resume(&mut stage, 3);
+    stage.connect(3);
+    repair(&mut stage);
+    stage.run.handle(stage.now, Event::Room(0, 8));
+    stage.run.handle(stage.now, Event::MachineLost(1));
+    [0, 2].into_iter().for_each(|id| stage.happen(spare(id)));
+    stage.config.nodes = 2;
+    assert_eq!((stage.view().state, spread(&stage)), (State::Complete, 2));
+}
+
+#[test]
+fn a_repair_that_leaves_the_copies_on_one_machine_has_failed() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    repair(&mut stage);
+    stage.run.handle(stage.now, Event::MachineLost(1));
+    stage.connect(1);
+    stage.assert_failed(1, &["a save needs 2 machines"]);
+}
+
+#[test]
+fn a_run_of_fewer_nodes_than_copies_has_a_machine_for_each_copy() {
+    for (nodes, copies) in [(1, 2), (1, 3), (2, 3)] {
+        let mut stage = on_a_cluster(nodes, 5, copies);
+        for tasks in [5, 6] {
+            stage.save(tasks);
+            assert_eq!((spread(&stage), stage.view().tasks_saved), (copies.into(), tasks * u64::from(nodes)));
+            assert_eq!(stage.record.as_ref().unwrap().holders(0).len() + 1, copies.into());
+        }
+        assert_eq!(stage.nodes[&nodes].start.as_ref().unwrap().role, Role::Serve);
+        for report in [Report::Computed, Report::Delivered] {
+            (0..nodes).for_each(|node| stage.say(node, report.clone()));
+        }
+        assert!(matches!(stage.actions.last(), Some(Action::Collect(parts)) if parts.len() == nodes.into()));
+    }
+}
+
+#[test]
+fn a_run_of_one_node_leaves_a_draining_machine() {
+    let mut stage = on_a_cluster(1, 3, 2);
+    stage.save(5);
+    stage.happen(Event::MachineDraining(0));
+    assert_eq!((stage.view().machines, spread(&stage)), (vec![1, 2], 2));
+}
+
+#[test]
+fn a_process_that_only_keeps_copies_holds_up_no_shift() {
+    let mut stage = on_a_cluster(2, 3, 3);
+    stage.save(5);
+    stage.run.shift_to(RunLayout::weighted(&[1.0, 0.5]));
+    stage.settle();
+    assert_eq!(stage.view().shifts, 1);
+}
+
+#[test]
+fn a_new_leader_counts_every_part_as_short_until_its_node_has_proved_its_copies() {
+    let mut stage = on_a_cluster(3, 3, 2);
+    stage.save(5);
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    assert_eq!(stage.view().short_of_copies, 3);
+    stage.connect(2);
+    assert_eq!(stage.view().short_of_copies, 3);
+    stage.connect(3);
+    assert_eq!((stage.view().short_of_copies, stage.incarnations()), (0, vec![0; 3]));
+}
+
+#[test]
+fn a_part_is_short_from_the_moment_that_its_keeper_dies() {
+    let mut stage = on_a_cluster(1, 2, 2);
+    stage.save(5);
+    stage.run.handle(stage.now, Event::MachineLost(1));
+    assert_eq!(stage.view().short_of_copies, 1);
+}
+
+#[test]
+fn a_machine_without_cores_gets_no_node_but_may_hold_a_stopped_runs_copy() {
+    let login_host = || Event::MachineUp(Machine { id: 7, has_no_cores: true, ..Machine::default() });
+    let mut stage = on_a_cluster(4, 2, 2);
+    stage.happen(login_host());
+    stage.save(5);
+    stage.happen(Event::MachineLost(1));
+    stage.wait(60);
+    assert_eq!(stage.view().machines, [0]);
+    repair(&mut stage);
+    stage.run.handle(stage.now, login_host());
+    stage.connect(1);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Complete, vec![0, 7]));
+}
+
+#[test]
+fn nodes_leave_two_full_disks_that_take_turns_to_fail() {
+    let mut stage = Stage::new(3, 4, |config| config.stall_timeout = Duration::from_secs(30));
+    let full = [0, 1].map(|node| stage.nodes[&node].machine);
+    for turn in 0..20 {
+        stage.work(1);
+        stage.wait(2);
+        let on_full = |node: &u16| full.contains(&stage.nodes[node].machine);
+        let Some(disk) = (0..3).cycle().skip(turn % 2).take(3).find(on_full) else {
+            stage.acknowledge(1);
+            break;
+        };
+        stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk, error: "full".into() });
+    }
+    assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 3));
+}
+
+#[test]
+fn a_run_spreads_out_in_the_end_although_a_copy_on_its_one_machine_is_never_made() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    stage.slow_to_copy = true;
+    stage.happen(Event::MachineLost(1));
+    stage.happen(spare(7));
+    stage.work(9);
+    stage.wait(299);
+    assert_eq!(spread(&stage), 1);
+    stage.wait(2);
+    assert_eq!(spread(&stage), 2);
+    let saves = stage.actions.iter().filter(|action| matches!(action, Action::Broadcast(_, Order::Save(_))));
+    assert_eq!(saves.count(), 2);
+}
