@@ -1,6 +1,7 @@
 """One modeler's terminal. It runs the real command and records what happens, and it judges nothing."""
 
 import json
+import os
 import shutil
 import subprocess
 import tempfile
@@ -17,6 +18,8 @@ ENDED = ("complete", "failed", "cancelled", "lost")
 # Exit codes.
 REFUSED, TILES_MISSING = 2, 3
 KEPT_OF_A_NODE = ("node", "pid", "machine", "dir", "backups", "incarnation", "state", "saving")
+# `submit` asks about each set variable whose name is in an executable, even by chance.
+BARE = {"PATH": os.environ["PATH"]}
 
 
 @dataclass(frozen=True)
@@ -37,7 +40,9 @@ class Client:
         command = [*self.prefix, self.build.command, *op.split(), *reach, *words]
         event: Json = {"who": self.who, "op": op, "words": words, "began": time.monotonic()}
         try:
-            done = subprocess.run(command, cwd=cwd, capture_output=True, text=True, timeout=kill_after, check=False)
+            done = subprocess.run(
+                command, cwd=cwd, env=BARE, capture_output=True, text=True, timeout=kill_after, check=False
+            )
             replies = [json.loads(line) for line in done.stdout.splitlines()]
             reply = replies if op == "logs" else replies[0] if replies else None
             event |= {"code": done.returncode, "reply": reply, "said": done.stderr}

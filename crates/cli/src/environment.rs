@@ -1,7 +1,7 @@
 //! The environment variables that may steer a user's program. Its nodes must get them on any machine, and its saves
 //! hold only for the values that they were made with.
 //!
-//! No name is judged to be a secret or a setting. What a program's source mentions, the user must send or hold back.
+//! No name is judged to be a secret or a setting. What a program mentions, the user must send or hold back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
@@ -15,15 +15,18 @@ use crate::exit::bad_input;
 use crate::job::Job;
 
 /// Each machine has its own of these, and nearly every executable holds their names, whatever its author wrote.
-const MACHINES_OWN: [&str; 12] = [
+const MACHINES_OWN: [&str; 15] = [
+    "CI",
     "HOME",
     "HOST",
     "HOSTNAME",
     "LANG",
     "LD_LIBRARY_PATH",
     "LOGNAME",
+    "OLDPWD",
     "PATH",
     "PWD",
+    "RUST_BACKTRACE",
     "SHELL",
     "TERM",
     "TMPDIR",
@@ -50,8 +53,7 @@ pub fn name(text: &str) -> Result<String, &'static str> {
 /// The variables that are set here and that a program mentions, other than those that every run gets.
 #[derive(Default)]
 struct Mentioned {
-    in_source: Vec<String>,
-    in_executable: Vec<String>,
+    settings: Vec<String>,
     /// Those in an executable that describe a machine.
     machines_own: Vec<String>,
 }
@@ -62,10 +64,10 @@ impl Mentioned {
         let mut found = Self::default();
         for name in BTreeSet::from_iter(set_variables().filter(|name| !settled.contains_key(name))) {
             if code.source_mentions(&name) {
-                found.in_source.push(name);
+                found.settings.push(name);
             } else if !name.starts_with("LEDGERLINE_") && code.executable_holds(&name) {
                 let is_own = MACHINES_OWN.contains(&name.as_str());
-                if is_own { &mut found.machines_own } else { &mut found.in_executable }.push(name);
+                if is_own { &mut found.machines_own } else { &mut found.settings }.push(name);
             }
         }
         Ok(found)
@@ -75,15 +77,10 @@ impl Mentioned {
 /// The values that the saves of a user's program depend on.
 pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
     let files = Vec::from_iter(job.inputs.iter().chain([&job.program]).cloned());
-    let Mentioned { in_source, in_executable, .. } = Mentioned::in_files(&files)?;
+    let Mentioned { settings, .. } = Mentioned::in_files(&files)?;
     let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
     let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
-    Ok([in_source, in_executable, job.variables.clone()]
-        .into_iter()
-        .flatten()
-        .filter_map(value)
-        .chain(settled)
-        .collect())
+    Ok(settings.into_iter().chain(job.variables.clone()).filter_map(value).chain(settled).collect())
 }
 
 impl Named {
@@ -92,8 +89,8 @@ impl Named {
         if let Some(name) = self.env.iter().find(|name| self.no_env.contains(name)) {
             return Err(bad_input(format!("{name} is given with both --env and --no-env")));
         }
-        let Mentioned { in_source, in_executable, machines_own } = Mentioned::in_files(files)?;
-        let [unsettled, sent, kept] = [in_source, in_executable, machines_own].map(|mut names| {
+        let Mentioned { settings, machines_own } = Mentioned::in_files(files)?;
+        let [unsettled, kept] = [settings, machines_own].map(|mut names| {
             names.retain(|name| !self.env.contains(name) && !self.no_env.contains(name));
             names
         });
@@ -106,7 +103,7 @@ impl Named {
             )));
         }
         let mut variables = BTreeMap::new();
-        for name in self.env.iter().chain(&sent) {
+        for name in &self.env {
             let value = env::var(name).map_err(|error| match error {
                 env::VarError::NotPresent => bad_input(format!("--env {name}: that variable is not set")),
                 env::VarError::NotUnicode(_) => bad_input(format!("{name} can't be sent: its value is not UTF-8")),
@@ -115,9 +112,6 @@ impl Named {
         }
         variables.extend(settled_environment());
         variables.insert(HELD_BACK.into(), self.no_env.join(","));
-        if !sent.is_empty() {
-            eprintln!("the executable may ask for {}: its nodes get your values, unless --no-env", sent.join(", "));
-        }
         if !kept.is_empty() {
             eprintln!("the executable may ask for {}: its nodes have their machine's, unless --env", kept.join(", "));
         }

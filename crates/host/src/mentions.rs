@@ -55,9 +55,12 @@ impl Code {
             || self.scripts.iter().any(|text| words(text, name).next().is_some())
     }
 
-    /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance.
+    /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an
+    /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {
-        self.compiled.iter().any(|bytes| memmem::find(bytes, name.as_bytes()).is_some())
+        let holds =
+            |bytes: &Vec<u8>| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
+        self.compiled.iter().any(holds)
     }
 }
 
@@ -85,5 +88,12 @@ mod tests {
         let names = ["OUT", "A", "B", "C", "D", "E", "F", "G", "H", "I", "J", "K", "J_K"];
         let found = Vec::from_iter(names.into_iter().filter(|name| code.source_mentions(name)));
         assert_eq!(found, ["A", "B", "C", "D", "I", "J_K"]);
+    }
+
+    #[test]
+    fn an_executable_holds_names_that_are_packed_end_to_end() {
+        let code = Code { compiled: vec![b"RATESEEDbad MY_DT\0PROJECT_INHERIT".into()], ..Code::default() };
+        assert!(["RATE", "SEED", "DT"].iter().all(|name| code.executable_holds(name)));
+        assert!(!code.executable_holds("PROJECT"));
     }
 }

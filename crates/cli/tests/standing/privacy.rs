@@ -39,14 +39,18 @@ fn the_user_sends_or_holds_back_each_variable_that_a_script_mentions() {
 }
 
 #[test]
-fn an_executable_gets_the_variables_whose_names_it_holds() {
+fn an_executable_gets_a_variable_whose_name_it_holds_only_if_the_user_sends_it() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 2");
     fs::write(scene.path("shell"), [fs::read("/bin/sh").unwrap(), b"aBYPASS_RATEb".into()].concat()).unwrap();
     fs::set_permissions(scene.path("shell"), fs::Permissions::from_mode(0o755)).unwrap();
     fs::write(scene.path("steps"), format!("exec '{}' random ${{BYPASS_RATE:-1}}", scene.path("program").display()))
         .unwrap();
-    submit(&scene, &cluster, "./shell steps").complete().says(0, &["BYPASS_RATE"]);
+    submit(&scene, &cluster, "./shell steps").says(2, &["--env BYPASS_RATE", "--no-env BYPASS_RATE"]);
+    assert_eq!(cluster.runs(), 0);
+    submit(&scene, &cluster, "--no-env BYPASS_RATE ./shell steps").complete();
+    scene.ledgerline("verify --recompute out ./program random 1").says(0, &[]);
+    submit(&scene, &cluster, "--env BYPASS_RATE ./shell steps").complete();
     scene.ledgerline("verify --recompute out ./program random 7").says(0, &[]);
 }
 

@@ -110,6 +110,8 @@ impl<'a> StandIn<'a> {
     pub fn command(&self, user: &str, line: &str) -> Command {
         let agents: Vec<_> = self.machines.iter().map(|machine| machine.address.to_string()).collect();
         let mut command = self.spell(self.enter.iter().map(String::as_str).chain([COMMAND]).chain(line.split(' ')));
+        // `submit` asks about each set variable whose name is in an executable, even by chance.
+        command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         command.env("LEDGERLINE_CLUSTER", agents.join(",")).env("LEDGERLINE_PATIENCE", "300");
         command.env("LEDGERLINE_CREDENTIALS", self.scene.path(&format!("cluster/{user}.pem")));
         command
