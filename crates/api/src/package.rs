@@ -10,8 +10,8 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
-use ledgerline_files::{about, create_private};
-use ledgerline_host::{Code, Exec, Pin, Unready, set_variables};
+use ledgerline_files::{Pin, about, create_private};
+use ledgerline_host::{Code, Exec, Unready, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,12 @@ impl Package {
     /// The files that the cluster must hold.
     pub fn shipped(&self) -> impl Iterator<Item = Blob> {
         self.files.iter().filter(|file| !file.shared).map(|file| file.blob)
+    }
+
+    /// Whether a file is read where it lies. Only a machine's own pins show that such a file changed and changed back,
+    /// and they go with its agent. So what one lost node has sent can't be trusted, and all must go back to the save.
+    pub fn has_shared_files(&self) -> bool {
+        self.files.iter().any(|file| file.shared)
     }
 
     /// Refuses a package that could not be laid out inside a run's folder.
@@ -184,10 +190,9 @@ impl Package {
 impl Input {
     fn pin_shared(&self) -> Result<Pin, String> {
         let unreadable = |error| format!("{error}. Every machine must be able to read a shared input at that path");
-        let pin = Pin::input(&self.path).map_err(unreadable)?;
-        let found = Blob::of_file(&self.path).map_err(unreadable)?;
-        pin.check()?;
-        if found != self.blob {
+        let pin = fs::File::open(&self.path).map_err(about(&self.path)).and_then(|_| Pin::input(&self.path));
+        let pin = pin.map_err(unreadable)?;
+        if Blob::of_pinned(&pin).map_err(|error| error.to_string())? != self.blob {
             return Err(format!("{} has changed since the run was submitted: submit it again", self.path.display()));
         }
         Ok(pin)

@@ -491,6 +491,8 @@ impl Coordinator {
             Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
             // The driver keeps the part, and answers the node.
             Report::Exported(_) => {}
+            // The node's own agent answers this.
+            Report::Sealing(_) => {}
             Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),

@@ -186,6 +186,8 @@ pub enum Order {
     Hold,
     /// This is the run's layout, with any new shift. Walk on.
     Release(RunLayout),
+    /// From the node's own agent, the answer to [`Report::Sealing`]: the run's inputs are unchanged.
+    Seal(u64),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.
@@ -364,4 +366,7 @@ pub enum Report {
     },
     /// See [`Values`]. The last comes before [`Report::Walked`].
     Values(Values),
+    /// For its own agent: all that this save has is computed. Until [`Order::Seal`], it says so again and again, and
+    /// writes no manifest, which a later search of the disks would adopt.
+    Sealing(u64),
 }

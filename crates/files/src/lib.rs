@@ -4,6 +4,7 @@
 
 mod framing;
 mod parallel;
+mod pin;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
 pub use parallel::in_parallel;
+pub use pin::Pin;
 
 /// Puts `path` in front of an error's message, and keeps its kind.
 pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -6,7 +6,6 @@ mod exec;
 pub mod log;
 mod mentions;
 mod node;
-mod pin;
 mod process;
 mod silence;
 mod software;
@@ -23,6 +22,7 @@ use futures_util::future::{BoxFuture, Shared};
 use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, Order, Report, Settings};
+use ledgerline_files::Pin;
 use ledgerline_wire::frame;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -30,7 +30,6 @@ use tokio::task::JoinHandle;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
-pub use pin::Pin;
 pub use process::{Machine, raise_descriptor_limit};
 pub use supervisor::{SUPERVISOR, Supervised, supervise};
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use ledgerline_coordinator::{Instance, Process};
-use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, PART_FILE, Report, SPILL_FILE};
+use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE};
 use ledgerline_files::about;
 use ledgerline_wire::frame;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -121,12 +121,13 @@ impl Node {
         let Started { mut process, mut control, output, shown } = started;
         let (reader, writer) = control.split();
         let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
-        let reports = self.relay_reports(reader, &liveness).shared();
+        let (answer, answers) = mpsc::unbounded_channel();
+        let reports = self.relay_reports(reader, answer, &liveness).shared();
         let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)) }.shared();
         let verdict = tokio::select! {
             _ = process.wait() => None,
             _ = killed => None,
-            _ = self.relay_orders(writer, orders, &liveness).then(|_| std::future::pending::<()>()) => None,
+            _ = self.relay_orders(writer, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
             () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
             verdict = liveness.lost(pid, self.setup.silence) => Some(verdict),
@@ -157,6 +158,7 @@ impl Node {
         &self,
         mut to: WriteHalf<'_>,
         mut orders: mpsc::UnboundedReceiver<Frame>,
+        mut answers: mpsc::UnboundedReceiver<Order>,
         liveness: &Liveness,
     ) -> io::Result<()> {
         frame::write_async(&mut to, &self.launch()).await?;
@@ -167,6 +169,7 @@ impl Node {
                     0 => return Ok(()),
                     _ => to.write_all(&batch.concat()).await?,
                 },
+                Some(answer) = answers.recv() => frame::write_async(&mut to, &answer).await?,
                 question = liveness.ping() => frame::write_async(&mut to, &question).await?,
             }
         }
@@ -189,7 +192,12 @@ impl Node {
     }
 
     /// Returns whether the node has delivered its part of the results.
-    async fn relay_reports(&self, from: ReadHalf<'_>, liveness: &Liveness) -> bool {
+    async fn relay_reports(
+        &self,
+        from: ReadHalf<'_>,
+        answer: mpsc::UnboundedSender<Order>,
+        liveness: &Liveness,
+    ) -> bool {
         let (mut from, mut delivered) = (BufReader::with_capacity(1024, from), false);
         loop {
             let report = match frame::read_async(&mut from, REPORT_BYTES).await {
@@ -201,14 +209,13 @@ impl Node {
                 Err(_) => return delivered,
             };
             delivered |= report == Report::Delivered;
-            // A save or a result counts only if the inputs are still unchanged.
-            let trusted = match report {
-                Report::Up(_) => self.pins_hold(true),
-                Report::Saved(_) | Report::Computed | Report::Delivered => self.pins_hold(false),
-                _ => true,
-            };
-            if liveness.hear(&report) && trusted {
-                (self.sink)(Event::Report(self.instance, report));
+            let is_up = matches!(report, Report::Up(_));
+            if !liveness.hear(&report) || (is_up || vouches_for_inputs(&report)) && !self.pins_hold(is_up) {
+                continue;
+            }
+            match report {
+                Report::Sealing(save) => _ = answer.send(Order::Seal(save)),
+                report => (self.sink)(Event::Report(self.instance, report)),
             }
         }
     }
@@ -240,6 +247,19 @@ impl Node {
                 sleep(UNSHOWN_POLL).await;
             }
         }
+    }
+}
+
+/// Whether a report lets something outlive the node's process. Nothing may, unless the inputs are still unchanged.
+fn vouches_for_inputs(report: &Report) -> bool {
+    match report {
+        Report::Sealing(_) | Report::Exported(_) | Report::Computed | Report::Delivered => true,
+        // Its save was vouched for before its seal.
+        Report::Saved(_) | Report::Copied { .. } | Report::SaveFailed { .. } => false,
+        Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
+        Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
+        Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
+        Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } => false,
     }
 }
 

@@ -31,9 +31,10 @@ pub use self::printed::Printed;
 pub use self::saves::Saves;
 pub use self::state::{State, status};
 use ledgerline_api::options::{RunOptions, Size, random};
+use ledgerline_files::Pin;
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::drive::{self, Once, Step};
-use ledgerline_host::{Exec, HostedNodes, Machine, Pin, Setup};
+use ledgerline_host::{Exec, HostedNodes, Machine, Setup};
 
 /// How often the caller is shown the run's state.
 const GLIMPSE: Duration = Duration::from_millis(200);

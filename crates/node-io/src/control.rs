@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::{Order, Report};
+use ledgerline_core::control::Report;
 use ledgerline_node::{Input, Timer};
 use ledgerline_wire::frame;
 use parking_lot::Mutex;
@@ -115,9 +115,7 @@ impl Process {
             self.agent.write_reports();
             if self.agent.sleep() {
                 let Ok(order) = frame::read(&mut &self.agent.socket, ORDER_LIMIT) else { exit(0) };
-                if let Order::Kept(part, answer) = &order {
-                    self.post.answer(*part, answer);
-                }
+                self.post.hear(&order);
                 self.lock().node.time_order(&order, began.elapsed());
                 self.tell(Input::Order(order));
             }

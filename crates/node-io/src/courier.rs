@@ -1,15 +1,15 @@
-//! Asking the run to keep a node's early parts, and holding its saves back until it does.
+//! What a node must have confirmed before it seals a save: that its early parts are kept, and its inputs unchanged.
 
 use std::fmt::Display;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use ledgerline_core::control::{Launch, Report};
+use ledgerline_core::control::{Launch, Order, Report};
 use parking_lot::{Condvar, Mutex};
 
 use crate::process::{Process, SMALL_STACK};
 
-/// The request is repeated at this interval, since a new leader knows nothing of it.
+/// A request is repeated at this interval, since a new leader knows nothing of it.
 const REPEAT: Duration = Duration::from_secs(1);
 
 type Answer = Result<(), String>;
@@ -18,23 +18,56 @@ type Answer = Result<(), String>;
 #[derive(Default)]
 pub struct Post {
     gate: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    /// The part that is being handed in, and the answer once it has come.
+    part: Question,
+    seal: Question,
+}
+
+impl Post {
+    /// Takes in an order, if it is an answer.
+    pub fn hear(&self, order: &Order) {
+        match order {
+            Order::Kept(part, answer) => self.part.answer(*part, answer.clone()),
+            Order::Seal(save) => self.seal.answer(*save, Ok(())),
+            _ => {}
+        }
+    }
+}
+
+/// A request that one thread at a time makes.
+#[derive(Default)]
+struct Question {
+    /// The number that it is about, and the answer once it has come.
     asked: Mutex<(u64, Option<Answer>)>,
     answered: Condvar,
 }
 
-impl Post {
-    /// Returns once a save may be sealed.
-    pub fn pass_gate(&self) {
-        self.gate.get().into_iter().for_each(|gate| gate());
+impl Question {
+    fn ask(&self, process: &Process, about: u64, report: fn(u64) -> Report) -> Answer {
+        let mut asked = self.asked.lock();
+        *asked = (about, None);
+        loop {
+            process.agent.report(report(about));
+            self.answered.wait_for(&mut asked, REPEAT);
+            if let Some(answer) = asked.1.take() {
+                return answer;
+            }
+        }
     }
 
-    pub fn answer(&self, part: u64, answer: &Answer) {
+    fn answer(&self, about: u64, answer: Answer) {
         let (asked, slot) = &mut *self.asked.lock();
-        if *asked == part {
-            slot.get_or_insert_with(|| answer.clone());
+        if *asked == about {
+            slot.get_or_insert(answer);
             self.answered.notify_one();
         }
+    }
+}
+
+impl Process {
+    /// Returns once the save with this number may be sealed. If an input has changed, the agent ends the run instead.
+    pub fn pass_gate(&self, save: u64) {
+        self.post.gate.get().into_iter().for_each(|gate| gate());
+        _ = self.post.seal.ask(self, save, Report::Sealing);
     }
 }
 
@@ -61,16 +94,7 @@ impl Courier {
 
     /// Returns once the finished part with this number is safe, or can't be made so. One thread may call it.
     pub fn hand_in(self, part: u64) -> Answer {
-        let post = &self.0.post;
-        let mut asked = post.asked.lock();
-        *asked = (part, None);
-        loop {
-            self.0.agent.report(Report::Exported(part));
-            post.answered.wait_for(&mut asked, REPEAT);
-            if let Some(answer) = asked.1.take() {
-                return answer;
-            }
-        }
+        self.0.post.part.ask(self.0, part, Report::Exported)
     }
 
     /// Ends the node. A restart, maybe elsewhere, may help.

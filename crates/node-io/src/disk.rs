@@ -25,8 +25,8 @@ impl Process {
             };
             let (queue, jobs) = channel::<DiskJob>();
             let run = move |job: DiskJob| {
-                if matches!(job, DiskJob::Seal(_, true)) {
-                    self.post.pass_gate();
+                if let DiskJob::Seal(writing, true) = &job {
+                    self.pass_gate(writing.save().number);
                 }
                 self.tell(Input::Disk(self.run_disk_job(job)));
             };

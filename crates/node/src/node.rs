@@ -177,8 +177,8 @@ impl<K: Named> Node<K> {
                 let names = tiles.into_iter().filter_map(|tile| Some((tile, self.name_of(tile)?.to_owned())));
                 self.out.report(Report::Names(names.collect()));
             }
-            // The driver writes the early parts, and holds a seal back for them.
-            Order::Kept(..) => {}
+            // The driver writes the early parts, and holds a seal back for them and for the agent's word.
+            Order::Kept(..) | Order::Seal(_) => {}
             Order::Probe(number) => self.answer_probe(number),
             Order::Hold => self.hold(),
             Order::Release(layout) => self.release(layout),

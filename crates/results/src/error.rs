@@ -32,8 +32,8 @@ pub enum Error {
     #[error("{} is an input, and this run would move or delete it: copy it out of the results folder", .0.display())]
     Displaced(PathBuf),
     /// An input is not what it was when the run began.
-    #[error("{} changed while the run was using it, so the result could mix old and new contents", .0.display())]
-    Changed(PathBuf),
+    #[error("{0}")]
+    Changed(String),
     /// The program chose a name that it may not use.
     #[error("{name:?} can't name {what}: {why}")]
     Name {

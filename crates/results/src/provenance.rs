@@ -2,9 +2,9 @@
 
 use std::ffi::OsString;
 use std::path::Path;
-use std::time::SystemTime;
-use std::{env, fs, io};
+use std::{env, fs};
 
+use ledgerline_files::Pin;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
@@ -56,24 +56,13 @@ pub struct Start {
     pub inputs: Vec<OsString>,
     /// Whether it may read others, as a user's program may. All earlier results then stay in place while it runs.
     pub reads_others: bool,
-    /// The files that must still have this length and time when the results are published.
-    pub pinned: Vec<(OsString, (u64, SystemTime))>,
-}
-
-fn stat(path: &Path) -> io::Result<(u64, SystemTime)> {
-    fs::metadata(path).and_then(|file| Ok((file.len(), file.modified()?)))
+    /// The files that must be unchanged when the results are published. Where there are nodes, their host checks that.
+    pub pinned: Vec<Pin>,
 }
 
 impl Start {
-    /// Holds the run to the present contents of `input`. Where there are nodes, their host does that.
-    pub fn pin(&mut self, input: &Path) -> Result<()> {
-        self.pinned.push((std::path::absolute(input).at(input)?.into(), stat(input).at(input)?));
-        Ok(())
-    }
-
     pub(crate) fn check_pins(&self) -> Result<()> {
-        let changed = self.pinned.iter().find(|(path, then)| stat(path.as_ref()).ok() != Some(*then));
-        changed.map_or(Ok(()), |(path, _)| Err(Error::Changed(path.into())))
+        self.pinned.iter().try_for_each(Pin::check).map_err(Error::Changed)
     }
 
     /// Writes the file for [`START_ENV`].

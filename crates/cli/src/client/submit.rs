@@ -114,10 +114,13 @@ fn default_name(words: &[OsString]) -> String {
 }
 
 async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) -> Result<RunId> {
+    let mut options =
+        RunOptions { fit_to: args.options.nodes.is_none().then_some(packed.size), ..args.options.resolved() };
+    options.roll_back |= packed.package.has_shared_files();
     let mut submission = Submission {
         token: token.into(),
         name: args.name.clone().unwrap_or_else(|| default_name(&args.words)),
-        options: RunOptions { fit_to: args.options.nodes.is_none().then_some(packed.size), ..args.options.resolved() },
+        options,
         package: packed.package.clone(),
         sources: Vec::new(),
     };

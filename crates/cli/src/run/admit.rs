@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::Result;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
-use ledgerline_files::in_parallel;
-use ledgerline_host::{Exec, Pin};
+use ledgerline_blobs::Blob;
+use ledgerline_files::{Pin, in_parallel};
+use ledgerline_host::Exec;
 use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{Folder, Start};
 
@@ -31,7 +32,8 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     job.variables.clone_from(&args.env);
     let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
     let pins: Vec<Pin> = inputs.chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
-    let hashes = in_parallel(&pins, |pin| pin.hash().map(|hash| (pin.path().to_owned(), hash))).map_err(bad_input)?;
+    let hashes = in_parallel(&pins, |pin| Blob::of_pinned(pin).map(|blob| (pin.path().to_owned(), blob.hash)))
+        .map_err(bad_input)?;
     let mut start = job.start(&args.words, &hashes)?;
     folder.admits(&start).map_err(bad_input)?;
 
@@ -40,7 +42,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let nodes = args.options.nodes.unwrap_or_else(by_default);
     let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
     match args.sequential {
-        true => inputs.iter().try_for_each(|(input, _)| start.pin(input))?,
+        true => start.pinned = pins[..inputs.len()].to_vec(),
         false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
     let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);

@@ -12,6 +12,7 @@ mod network;
 mod privacy;
 mod repair;
 mod resume;
+mod shared_inputs;
 mod shares;
 mod sizes;
 mod stand_in;

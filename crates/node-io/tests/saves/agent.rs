@@ -89,7 +89,10 @@ impl Node {
         let mut from_node = control.try_clone().unwrap();
         thread::spawn(move || {
             loop {
-                _ = report.send(frame::read(&mut from_node, 1 << 24).unwrap());
+                match frame::read(&mut from_node, 1 << 24).unwrap() {
+                    Report::Sealing(save) => frame::write(&mut from_node, &Order::Seal(save)).unwrap(),
+                    other => _ = report.send(other),
+                }
             }
         });
         thread::spawn(move || {

@@ -1,0 +1,129 @@
+//! Files that a run reads where they lie, and that must not change under it.
+
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::about;
+
+/// A file as it was when a run began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    path: OsString,
+    /// For a process with another working folder.
+    absolute: OsString,
+    kind: Kind,
+    stat: Stat,
+    /// The symbolic links on the way to an input. One that is turned and turned back is a new link.
+    links: Vec<(OsString, Stat)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Input,
+    Copy,
+    Program,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stat {
+    inode: u64,
+    bytes: u64,
+    modified: (i64, i64),
+    changed: (i64, i64),
+}
+
+impl Pin {
+    /// Pins a file that nodes may read at any time.
+    pub fn input(path: &Path) -> io::Result<Self> {
+        let pin = Self::new(path, Kind::Input)?;
+        // A write through a mapping moves the file's times only if its page is clean. Not every file system can sync.
+        _ = File::open(path).and_then(|file| file.sync_data());
+        let mut links = Vec::new();
+        note_links(pin.absolute.as_ref(), &mut links).map_err(about(path))?;
+        Ok(Self { links, ..pin })
+    }
+
+    /// Pins this machine's own copy of an input.
+    pub fn copy(path: &Path) -> io::Result<Self> {
+        Self::new(path, Kind::Copy)
+    }
+
+    /// Pins a file that a node reads only as it starts, so that rebuilding it harms no running node.
+    pub fn program(path: &Path) -> io::Result<Self> {
+        Self::new(path, Kind::Program)
+    }
+
+    fn new(path: &Path, kind: Kind) -> io::Result<Self> {
+        let metadata = fs::metadata(path).map_err(about(path))?;
+        if !metadata.is_file() {
+            return Err(about(path)(io::Error::other("not a regular file")));
+        }
+        let absolute = std::path::absolute(path)?.into();
+        Ok(Self { path: path.into(), absolute, kind, stat: Stat::of(&metadata, kind), links: Vec::new() })
+    }
+
+    /// The file, as it was named.
+    pub fn path(&self) -> &Path {
+        self.path.as_ref()
+    }
+
+    /// Whether it is a [`Pin::program`].
+    pub fn is_program(&self) -> bool {
+        self.kind == Kind::Program
+    }
+
+    /// Whether it is a machine's own copy and is gone, so that the node should move and the run need not fail.
+    pub fn is_lost_copy(&self) -> bool {
+        self.kind == Kind::Copy && !Path::new(&self.absolute).exists()
+    }
+
+    /// Says what is wrong if the file is no longer the one that was pinned.
+    pub fn check(&self) -> Result<(), String> {
+        let is_same_link = |(link, then): &(OsString, Stat)| {
+            fs::symlink_metadata(link).is_ok_and(|now| Stat::of(&now, self.kind) == *then)
+        };
+        // A network file system may answer from its cache, unless the file is opened.
+        let what = match File::open(&self.absolute).and_then(|file| file.metadata()) {
+            Ok(now) if Stat::of(&now, self.kind) == self.stat && self.links.iter().all(is_same_link) => return Ok(()),
+            Ok(_) => "changed".into(),
+            Err(error) => format!("became unreadable ({error})"),
+        };
+        Err(format!(
+            "{} {what} while the run was using it, so the result could mix old and new contents. \
+             Leave it alone during a run, and run again",
+            self.path.display()
+        ))
+    }
+}
+
+/// Adds the links that opening `path` follows, and those that their targets follow.
+fn note_links(path: &Path, links: &mut Vec<(OsString, Stat)>) -> io::Result<()> {
+    let mut reached = PathBuf::new();
+    for step in path.components() {
+        reached.push(step);
+        let metadata = fs::symlink_metadata(&reached)?;
+        let stat = Stat::of(&metadata, Kind::Input);
+        if metadata.is_symlink() && !links.iter().any(|(_, seen)| *seen == stat) {
+            links.push((reached.clone().into(), stat));
+            note_links(&reached.with_file_name(fs::read_link(&reached)?), links)?;
+        }
+    }
+    Ok(())
+}
+
+impl Stat {
+    fn of(metadata: &Metadata, kind: Kind) -> Self {
+        Self {
+            inode: metadata.ino(),
+            bytes: metadata.size(),
+            modified: (metadata.mtime(), metadata.mtime_nsec()),
+            // A new hard link moves this time too, and build tools make those to unchanged programs.
+            changed: if kind != Kind::Program { (metadata.ctime(), metadata.ctime_nsec()) } else { (0, 0) },
+        }
+    }
+}
