@@ -36,6 +36,8 @@ const LENT: u16 = 6;
 const RETURNED: u16 = 7;
 /// A [`HAVE`] whose version is [packed](crate::packing). Its digest is that of the version and the payload together.
 const PACKED: u16 = 8;
+const DOUBT: u16 = 9;
+const STARTED: u16 = 10;
 
 /// What a connection carries.
 #[derive(Debug)]
@@ -62,7 +64,7 @@ struct Header {
     detail: u16,
     payload: u32,
     tile: u32,
-    /// A version, or a prefix.
+    /// A version, or a position.
     number: u64,
     /// A stamp, a save's number, or an offset in the log of reads.
     extra: u64,
@@ -143,6 +145,12 @@ impl Outbox {
             }
             Frame::Message(Message::Progress { prefix, save }) => {
                 (Header { kind: PROGRESS, number: prefix, extra: save, ..Header::default() }, None)
+            }
+            Frame::Message(Message::Doubt(position)) => {
+                (Header { kind: DOUBT, number: position, ..Header::default() }, None)
+            }
+            Frame::Message(Message::Started { position, save }) => {
+                (Header { kind: STARTED, number: position, extra: save, ..Header::default() }, None)
             }
             Frame::Message(Message::Gone(name)) => (Header::about(GONE, name), None),
             Frame::Message(Message::Ask(name, relay)) => (Header { detail: relay, ..Header::about(ASK, name) }, None),
@@ -270,6 +278,8 @@ impl Inbox {
                 Message::Want(*routes(extra).get(usize::from(detail)).ok_or_else(damaged)?, names.collect())
             }
             (PROGRESS, None) => Message::Progress { prefix: number, save: extra },
+            (DOUBT, None) => Message::Doubt(number),
+            (STARTED, None) => Message::Started { position: number, save: extra },
             (GONE, None) => Message::Gone(name),
             (ASK, None) => Message::Ask(name, detail as NodeId),
             (HANDOVER, None) => {

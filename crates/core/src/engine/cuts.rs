@@ -169,6 +169,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Save `number` has committed.
     pub fn committed(&mut self, number: u64) {
+        self.handovers.committed(number);
         let done: Vec<_> = self.cuts.uncommitted.extract_if(.., |(cut, _)| *cut <= number).collect();
         if let Some((_, heard)) = done.last().filter(|(cut, _)| *cut == number) {
             self.keep_for(number, heard);
@@ -198,7 +199,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 .take_while(|&at| at <= self.reached.position)
                 .collect(),
             tasks: restored.tasks + self.schedule.started,
-            heard: self.keeping.heard(|node| self.taken[node].before_reset),
+            heard: self.keeping.heard(|node| self.handovers.needs_of(node as NodeId)),
             log_tail: self.reads.log.tail.clone(),
         };
         // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.

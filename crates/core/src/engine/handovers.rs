@@ -5,6 +5,8 @@
 //! which is all that a write-only task needs. It also orders the two nodes' cuts, so that a committed save which
 //! includes a task includes every earlier writer of its outputs. Resharding relies on that.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use super::records::{Key, State};
 use super::schedule::Urgency;
 use super::{Action, Engine, Message, Route};
@@ -23,12 +25,29 @@ pub struct Handover {
     pub save: u64,
 }
 
-/// What this node has taken over from one other node, as the highest [`Handover::written_at`].
-#[derive(Clone, Copy, Default)]
-pub(super) struct Taken {
-    so_far: Position,
-    /// The same up to the last break of the link. The other node may have restarted since, and lost those tasks.
-    pub before_reset: Position,
+/// The handovers that a committed save doesn't cover yet.
+#[derive(Default)]
+pub(super) struct Handovers {
+    /// What this node has taken over, oldest first: its newest cut at the time, the old owner, and the writer.
+    taken: VecDeque<(u64, NodeId, Position)>,
+    /// Those from before a break of the link. The owner may have restarted since, and has yet to say that it has them.
+    doubted: BTreeSet<(NodeId, Position)>,
+    /// This node's own tasks of which a peer wants to hear that, and which it has yet to start.
+    asked: BTreeSet<(Position, NodeId)>,
+}
+
+impl Handovers {
+    /// The prefix that `owner`'s cut must have, for want of its word that it includes the writers.
+    pub fn needs_of(&self, owner: NodeId) -> Position {
+        self.doubted.range((owner, 0)..=(owner, Position::MAX)).next_back().map_or(0, |&(_, position)| position)
+    }
+
+    /// A committed save includes the writers of all that was taken over before its cut.
+    pub fn committed(&mut self, number: u64) {
+        while let Some((_, owner, position)) = self.taken.pop_front_if(|(cut, ..)| *cut < number) {
+            self.doubted.remove(&(owner, position));
+        }
+    }
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
@@ -66,8 +85,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.cut(save);
         }
         let Some(key) = self.awaiting_handover(name) else { return };
-        let taken = &mut self.taken[usize::from(peer)];
-        taken.so_far = taken.so_far.max(written_at);
+        // Without replay, this node restarts whenever the owner does.
+        if written_at > 0 && self.config.replay_budget > 0 {
+            self.handovers.taken.push_back((self.cuts.newest, peer, written_at));
+        }
         let version = &mut self.versions[key];
         (version.awaits_handover, version.stamp) = (false, stamp);
         let task = version.successor.expect("its successor waits for this");
@@ -81,13 +102,45 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         failed
     }
 
+    /// Rule 16: a restarted owner must write what it had handed over again before a save may commit. Its prefix would
+    /// show that, but one task that waits for long holds the prefix back, so the owner is asked about each writer.
+    pub(super) fn doubt_handovers(&mut self, peer: NodeId) {
+        let Handovers { taken, doubted, asked } = &mut self.handovers;
+        asked.retain(|&(_, by)| by != peer);
+        if self.config.rules.on(Rule::RedoWhatWasHandedOver) {
+            for &(.., position) in taken.iter().filter(|&&(_, owner, _)| owner == peer) {
+                doubted.insert((peer, position));
+                self.transfers.say(peer, Message::Doubt(position));
+            }
+        }
+    }
+
+    pub(super) fn doubted(&mut self, peer: NodeId, position: Position) {
+        self.handovers.asked.insert((position, peer));
+        self.answer_doubts();
+    }
+
+    /// Tells the peers that have asked which writers have started, in the list's order.
+    #[inline]
+    pub(super) fn answer_doubts(&mut self) {
+        while let Some(&(position, peer)) = self.handovers.asked.first()
+            && position <= self.reached.position
+            && self.tasks.unstarted().map(|task| task.position).find(|&at| at >= position) != Some(position)
+        {
+            self.handovers.asked.pop_first();
+            self.transfers.say(peer, Message::Started { position, save: self.cuts.newest });
+        }
+    }
+
+    pub(super) fn writer_started(&mut self, peer: NodeId, position: Position, save: u64) {
+        // As in rule 15, it may have started after the owner's cut.
+        self.cut(save);
+        self.handovers.doubted.remove(&(peer, position));
+    }
+
     /// The link to `peer` has broken: forgets its open requests, and repeats this node's.
     pub(super) fn reset_handovers(&mut self, peer: NodeId) {
-        // Rule 16: a restarted owner must write these versions again before a save may commit.
-        if self.config.rules.on(Rule::RedoWhatWasHandedOver) {
-            let taken = &mut self.taken[usize::from(peer)];
-            taken.before_reset = taken.so_far;
-        }
+        self.doubt_handovers(peer);
         for key in self.versions.select(|version| version.next_owner == Some(peer)) {
             self.versions[key].next_owner = None;
         }

@@ -144,8 +144,7 @@ pub struct Engine<K, S> {
     memory: memory::Memory,
     transfers: transfers::Transfers,
     keeping: keeping::Keeping,
-    /// By node.
-    taken: Vec<handovers::Taken>,
+    handovers: handovers::Handovers,
     cuts: cuts::Cuts,
     reads: reads::Reads<S>,
     /// How many [`Pin`]s the driver holds.
@@ -171,7 +170,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             transfers: transfers::Transfers::new(config.nodes),
             keeping: keeping::Keeping::new(&config, &restored.heard),
             reads: reads::Reads::default(),
-            taken: vec![handovers::Taken::default(); config.nodes.into()],
+            handovers: handovers::Handovers::default(),
             cuts: cuts::Cuts::new(restored, announced),
             lent: 0,
             actions: VecDeque::new(),

@@ -45,6 +45,15 @@ pub enum Message {
     Ask(Name, NodeId),
     /// A version that the receiver is going to overwrite has been written.
     Handover(Handover),
+    /// The sender took over the output of the receiver's task at this position, before their link broke.
+    Doubt(Position),
+    /// The answer to that, once the task has started.
+    Started {
+        /// The task's position.
+        position: Position,
+        /// The sender's newest cut.
+        save: u64,
+    },
 }
 
 #[derive(Default)]
@@ -182,6 +191,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 self.hear(peer, prefix);
             }
             Message::Handover(handover) => self.take_over(peer, handover),
+            Message::Doubt(position) => self.doubted(peer, position),
+            Message::Started { position, save } => self.writer_started(peer, position, save),
             Message::Gone(name) if self.handover_failed(peer, name) => {}
             Message::Gone(name) => match self.asked_of(peer, name) {
                 Some(key) if self.versions[key].owner == peer => {
@@ -210,7 +221,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.transfers.list(peer).progress_due = true;
         }
         if !active {
-            return;
+            return self.doubt_handovers(peer);
         }
         self.transfers.early.retain(|want| want.0.1 != peer);
         self.transfers.undeclared.retain(|want| want.0.1 != peer);
@@ -332,6 +343,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Queues progress for the owners that the prefix now releases a version of.
     pub(super) fn note_progress(&mut self) {
+        self.answer_doubts();
         let prefix = self.prefix();
         while let Some(&Reverse((position, owner))) = self.transfers.progress_owed.peek()
             && position <= prefix

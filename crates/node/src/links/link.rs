@@ -89,7 +89,8 @@ impl Link {
     /// and the reader will ask again on the next.
     #[inline]
     pub fn takes(&mut self, message: &Message) -> bool {
-        let taken = !self.connections.is_empty() || matches!(message, Message::Want(..) | Message::Progress { .. });
+        let taken = !self.connections.is_empty()
+            || matches!(message, Message::Want(..) | Message::Progress { .. } | Message::Doubt(_));
         self.sent += u64::from(taken);
         taken
     }
