@@ -4,6 +4,7 @@
 //! crate are in metres and seconds.
 
 mod basin;
+mod datums;
 mod error;
 mod grid;
 mod markers;

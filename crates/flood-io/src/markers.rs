@@ -8,7 +8,13 @@ const SWING_MAX_M: f64 = 500.0;
 /// Nor does it fall further between two readings, and rise again.
 const DROP_MAX_M: f64 = 15.0;
 /// What gauges write for a faulty reading, besides nines.
-const GAUGE_MARKERS: [f32; 10] = [-77.0, -77.7, -77.77, -77.777, -88.0, -88.8, -88.88, -88.888, -777.0, -888.0];
+#[rustfmt::skip]
+const GAUGE_MARKERS: [f32; 24] = [
+    -77.0, -77.7, -77.77, -77.777, -88.0, -88.8, -88.88, -88.888, -777.0, -888.0, -999.25, -6999.0, -7777.0, -7999.0,
+    -8888.0, -9998.0, 888.88, 6999.0, 7777.0, 7999.0, 8888.0, 8888.8, 9998.0, 99_999.99,
+];
+/// How many readings on each side of a value show how fast the record changes there.
+const NEAR: usize = 12;
 
 /// Whether a number is of the kind that stands for a missing one: all nines, or the end of an integer type's range.
 pub(crate) fn is_like_a_marker(value: f64) -> bool {
@@ -29,34 +35,71 @@ pub(crate) fn is_like_a_marker(value: f64) -> bool {
     NINES.iter().chain(&ENDS).any(|marker| *marker as f32 == value.abs() as f32)
 }
 
-/// Makes NaN of the numbers that stand for missing ones: those that look like it, and are far from the rest.
+/// Makes NaN of the numbers that stand for missing ones: those that look like it, and stand out from the rest. Both
+/// are judged on the numbers as the file has them, since a marker is the same in any unit.
 pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {
+    let is_level = quantity.unit == Unit::M;
     let is_marker = |value: f64| is_like_a_marker(value) || GAUGE_MARKERS.contains(&(value as f32));
-    let plain = || points.iter().map(|point| point.value).filter(|value| !is_marker(*value));
-    let (least, most) = (plain().fold(f64::INFINITY, f64::min), plain().fold(f64::NEG_INFINITY, f64::max));
-    let is_far = |value: f64| match quantity.unit == Unit::M {
-        true if least > most => value.abs() >= 9999.0 || value <= -99.0,
-        true => (least - value).max(value - most) * unit.size > if value < 0.0 { 5.0 } else { 20.0 },
-        false if value >= 999.0 => value > 2.0 * most && (most > 0.0 || value >= 9999.0 || unit != Unit::M3_S),
-        // 99.99 is a usual one for rain in inches.
-        false => value < 0.0 || (value.fract() != 0.0 && most > 0.0 && value > 10.0 * most),
-    };
-    let mut sorted: Vec<f64> = plain().filter(|value| !value.is_nan()).collect();
+    let is_suspect = |value: f64| is_marker(value) || (is_level && value == 0.0);
+    let plain =
+        Vec::from_iter(points.iter().map(|point| point.value).filter(|value| !value.is_nan() && !is_marker(*value)));
+    let most = plain.iter().copied().reduce(f64::max);
+    let mut sorted = plain.clone();
     sorted.sort_by(f64::total_cmp);
-    let median = sorted.get(sorted.len() / 2).filter(|_| quantity.unit == Unit::M);
-    let is_wild = |value: f64| median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M);
-    // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it from afar and come back.
-    let runs = Vec::from_iter(points.chunk_by(|a, b| a.value == b.value).map(|run| (run[0].value, run.len())));
-    let mut first = 0;
-    for [(before, count), (value, zeros), (after, _)] in runs.array_windows() {
-        first += count;
-        if quantity.unit == Unit::M && *value == 0.0 && before.min(*after) * unit.size > DROP_MAX_M {
-            points[first..][..*zeros].iter_mut().for_each(|point| point.value = f64::NAN);
+    let median = sorted.get(sorted.len() / 2).filter(|_| is_level);
+
+    let mut passed = 0;
+    for run in points.chunk_by_mut(|a, b| a.value == b.value) {
+        let value = run[0].value;
+        let own = if is_marker(value) || value.is_nan() { 0 } else { run.len() };
+        let around = Around {
+            before: &plain[passed.max(NEAR) - NEAR..passed],
+            after: &plain[passed + own..plain.len().min(passed + own + NEAR)],
+        };
+        passed += own;
+        let is_missing = is_suspect(value)
+            && match most {
+                None => value.abs() >= 9999.0 || value <= -99.0 || (!is_level && value >= 99.9),
+                // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it and come back.
+                _ if value == 0.0 => around.has_dropped_out(unit),
+                // Many a river stands at 99 m.
+                _ if is_level => around.leaps_to(value, if value == 99.0 { 0.5 } else { 0.02 }),
+                _ if value < 0.0 => true,
+                Some(most) if value > 99.9 => value > 2.0 * most || around.leaps_to(value, 0.5),
+                Some(most) => value.fract() != 0.0 && value > 10.0 * most,
+            };
+        if is_missing || median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M) {
+            run.iter_mut().for_each(|point| point.value = f64::NAN);
         }
     }
-    for point in points {
-        if is_wild(point.value) || (is_marker(point.value) && is_far(point.value)) {
-            point.value = f64::NAN;
-        }
+}
+
+/// The readings on either side of a value.
+struct Around<'a> {
+    before: &'a [f64],
+    after: &'a [f64],
+}
+
+impl Around<'_> {
+    fn neighbours(&self) -> impl Iterator<Item = f64> {
+        self.before.last().into_iter().chain(self.after.first()).copied()
+    }
+
+    fn greatest_step(&self) -> f64 {
+        let steps = [self.before, self.after].into_iter().flat_map(|side| side.array_windows());
+        steps.map(|[a, b]| (a - b).abs()).fold(0.0, f64::max)
+    }
+
+    /// Whether a value is beyond both its neighbours by over a share of itself, and by twice any step near it.
+    fn leaps_to(&self, value: f64, share: f64) -> bool {
+        let least = (2.0 * self.greatest_step()).max(share * value.abs());
+        [1.0, -1.0].into_iter().any(|sign| self.neighbours().all(|other| sign * (value - other) > least))
+    }
+
+    /// Whether a level of 0 between these is a logger's.
+    fn has_dropped_out(&self, unit: Unit) -> bool {
+        let is_measured = self.before.len() + self.after.len() >= 8 && self.greatest_step() > 0.0;
+        let is_far = self.neighbours().all(|other| other * unit.size > DROP_MAX_M);
+        self.neighbours().count() == 2 && (is_far || (is_measured && self.leaps_to(0.0, 0.0)))
     }
 }

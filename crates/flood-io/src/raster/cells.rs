@@ -80,15 +80,23 @@ impl Raster {
         Ok(hash)
     }
 
-    /// Whether any cell passes a test. It looks at up to `cells_max` of them, in parts that are spread over the grid.
-    pub(crate) fn any(&self, cells_max: usize, mut test: impl FnMut(f64) -> bool) -> Result<bool> {
+    /// Windows that are spread over the grid, and have up to about `cells_max` cells in all.
+    pub(crate) fn parts(&self, cells_max: usize) -> impl Iterator<Item = Window> {
         const PART: (usize, usize) = (64, 4096);
         let (down, across) = (self.grid.rows.div_ceil(PART.0), self.grid.cols.div_ceil(PART.1));
         let (parts, whole) = (down * across, self.grid.window());
         // Starts in the middle, as nodata is mostly around the outside.
-        for part in (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(|part| (part + parts / 2) % parts) {
+        (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(move |part| {
+            let part = (part + parts / 2) % parts;
             let window = Window::new(part / across * PART.0, part % across * PART.1, PART.0, PART.1);
-            if self.read(window.overlap(whole).expect("a part is on the grid"))?.into_iter().any(&mut test) {
+            window.overlap(whole).expect("a part is on the grid")
+        })
+    }
+
+    /// Whether any cell of [`Self::parts`] passes a test.
+    pub(crate) fn any(&self, cells_max: usize, mut test: impl FnMut(f64) -> bool) -> Result<bool> {
+        for part in self.parts(cells_max) {
+            if self.read(part)?.into_iter().any(&mut test) {
                 return Ok(true);
             }
         }

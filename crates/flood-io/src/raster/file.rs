@@ -81,8 +81,9 @@ fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
         _ => ascii::open(path),
     }?;
     let (mut source, rivals) = sidecar::apply(path, &mut header)?;
-    source.has_bytes = cells.has_bytes();
+    source.has_bytes = cells.has_bytes() || source.notes.copied_gaps == Some(true);
     let (grid, flips) = place(&header, &source)?;
+    source.is_flipped = flips != (false, false);
     rivals.check(&source, &grid)?;
     let open_mask = |path: &Path| match geotiff::open(path)? {
         (mask, cells) if (mask.rows, mask.cols) == (header.rows, header.cols) => Ok(cells),

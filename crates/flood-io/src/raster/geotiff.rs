@@ -7,7 +7,8 @@ use geotiff_core::{GeoTransform, RasterType, tags as geo};
 use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
-use super::crs::{self, Crs, Vertical};
+use super::blocks::{Blocks, LZW};
+use super::crs::{self, Crs};
 use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
 use super::source::Source;
@@ -20,7 +21,7 @@ const LERC: u16 = 34_887;
 /// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.
 const CACHE_BYTES: usize = 64 << 20;
 /// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
-const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, 5, 8, 32_946, 32_773, LERC, 50_000];
+const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, LZW, 8, 32_946, 32_773, LERC, 50_000];
 
 struct GeoTiff {
     path: PathBuf,
@@ -32,6 +33,8 @@ struct GeoTiff {
     offsets: Vec<u64>,
     /// The strips are plain samples, so a window's rows can be read without their neighbours.
     plain: bool,
+    /// The library decodes those of any other layout.
+    blocks: Option<Blocks>,
     mask: Option<Mask>,
     /// As in GDAL, the blocks that were never written are nodata if the file has a marker, and else 0.
     has_nodata: bool,
@@ -64,10 +67,8 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
         (Some(rows), Some(cols)) => (rows as usize, cols as usize),
         _ => ((image.rows_per_strip() as usize).min(layout.height), layout.width),
     };
-    let plain = image.compression() == UNCOMPRESSED
-        && !image.is_tiled()
-        && (layout.samples_per_pixel, layout.predictor, image.fill_order()) == (1, 1, 1)
-        && !layout.is_bit_packed();
+    let is_simple = (layout.samples_per_pixel, image.fill_order()) == (1, 1) && !layout.is_bit_packed();
+    let plain = is_simple && image.compression() == UNCOMPRESSED && !image.is_tiled() && layout.predictor == 1;
     let mask = mask(&source, &file, image, &layout)?;
     header.has_mask = mask.is_some();
     let cell_bytes = layout.bytes_per_sample * layout.samples_per_pixel;
@@ -75,9 +76,13 @@ pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
         let what = format!("its strips or tiles are over {} MiB each, so it can't be read in parts", CACHE_BYTES >> 20);
         return Err(source.copy(what, ""));
     }
+    let places =
+        block_places(image, &layout, block, plain).ok_or_else(|| damaged(path, "its table of blocks is wrong"))?;
+    let is_compressed = is_simple && ![UNCOMPRESSED, LERC].contains(&image.compression());
     let reader = GeoTiff {
         path: path.to_owned(),
-        offsets: block_offsets(image, &layout, block).ok_or_else(|| damaged(path, "its table of blocks is wrong"))?,
+        offsets: places.iter().map(|(at, _)| *at).collect(),
+        blocks: is_compressed.then(|| Blocks::new(image, layout, block, places, CACHE_BYTES)),
         has_nodata: header.notes.nodata.is_some(),
         mask,
         layout,
@@ -105,7 +110,7 @@ fn header(image: &Ifd) -> Result<Header, String> {
         None => Some(GeoKeyDirectory::new()),
     };
     let keys = keys.ok_or("its coordinate system can't be read")?;
-    let mut crs = Crs::from_keys(&keys, image.tags());
+    let crs = Crs::from_keys(&keys, image.tags());
     let mut notes = text(TAG_GDAL_METADATA).map(notes::read).transpose()?.map_or(Notes::default(), |(notes, _)| notes);
     let nodata = text(geo::TAG_GDAL_NODATA).map(|text| text.trim().replace(',', ".")).filter(|text| !text.is_empty());
     notes.nodata =
@@ -123,14 +128,11 @@ fn header(image: &Ifd) -> Result<Header, String> {
         if scale != 0.0 && (scale, tie[5]) != (1.0, tie[2]) && notes.scale.or(notes.offset).is_none() {
             (notes.scale, notes.offset) = (Some(scale), Some(tie[5] - tie[2] * scale));
         }
-        // Ledgerline 0.1.0 copied the terrain's vertical system to its maps, though they are in metres.
-        if scale == 0.0
-            && value(TAG_PLANAR_CONFIGURATION).is_none()
-            && image.is_tiled()
-            && notes.nodata == Some(-9999.0)
-        {
-            crs.vertical = Vertical { unit_m: Some(1.0), is_down: false };
-        }
+        notes.may_be_an_old_map = scale == 0.0
+            && value(TAG_PLANAR_CONFIGURATION).or(value(TAG_GDAL_METADATA)).is_none()
+            && image.compression() == UNCOMPRESSED
+            && image.tile_offsets().is_some_and(|offsets| offsets.first().is_some_and(|at| at % 4096 == 0))
+            && notes.nodata == Some(-9999.0);
     }
     let anchor = RasterType::from_code(keys.get_short(geokeys::GT_RASTER_TYPE).unwrap_or(1));
     let from_tie = tie.map(|(tie, sizes)| GeoTransform::from_tiepoint_and_scale_with_raster_type(tie, sizes, anchor));
@@ -145,10 +147,19 @@ fn header(image: &Ifd) -> Result<Header, String> {
     Ok(Header { format: Format::Tiff, rows, cols, transform, has_control_points, has_mask: false, crs, notes })
 }
 
-fn block_offsets(image: &Ifd, layout: &RasterLayout, (rows, cols): (usize, usize)) -> Option<Vec<u64>> {
+/// Where each block starts and how long it is. One that was never written starts at 0.
+fn block_places(
+    image: &Ifd,
+    layout: &RasterLayout,
+    (rows, cols): (usize, usize),
+    plain: bool,
+) -> Option<Vec<(u64, u64)>> {
     let offsets = image.tile_offsets().or_else(|| image.strip_offsets())?;
     let lengths = image.tile_byte_counts().or_else(|| image.strip_byte_counts())?;
-    let offsets: Vec<u64> = offsets.iter().zip(lengths).map(|(&at, length)| if length == 0 { 0 } else { at }).collect();
+    // Some writers leave the length of a lone plain strip at 0, as the image's size gives it.
+    let is_implied = plain && offsets.len() == 1;
+    let place = |(&at, length)| (if length == 0 && !is_implied { 0 } else { at }, length);
+    let offsets = Vec::from_iter(offsets.iter().zip(lengths).map(place));
     let covers = rows * cols > 0 && offsets.len() >= layout.height.div_ceil(rows) * layout.width.div_ceil(cols);
     (covers && !offsets.is_empty()).then_some(offsets)
 }
@@ -181,9 +192,10 @@ impl Reader for GeoTiff {
 
 impl GeoTiff {
     fn values(&self, window: Window) -> Result<Vec<f64>, TiffError> {
-        let mut values = match self.plain {
-            true => to_numbers(&self.plain_rows(window)?, &self.layout)?,
-            false => decode(&self.file, 0, 0, window)?,
+        let mut values = match &self.blocks {
+            Some(blocks) => to_numbers(&blocks.read(&self.file, window)?, &self.layout)?,
+            None if self.plain => to_numbers(&self.plain_rows(window)?, &self.layout)?,
+            None => decode(&self.file, 0, 0, window)?,
         };
         if let Some(Mask { image, band }) = self.mask {
             apply_mask(&mut values, decode(&self.file, image, band, window)?);

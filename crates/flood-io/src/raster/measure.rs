@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use super::source::Source;
 use crate::units::{Dimension, Label, Unit, time_s};
-use crate::words::is_among;
+use crate::words::{is_among, words};
 
 /// What a raster's values measure.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,6 +24,8 @@ pub(crate) enum Doubt {
     Disagree([String; 2]),
     /// The description, which is not a name followed by a unit in brackets.
     Mentioned(String),
+    /// The description, which has a factor or a logarithm, or names another unit than the file's.
+    Described(String),
 }
 
 impl Display for Doubt {
@@ -34,11 +36,24 @@ impl Display for Doubt {
             }
             Doubt::Disagree([a, b]) => write!(out, "its file has both the unit `{a:.40}` and `{b:.40}`"),
             Doubt::Mentioned(text) => write!(out, "its file has no unit, and its band is described as `{text:.60}`"),
+            Doubt::Described(text) => write!(
+                out,
+                "its band is described as `{text:.60}`. A unit may start with a factor, as in \"0.1 m\", and logarithms \
+                 must be turned into values first"
+            ),
         }
     }
 }
 
 impl Measure {
+    fn dimension(self) -> Option<Dimension> {
+        match self {
+            Measure::Height | Measure::Length => Some(Dimension::Length),
+            Measure::Speed => Some(Dimension::Speed),
+            Measure::Frequency | Measure::Share | Measure::Roughness => None,
+        }
+    }
+
     /// The size in metres and seconds of a unit of this measure.
     pub fn size(self, text: &str) -> Option<f64> {
         // Soil surveys give conductivity in micrometres a second.
@@ -68,7 +83,7 @@ impl Measure {
 
     /// The labels of a raster that name a unit, each with its size if it is one of this measure.
     pub fn labels(self, source: &Source) -> Vec<(String, Option<f64>)> {
-        let described = source.notes.description.as_deref().and_then(|text| {
+        let described = source.notes.description.as_deref().filter(|text| !is_scaled(text)).and_then(|text| {
             let (_, unit) = text.strip_suffix([')', ']'])?.split_once(['(', '['])?;
             // A number there may be the size of the cells, as in `Lidar (50 cm)`.
             Some(unit).filter(|unit| !unit.starts_with(|c: char| c.is_ascii_digit()) && self.size(unit).is_some())
@@ -83,11 +98,22 @@ impl Measure {
         let known =
             |(text, size): (String, Option<f64>)| size.map(|size| (text.clone(), size)).ok_or(Doubt::Unknown(text));
         let labels: Vec<(String, f64)> = self.labels(source).into_iter().map(known).collect::<Result<_, _>>()?;
+        if let Some(text) = &source.notes.description {
+            // Beside a scale and a unit, a factor tells of the stored numbers.
+            let is_applied =
+                source.notes.scale.is_some_and(|scale| scale != 1.0) && source.unit_labels().next().is_some();
+            let is_another = |unit: &Unit| {
+                Some(unit.dimension) == self.dimension()
+                    && labels.iter().any(|(_, size)| !Measure::agree(unit.size, *size))
+            };
+            if (is_scaled(text) && !is_applied) || without_sizes(text).units.iter().any(is_another) {
+                return Err(Doubt::Described(text.clone()));
+            }
+        }
         let Some((first, size)) = labels.first() else {
             let is_other = |unit: &Unit| !Measure::agree(unit.size, usual);
-            let has_unit = matches!(self, Measure::Height | Measure::Length | Measure::Speed);
             return match &source.notes.description {
-                Some(text) if has_unit && Label::read(text).units.iter().any(is_other) => {
+                Some(text) if self.dimension().is_some() && Label::read(text).units.iter().any(is_other) => {
                     Err(Doubt::Mentioned(text.clone()))
                 }
                 _ => Ok(None),
@@ -103,4 +129,28 @@ impl Measure {
     pub fn agree(a: f64, b: f64) -> bool {
         (a / b - 1.0).abs() < 1e-4
     }
+}
+
+/// A description without the sizes of cells, the depths of soil and the periods that it names, as in `Lidar 10 m`.
+fn without_sizes(description: &str) -> Label {
+    let words = words(description);
+    let is_size = |at: usize| {
+        let word = |at: usize| words.get(at).map_or("", String::as_str);
+        // A tenth of a metre is more often a factor than a cell.
+        word(at).parse::<f64>().is_ok_and(|number| number >= 0.2)
+            && (is_among(word(at + 1), "m cm km ft metre meter metres meters arc") || time_s(word(at + 1)).is_some())
+            && !is_among(word(at.wrapping_sub(1)), "x per")
+            && word(at + 2) != "per"
+    };
+    // `K` is the usual letter for conductivity, and 0 the top of the soil.
+    let is_kept = |&at: &usize| !is_size(at) && !is_size(at.wrapping_sub(1)) && !is_among(&words[at], "k 0");
+    Label::read(&Vec::from_iter((0..words.len()).filter(is_kept).map(|at| &*words[at])).join(" "))
+}
+
+/// Whether a description says that the numbers are multiplied, divided or logarithms.
+fn is_scaled(description: &str) -> bool {
+    let label = without_sizes(description);
+    label.has_factor()
+        || label.has("scaled multiplied divided logarithm dbz dbr")
+        || (label.units.len() == 1 && label.unit().is_none())
 }

@@ -1,6 +1,7 @@
 //! Grids of numbers that are read a window at a time, from a file or from a formula.
 
 mod ascii;
+mod blocks;
 mod cells;
 mod crs;
 mod file;

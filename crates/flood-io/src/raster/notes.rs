@@ -6,6 +6,9 @@ use crate::words::is_among;
 
 /// Items of metadata that may name the unit of the values.
 const UNIT_ITEMS: &str = "unit units unittype z_unit z_units zunits vertical_unit vertical_units grib_unit";
+/// The items in which an advised copy keeps what it would lose.
+pub(super) const GAPS_ITEM: &str = "undeclared_gaps";
+pub(super) const DESCRIPTION_ITEM: &str = "band_description";
 
 /// What the stored numbers mean, where a file says so.
 #[derive(Default, Clone, PartialEq)]
@@ -21,6 +24,11 @@ pub(crate) struct Notes {
     pub description: Option<String>,
     /// The values are depths.
     pub is_down: bool,
+    /// It is an advised copy of a file that declared no gaps, and whether that had bytes. Its own nodata value marks
+    /// only the cells that the copy added.
+    pub copied_gaps: Option<bool>,
+    /// It is laid out like a map of Ledgerline 0.1.0, which is in metres, though it has its terrain's vertical system.
+    pub may_be_an_old_map: bool,
 }
 
 /// What only an `.aux.xml` file says.
@@ -92,6 +100,8 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
                 placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
             }
             _ if is_among(&item, UNIT_ITEMS) => notes.unit_items.push(text.to_owned()),
+            _ if item == GAPS_ITEM => notes.copied_gaps = Some(text == "bytes"),
+            _ if item == DESCRIPTION_ITEM => _ = notes.description.get_or_insert(text.to_owned()),
             // A copy of a netCDF file has such as `z#positive`.
             _ if item.rsplit('#').next() == Some("positive") => notes.is_down |= text.eq_ignore_ascii_case("down"),
             _ => {}

@@ -50,7 +50,8 @@ pub(super) fn apply(path: &Path, header: &mut Header) -> Result<(Source, Rivals)
     }
     source.mask = beside(&[path.with_added_extension("msk")]);
     source.sidecars.extend(source.mask.clone());
-    source.declares_gaps = header.has_mask || source.mask.is_some() || header.notes.nodata.is_some();
+    source.declares_gaps = (header.has_mask || source.mask.is_some() || header.notes.nodata.is_some())
+        && header.notes.copied_gaps.is_none();
     Ok((Source { notes: header.notes.clone(), crs: header.crs.clone().into(), ..source }, rivals))
 }
 

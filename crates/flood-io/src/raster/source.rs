@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::crs::Crs;
-use super::notes::Notes;
+use super::notes::{DESCRIPTION_ITEM, GAPS_ITEM, Notes};
 use crate::Error;
 use crate::words::is_among;
 
@@ -24,6 +24,8 @@ pub(crate) struct Source {
     /// It has a nodata value or a mask.
     pub declares_gaps: bool,
     pub(super) has_bytes: bool,
+    /// Its rows or its columns run the other way.
+    pub(super) is_flipped: bool,
     pub(super) mask: Option<PathBuf>,
     /// A `.prj` beside a TIFF, which GDAL doesn't look for.
     pub(super) unseen_prj: Option<PathBuf>,
@@ -56,6 +58,11 @@ impl Source {
         stored == 255.0 && self.has_bytes && !self.declares_gaps && self.notes.scale.is_none_or(|scale| scale == 1.0)
     }
 
+    /// Whether a stored number is a byte's usual marker, which outlives a change of type, in a file that declares none.
+    pub fn may_be_a_gap_of_255(&self, stored: f64) -> bool {
+        (stored - 255.0).abs() < 1e-6 && !self.declares_gaps
+    }
+
     pub fn error(&self, what: impl Display) -> Error {
         Error::in_file(&self.path, what)
     }
@@ -67,7 +74,10 @@ impl Source {
 
     /// A fault that `gdalwarp` mends with these options.
     pub fn warp(&self, what: impl Display, options: impl Display) -> Error {
-        let (name, labels, path) = (copy_name("tif"), self.labels(), quoted(&self.path));
+        let (name, path) = (copy_name("tif"), quoted(&self.path));
+        // The copy has a nodata value and no bytes, so its zeros and its 255s would pass for values.
+        let gaps = format!("-mo {GAPS_ITEM}={}", if self.has_bytes { "bytes" } else { "numbers" });
+        let labels = joined(&[&self.labels(), if self.declares_gaps { "" } else { &gaps }]);
         let (first, input) = match labels.is_empty() {
             true => (String::new(), path),
             false => (format!("gdal_translate {labels} {path} {name}.vrt &&"), format!("{name}.vrt")),
@@ -77,13 +87,40 @@ impl Source {
 
     /// A fault that is mended by making nodata of a stored number, besides the cells that already are.
     pub fn blank(&self, what: impl Display, marker: f64) -> Error {
-        let Some(declared) = self.notes.nodata else { return self.copy(what, &format!("-a_nodata {marker}")) };
+        let Some(declared) = self.notes.nodata else {
+            // The advice may be to write -9999 for these two, which GDAL would make 0 in a type with no sign.
+            let signed = if marker == 0.0 || marker == 255.0 { "-ot Float32" } else { "" };
+            return self.copy(what, &joined(&[&format!("-a_nodata {marker}"), signed]));
+        };
         let (name, path) = (copy_name("tif"), quoted(&self.path));
-        let merge = format!("gdalbuildvrt -srcnodata {marker} -vrtnodata {declared:e} {name}.vrt {path}");
-        let unit = self.unit_labels().map(|text| format!("-mo {}", quoted(format!("units={text}"))));
+        // `gdalbuildvrt` takes only rasters that are north-up, and drops their metadata.
+        let (turn, upright) = match self.is_flipped {
+            true => {
+                (format!("gdalwarp -overwrite -novshift -of VRT {path} {name}-up.vrt &&"), format!("{name}-up.vrt"))
+            }
+            false => (String::new(), path),
+        };
+        let merge = format!("gdalbuildvrt -srcnodata {marker} -vrtnodata {declared:e} {name}.vrt {upright}");
+        let item = |name: &str, text: Option<&str>| {
+            text.map_or(String::new(), |text| format!("-mo {}", quoted(format!("{name}={text}"))))
+        };
+        let (unit, description) =
+            (item("units", self.unit_labels().next()), item(DESCRIPTION_ITEM, self.notes.description.as_deref()));
         let down = if self.notes.is_down { "-mo positive=down" } else { "" };
-        let (unit, input) = (unit.take(1).collect::<String>(), format!("{name}.vrt"));
-        self.advise(what, &[&merge, "&& gdal_translate", &self.labels(), down, &unit, TILED, &input], &name)
+        let input = format!("{name}.vrt");
+        self.advise(
+            what,
+            &[&turn, &merge, "&& gdal_translate", &self.labels(), down, &unit, &description, TILED, &input],
+            &name,
+        )
+    }
+
+    /// The same for a number that may be a value after all. `as_what` says what it would then be.
+    pub fn blank_or_keep(&self, what: impl Display, marker: f64, as_what: &str) -> Error {
+        let doubt = format!(
+            "and the file declares no nodata value. If it is {as_what}, write -9999 for the {marker} in this command"
+        );
+        self.blank(format_args!("{what}, {doubt}"), marker)
     }
 
     /// How to put a file of lines into this raster's coordinate system.
@@ -115,9 +152,12 @@ impl Source {
     }
 
     fn advise(&self, what: impl Display, parts: &[&str], name: &str) -> Error {
-        let command = parts.iter().copied().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(" ");
-        self.error(format_args!("{what}. Make a usable copy with:\n  {command} {name}.tif"))
+        self.error(format_args!("{what}. Make a usable copy with:\n  {} {name}.tif", joined(parts)))
     }
+}
+
+fn joined(parts: &[&str]) -> String {
+    parts.iter().copied().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(" ")
 }
 
 /// A name that is free, since an earlier copy may be this raster, or another of the scenario's.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use serde::Deserialize;
 use toml::de::{DeTable, Deserializer};
@@ -251,7 +251,7 @@ impl Document {
 
     /// The file that a key names. A path written on Windows works too.
     pub fn file<T>(&self, at: &Spanned<T>, key: &str, written: &str) -> Result<PathBuf> {
-        let path = self.path.parent().unwrap_or(Path::new("")).join(written.replace('\\', "/"));
+        let path = beside(&self.path, written);
         if path.is_file() {
             return Ok(path);
         }
@@ -262,6 +262,25 @@ impl Document {
         };
         Err(self.error(at, format_args!("`{key}`: there is no file {path:?}. {fix}")))
     }
+}
+
+/// The path that a scenario file means. A step into a folder and out again is left out, since a cluster's machines get
+/// only the folders that hold inputs.
+pub(super) fn beside(scenario: &Path, written: &str) -> PathBuf {
+    let (mut path, mut entered) = (scenario.parent().unwrap_or(Path::new("")).to_owned(), 0);
+    for step in Path::new(&written.replace('\\', "/")).components() {
+        match step {
+            Component::ParentDir if entered > 0 && !path.is_symlink() => {
+                path.pop();
+                entered -= 1;
+            }
+            step => {
+                path.push(step);
+                entered = if matches!(step, Component::Normal(_)) { entered + 1 } else { 0 };
+            }
+        }
+    }
+    path
 }
 
 const THETA: &str = "`theta` is no longer a setting: the solver now solves the full shallow-water equations, which need \

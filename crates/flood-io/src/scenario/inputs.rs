@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
 
 use super::Requirement;
 use super::document::{Document, RasterKeys};
+use crate::datums::VerticalDatum;
 use crate::raster::Source;
-use crate::table::{self, NO_START, Point, Quantity, Request, Run, Start};
-use crate::{Raster, Result, Series};
+use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Zero};
+use crate::{Raster, Result, Series, Window};
 
 /// Opens a scenario's files, and remembers them.
 pub(super) struct Inputs<'a> {
@@ -20,6 +22,8 @@ pub(super) struct Inputs<'a> {
     pub ground: Option<Source>,
     /// The terrain's file has its heights in metres.
     pub is_in_metres: bool,
+    /// The datum of heights: the terrain's, or else the first that a file of levels names.
+    pub datum: Option<VerticalDatum>,
     pub paths: Vec<PathBuf>,
     pub requirements: Vec<Requirement>,
     /// `start`, as it is written.
@@ -40,6 +44,7 @@ impl<'a> Inputs<'a> {
             run,
             ground: None,
             is_in_metres: true,
+            datum: None,
             paths: vec![document.path().to_owned()],
             requirements: Vec::new(),
             start: start.and_then(|start| date(start.get_ref())),
@@ -54,19 +59,49 @@ impl<'a> Inputs<'a> {
 
     /// A constant, a list of [time, value] pairs, or a table in a file.
     pub fn series(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Series> {
-        let points = match value.get_ref() {
-            Value::String(written) => self.table(value, &Request::of_file(written), quantity)?,
-            keys @ Value::Table(_) => self.table(value, &self.keys(value, keys, quantity.key)?, quantity)?,
-            _ => self.points(value, quantity)?,
-        };
-        Ok(Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()))
+        Ok(self.series_and_zero(value, quantity)?.0)
     }
 
-    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<Vec<Point>> {
-        let (points, is_dated) =
-            table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
-        *self.is_dated.entry(quantity.key).or_insert(true) &= is_dated;
-        Ok(points)
+    /// The levels along a strip of the terrain, which must be on its datum.
+    pub fn levels(&mut self, value: &Spanned<Value>, terrain: &Raster, strip: Window) -> Result<Series> {
+        let (levels, zero) = self.series_and_zero(value, &table::LEVEL)?;
+        let file = value.get_ref().get("file").unwrap_or(value.get_ref()).as_str().unwrap_or_default();
+        let refuse = |what: &str| self.document.error(value, format_args!("{what}. {}", table::give_an_offset(file)));
+        match zero {
+            Zero::Named(theirs) if let Some(ours) = self.datum.filter(|ours| *ours != theirs) => {
+                return Err(refuse(&format!(
+                    "its levels are on {}, and the scenario's other heights on {}",
+                    theirs.0, ours.0
+                )));
+            }
+            Zero::Named(datum) => self.datum = Some(datum),
+            Zero::OfStage => {
+                let (terrain, peak_m) = (terrain.clone(), levels.peak());
+                let is_met = Arc::new(move || {
+                    let lowest_m = terrain.read(strip)?.into_iter().fold(f64::NAN, f64::min);
+                    Ok(lowest_m.is_nan() || lowest_m < peak_m)
+                });
+                let error = refuse("its stage stays under the ground, so it seems to count from the gauge's zero");
+                self.requirements.push(Requirement { is_met, error });
+            }
+            Zero::Unstated => {}
+        }
+        Ok(levels)
+    }
+
+    fn series_and_zero(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<(Series, Zero)> {
+        let (points, zero) = match value.get_ref() {
+            Value::String(written) => self.table(value, &Request::of_file(written), quantity)?,
+            keys @ Value::Table(_) => self.table(value, &self.keys(value, keys, quantity.key)?, quantity)?,
+            _ => (self.points(value, quantity)?, Zero::Unstated),
+        };
+        Ok((Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()), zero))
+    }
+
+    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<(Vec<Point>, Zero)> {
+        let table = table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
+        *self.is_dated.entry(quantity.key).or_insert(true) &= table.is_dated;
+        Ok((table.points, table.zero))
     }
 
     /// The points that the scenario itself holds.
@@ -92,8 +127,8 @@ impl<'a> Inputs<'a> {
         pairs: &'v [Value],
         key: &'static str,
     ) -> Result<Vec<(f64, &'v Value)>> {
-        *self.is_dated.entry(key).or_insert(true) &=
-            pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime));
+        let is_dated = pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime));
+        *self.is_dated.entry(key).or_insert(true) &= is_dated;
         let pair = |pair: &'v Value| match pair.as_array().map(Vec::as_slice) {
             Some([time, value]) if let Some(time_s) = number(time) => Ok((time_s, value)),
             Some([Value::Datetime(time), value]) => {
@@ -105,8 +140,27 @@ impl<'a> Inputs<'a> {
         };
         let pairs: Vec<(f64, &Value)> = pairs.iter().map(pair).collect::<Result<_>>()?;
         let line = self.document.line(at);
-        let times: Vec<Point> = pairs.iter().map(|&(time_s, _)| Point { line, time_s, value: 0.0 }).collect();
-        table::check_times(&times, key, &self.run).map_err(|fault| fault.in_file(self.document.path()))?;
+        let point = |&(time_s, value): &(f64, &Value)| Point { line, time_s, value: number(value).unwrap_or(f64::NAN) };
+        let points: Vec<Point> = pairs.iter().map(point).collect();
+        // A continued flood lists what came before it too, and its storm may be over.
+        if is_dated
+            && !points.is_empty()
+            && points.is_sorted_by_key(|point| point.time_s)
+            && !table::meets(&points, 0.0, &self.run)
+        {
+            let (first, last) = (points[0].time_s, points[points.len() - 1].time_s);
+            let what = format!(
+                "`{key}`: its dates go from {first} s to {last} s after `start`, and miss the run. Check `start`"
+            );
+            return Err(self.document.error(at, what));
+        }
+        table::check_times(&points, key, &self.run).map_err(|fault| fault.in_file(self.document.path()))?;
+        // Typed pairs may pause. But a radar's frames may be missing, and so may the rows of a record that was pasted in.
+        let record = Record { is_dated, is_rain: key == table::RAIN.key, max_gap_s: 0.0 };
+        let is_unknown = |from: &Point| from.value.is_nan() || (is_dated && from.value != 0.0);
+        if let Some((_, fault)) = record.holes(&points, &self.run).find(|(from, _)| is_unknown(from)) {
+            return Err(fault.in_file(self.document.path()));
+        }
         Ok(pairs)
     }
 

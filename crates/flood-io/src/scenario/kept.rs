@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
+use super::document::beside;
 use super::inputs::Inputs;
 use crate::table::Start;
 use crate::{Error, Raster, Result, Scenario, text};
@@ -151,7 +152,7 @@ impl KeptState {
 /// The folder of a member in an ensemble's results, if it has a state.
 pub(super) fn of_member(scenario: &Path, results: &str, name: &str) -> Option<String> {
     let folder = format!("{}/{name}", results.replace('\\', "/"));
-    scenario.parent()?.join(&folder).join(KeptState::result_name(INDEX)).is_file().then_some(folder)
+    beside(scenario, &folder).join(KeptState::result_name(INDEX)).is_file().then_some(folder)
 }
 
 impl Inputs<'_> {

@@ -7,6 +7,7 @@ use toml::{Spanned, Value};
 
 use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, number, with_unit};
+use super::suspects::{Markers, are_levels};
 use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Measure, Source};
@@ -15,10 +16,6 @@ use crate::{Field, Raster, Result, Window};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
-/// On lower ground, levels can't be told from depths.
-const HIGH_GROUND_M: f64 = 10.0;
-/// Water that is shallower than this is at a shore.
-const SHORE_M: f64 = 0.5;
 const IF_CLASSES: &str =
     r#"If it holds land-cover classes, write manning = { classes = "cover.tif", n = { 1 = 0.03, 2 = 0.12 } }"#;
 
@@ -152,10 +149,10 @@ impl Inputs<'_> {
         let [min, max] = layer.range;
         let fix = if layer.key == MANNING.key { IF_CLASSES } else { "Declare a marker of missing cells as nodata" };
         let rule = format!("It must be from {min} to {max} on all the terrain. {fix}");
+        let markers = Markers::new(&raster, &source);
         let convert = move |value: f64| {
             let converted = if value.is_nan() { layer.nodata? } else { value * factor };
-            let is_marker = converted >= 600.0 && is_like_a_marker(source.stored(value))
-                || source.is_last_byte(source.stored(value));
+            let is_marker = markers.is_one(value) || (converted >= 600.0 && is_like_a_marker(source.stored(value)));
             ((min..=max).contains(&converted) && !is_marker).then_some(converted * layer.to_si)
         };
         Ok(raster.then(move |window, values| cells.convert(window, values, &convert, &rule)))
@@ -166,6 +163,9 @@ impl Inputs<'_> {
         if let Some(text) = given {
             return layer.measure.size(&text).ok_or(format!("{text:.40?} is no unit of this quantity"));
         }
+        if layer.key == DEPTH.key && source.notes.may_be_an_old_map {
+            return Ok(1.0);
+        }
         match layer.measure.stated(source, layer.to_si).map_err(|doubt| doubt.to_string())? {
             None if layer.measure == Measure::Height && !self.is_in_metres => {
                 Err("its file has no unit, and the terrain's is not the metre".to_owned())
@@ -173,30 +173,6 @@ impl Inputs<'_> {
             size => Ok(size.unwrap_or(layer.to_si)),
         }
     }
-}
-
-/// Whether `depths` make sense only as levels: all their water is on high ground and about as deep as that is high, or
-/// deeper, and as levels they would give both a shore and some water. True depths show otherwise at their first shore.
-fn are_levels(depths: &Raster, terrain: &Raster) -> Result<bool> {
-    let terrain = terrain.clone();
-    // How far each wet cell's value is over the ground, or minus infinity if it is no level.
-    let over_ground = depths.clone().then(move |window, values| {
-        let heights = if values.iter().any(|&value| value > 0.0) { terrain.read(window)? } else { Vec::new() };
-        for (at, value) in values.iter_mut().enumerate() {
-            *value = match heights.get(at).filter(|height| *value > 0.0 && !height.is_nan()) {
-                Some(&height) if height < HIGH_GROUND_M || *value < 0.9 * height => f64::NEG_INFINITY,
-                Some(height) => *value - height,
-                None => f64::NAN,
-            };
-        }
-        Ok(())
-    });
-    let (mut has_shore, mut has_water) = (false, false);
-    let has_a_depth = over_ground.any(usize::MAX, |over_m| {
-        (has_shore, has_water) = (has_shore || over_m.abs() <= SHORE_M, has_water || over_m > SHORE_M);
-        over_m == f64::NEG_INFINITY
-    })?;
-    Ok(!has_a_depth && has_shore && has_water)
 }
 
 /// A raster's cells, over those of the terrain.
@@ -228,10 +204,10 @@ impl Cells {
                 let (x, y) = self.terrain.grid().centre(cell);
                 let what = |found| format!("`{}` is {found} at x = {x}, y = {y}", self.key);
                 return Err(match self.source.notes.nodata.filter(|marker| marker.is_finite()) {
-                    _ if self.source.is_last_byte(self.source.stored(values[at])) => {
-                        let doubt = "which marks a gap in many files of bytes, and this one declares no nodata value. If \
-                                     it is a value, write `-ot Int16` for `-a_nodata 255` in this command";
-                        self.source.blank(format_args!("{}, {doubt}", what(values[at].to_string())), 255.0)
+                    _ if self.source.may_be_a_gap_of_255(self.source.stored(values[at])) && self.key != MANNING.key => {
+                        let what =
+                            format!("{}, which marks a gap in many files of bytes", what(values[at].to_string()));
+                        self.source.blank_or_keep(what, 255.0, "a value")
                     }
                     _ if !values[at].is_nan() => {
                         self.source.error(format_args!("{}. {rule}", what(values[at].to_string())))

@@ -90,7 +90,8 @@ impl Scenario {
         let whole = self.terrain.grid().window();
         for raster in [&self.terrain].into_iter().chain(initial).chain(fields).take(CHECKED_CELLS_MAX / whole.cells()) {
             for row in (0..whole.rows).step_by(64) {
-                raster.read(Window::new(row, 0, 64, whole.cols))?;
+                // The bands overlap, as a cliff may run between two.
+                raster.read(Window::new(row, 0, 65, whole.cols))?;
             }
         }
         Ok(())
@@ -163,7 +164,11 @@ impl Scenario {
         for level in levels {
             let (edge, earlier) = (*level.edge.get_ref(), self.levels.iter().map(|other| (other.edge, other.cells)));
             let cells = edges::stretch(document, grid, &level.edge, [level.from, level.to], earlier)?;
-            self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
+            self.levels.push(LevelBoundary {
+                edge,
+                cells,
+                level_m: inputs.levels(&level.level_m, &self.terrain, cells)?,
+            });
         }
         Ok(())
     }

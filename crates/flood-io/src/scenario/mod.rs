@@ -11,6 +11,7 @@ mod lines;
 mod load;
 mod members;
 mod sides;
+mod suspects;
 mod terrain;
 
 use std::path::PathBuf;

@@ -2,12 +2,13 @@
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use toml::{Spanned, Value};
 
-use super::Requirement;
 use super::document::BasinKeys;
 use super::inputs::{Inputs, with_unit};
+use super::{Requirement, suspects};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Distortion, Measure, Remedy, Source};
 use crate::{Error, Raster, Result, Window};
@@ -34,9 +35,21 @@ impl Inputs<'_> {
         check_grid(&raster, &source, to_m)?;
         let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
         self.ground = Some(source.clone());
-        let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source };
+        self.datum = source.crs.vertical.datum;
+        let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source: source.clone() };
         let terrain = raster.then(move |window, values| heights.convert(window, values));
-        self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty));
+        self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty.clone()));
+        if !source.declares_gaps {
+            let (terrain, source) = (terrain.clone(), source.clone());
+            let refuse = move || match suspects::filler(&terrain, &source, to_m)? {
+                Some(marker) => {
+                    let what = format!("it has cells of {marker}, far from all its other heights");
+                    Err(source.blank_or_keep(what, marker, "ground or sea"))
+                }
+                None => Ok(true),
+            };
+            self.requirements.push(Requirement { is_met: Arc::new(refuse), error: empty });
+        }
         Ok(terrain)
     }
 
@@ -95,7 +108,10 @@ impl Inputs<'_> {
 fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
     let warp = |what: String, options: String| {
         // Interpolating would blend a marker that GDAL doesn't know into the heights around it.
-        let is_marker = |value: f64| is_doubtful(source, source.stored(value), value * to_m);
+        let is_marker = |value: f64| {
+            let stored = source.stored(value);
+            is_doubtful(source, stored, value * to_m) || source.may_be_a_gap_of_255(stored)
+        };
         let method = if raster.any(SEARCHED_CELLS_MAX, is_marker)? { "near" } else { "bilinear" };
         Err(source.warp(what, format_args!("{options} -r {method}")))
     };
@@ -198,12 +214,9 @@ impl Heights {
         let what =
             format!("row {row}, column {col} (from 0) is at {} m, which can't be the ground", heights[at] as f32);
         let has_ground = heights.iter().any(|height| height.abs() <= HEIGHT_MAX_M);
-        if stored == 0.0 && heights[at].abs() <= HEIGHT_MAX_M && !self.source.declares_gaps {
-            let what = format!(
-                "row {row}, column {col} (from 0) is 0 beside a cliff, and the file declares no nodata value. If it is \
-                 ground or sea, write -9999 for the 0 in this command"
-            );
-            return self.source.blank(what, 0.0);
+        if (stored == 0.0 || stored == 255.0) && heights[at].abs() <= HEIGHT_MAX_M && !self.source.declares_gaps {
+            let what = format!("row {row}, column {col} (from 0) is {stored} beside a cliff");
+            return self.source.blank_or_keep(what, stored, "ground or sea");
         }
         if is_suspect(&self.source, stored) || (is_the_only_one && has_ground) {
             // Dividing by the scale may have left rounding.

@@ -15,33 +15,45 @@ const SERIES_NAMES: &str = "station stationid stationname stationreference stn s
 /// Keeps the rows that the scenario chooses, and refuses a table that still holds several series.
 pub(super) fn choose_rows(sheet: &mut Sheet, request: &Request) -> Result<(), String> {
     for (heading, wanted) in &request.rows {
-        let column = find(sheet, &Value::from(heading.as_str()))?;
+        // A key is always text, and a column with no heading goes by its number.
+        let by_number = |what| heading.parse().map_or(Err(what), |number| find(sheet, &Value::Integer(number)));
+        let column = find(sheet, &Value::from(heading.as_str())).or_else(by_number)?;
         let wanted = wanted.as_str().map_or(wanted.to_string(), str::to_owned);
         sheet.rows.retain(|row| row.cell(column) == wanted);
         if sheet.rows.is_empty() {
             return Err(format!("no row has {wanted:.60?} in the column {}", sheet.list([column])));
         }
     }
-    let parts_series = |&column: &usize| {
-        is_among(&words(&sheet.headings[column]).concat(), SERIES_NAMES)
+    let is_labels = |&column: &usize| {
+        parts_series(&sheet.headings[column])
             || sheet.cells(column).all(|cell| cell.is_empty() || Unit::given(cell).is_some())
     };
-    for column in sheet.columns().filter(parts_series) {
+    for column in sheet.columns().filter(is_labels) {
         let first = sheet.sample(column);
         // A column headed `gauge` may hold the readings themselves.
         let is_reading =
             |cell: &str| numbers::is_number(cell) && (cell.contains(['.', ',']) || sheet.headings.len() == 2);
-        if let Some(other) = sheet.cells(column).find(|cell| !cell.is_empty() && *cell != first)
-            && !sheet.cells(column).any(is_reading)
-        {
-            let choice = format!("rows = {{ {} = {} }}", sheet.name(column), Value::from(first));
-            return Err(format!(
-                "it has rows for `{first:.60}` and for `{other:.60}`. Choose one series, as in:\n  {{ file = {}, {choice} }}",
-                Value::from(request.file.as_str())
-            ));
+        if sheet.cells(column).any(|cell| !cell.is_empty() && cell != first) && !sheet.cells(column).any(is_reading) {
+            return Err(several_series(sheet, column, request));
         }
     }
     Ok(())
+}
+
+/// Whether a heading is that of labels which tell one series from another.
+pub(super) fn parts_series(heading: &str) -> bool {
+    is_among(&words(heading).concat(), SERIES_NAMES)
+}
+
+/// The refusal of a table whose series a column tells apart.
+pub(super) fn several_series(sheet: &Sheet, column: usize, request: &Request) -> String {
+    let first = sheet.sample(column);
+    let other = sheet.cells(column).find(|cell| !cell.is_empty() && *cell != first).unwrap_or_default();
+    let choice = format!("rows = {{ {} = {} }}", sheet.name(column), Value::from(first));
+    format!(
+        "it has rows for `{first:.60}` and for `{other:.60}`. Choose one series, as in:\n  {{ file = {}, {choice} }}",
+        Value::from(request.file.as_str())
+    )
 }
 
 /// The column that a scenario names by its heading, or by its number from 1.

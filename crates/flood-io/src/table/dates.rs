@@ -1,6 +1,6 @@
 //! Dates and times of day, and the `start` that turns them into seconds.
 
-use jiff::civil::{Date, DateTime};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{Offset, TimeZone};
@@ -8,9 +8,24 @@ use jiff::{SignedDuration, Timestamp};
 
 /// The ways to write a day, once its parts are joined by dashes.
 pub(super) const DAY_FORMATS: [&str; 13] = [
-    "%Y-%m-%d", "%d-%m-%Y", "%m-%d-%Y", "%d-%m-%y", "%m-%d-%y", "%y-%m-%d", "%d-%b-%Y", "%d-%b-%y", "%d-%B-%Y",
-    "%b-%d-%Y", "%B-%d-%Y", "%d%b%Y", "%Y-%b-%d",
+    "%Y-%m-%d",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
+    "%d-%m-%y",
+    "%m-%d-%y",
+    SHORT_YEAR_FIRST,
+    "%d-%b-%Y",
+    "%d-%b-%y",
+    "%d-%B-%Y",
+    "%b-%d-%Y",
+    "%B-%d-%Y",
+    "%d%b%Y",
+    "%Y-%b-%d",
 ];
+
+/// The one of them that is seldom meant where another fits.
+pub(super) const SHORT_YEAR_FIRST: &str = "%y-%m-%d";
+const COMPACT_FORMATS: [&str; 4] = ["%Y%m%d", "%Y%m%d%H", "%Y%m%d%H%M", "%Y%m%d%H%M%S"];
 
 /// The moment at which a run's time is 0.
 #[derive(Clone, Copy)]
@@ -44,6 +59,10 @@ impl Start {
             (Some(_), None) => return Err(NO_OFFSET.to_owned()),
         };
         Ok(date.clock.duration_since(self.clock).as_secs_f64() + f64::from(shift_s))
+    }
+
+    pub(super) fn is_midnight(&self) -> bool {
+        self.clock.time() == Time::midnight()
     }
 
     /// Seconds from 1970 to this moment.
@@ -83,6 +102,12 @@ impl Written {
         Some(Written { clock, offset: if zone.is_empty() { None } else { Some(offset(zone)?) } })
     }
 
+    /// Digits alone, from the year down to the day, the hour, the minute or the second.
+    pub fn read_compact(text: &str) -> Option<Written> {
+        let format = COMPACT_FORMATS.iter().find(|format| format.len() + 2 == text.len())?;
+        Written::read_as(text, format)
+    }
+
     /// A whole date and time, in the notation of `strftime`.
     pub fn read_as(text: &str, format: &str) -> Option<Written> {
         let parts = BrokenDownTime::parse(format, text).ok()?;
@@ -94,6 +119,13 @@ pub(super) fn is_date(text: &str) -> bool {
     (6..60).contains(&text.len()) && DAY_FORMATS.iter().any(|format| Written::read(text, format).is_some())
 }
 
+/// A date without the midnight that spreadsheets and databases add to it. Nothing, if it has any other time of day.
+pub(super) fn day_alone(text: &str) -> Option<&str> {
+    let Some(colon) = text.find(':') else { return Some(text) };
+    let (day, clock) = text.split_at(text[..colon].trim_end_matches(|c: char| c.is_ascii_digit()).len());
+    (clock_s(clock) == Some(0.0)).then(|| day.trim_end_matches([' ', 'T']))
+}
+
 /// Seconds in `h:mm` or `h:mm:ss`, with any number of hours.
 pub(super) fn clock_s(text: &str) -> Option<f64> {
     let (hours, rest) = text.split_once(':')?;
@@ -103,7 +135,7 @@ pub(super) fn clock_s(text: &str) -> Option<f64> {
     Some(f64::from(hours.parse::<u32>().ok()?) * 3600.0 + f64::from(minutes) * 60.0 + seconds)
 }
 
-/// An offset such as `+01:00` or `UTC-5`, or the abbreviation of a zone that has one meaning.
+/// An offset such as `+01:00` or `UTC-5`, or the usual meaning of a zone's abbreviation.
 pub(super) fn offset(text: &str) -> Option<Offset> {
     let hours = match &*text.to_uppercase() {
         "Z" | "UTC" | "GMT" | "UT" => 0,
@@ -136,4 +168,10 @@ pub(super) fn offset(text: &str) -> Option<Offset> {
 /// An offset, or a name such as `Europe/London`. The rules are built in, so every machine has the same.
 pub(super) fn zone(text: &str) -> Option<TimeZone> {
     offset(text).map(TimeZone::fixed).or_else(|| jiff::tz::TimeZoneDatabase::bundled().get(text).ok())
+}
+
+/// What an abbreviation means in the Philippines, Bangladesh, Australia, Cuba or Malaysia.
+pub(super) fn rarer_offset(text: &str) -> Option<Offset> {
+    let rarer = [("PST", 8), ("BST", 6), ("EST", 10), ("CDT", -4), ("MST", 8)];
+    Offset::from_hours(rarer.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(text))?.1).ok()
 }

@@ -1,9 +1,10 @@
-//! Which column holds a quantity, and in what unit.
+//! What a heading names, and in what unit.
 //!
-//! Both come from the scenario, or from a heading that is understood whole: every word of it is listed here, or is a unit.
+//! The unit comes from the scenario, or from a heading that is understood whole: every word of it is listed here, or is a unit.
 
+use super::Request;
 use super::sheet::Sheet;
-use super::{Request, numbers};
+use crate::datums::LAND_DATUMS;
 use crate::units::{self, Dimension, Label, Unit};
 use crate::words::{is_among, words};
 
@@ -16,7 +17,7 @@ pub(crate) struct Quantity {
     pub range: [f64; 2],
     /// Some of its units, for messages.
     pub units: &'static str,
-    names: &'static str,
+    pub(super) names: &'static str,
 }
 
 pub(crate) const DISCHARGE: Quantity = Quantity {
@@ -31,9 +32,7 @@ pub(crate) const LEVEL: Quantity = Quantity {
     unit: Unit::M,
     range: [-9000.0, 9000.0],
     units: r#""m", "cm" or "ft""#,
-    // The datums are those of land surveys. A gauge's zero and a chart's datum are not the terrain's.
-    names: "level levels waterlevel h wl wse wsel ws stage tide elevation elev wasserstand \
-            aod od odn asl amsl msl ahd nap ngf nn nhn ünn üm navd navd88 ngvd29",
+    names: "level levels waterlevel h wl wse wsel ws stage tide elevation elev wasserstand",
 };
 pub(crate) const RAIN: Quantity = Quantity {
     key: "rain_mm_h",
@@ -50,6 +49,10 @@ pub(super) const RUNNING: &str = "cumulative cum accumulated";
 pub(super) const TIME_WORDS: &str = "time t times elapsed zeit temps tiempo";
 const TIME_FILLERS: &str = "in since from start of the run model simulation per";
 pub(super) const DATE_WORDS: &str = "date datetime timestamp datum fecha unix epoch";
+/// Those of them that never head a count of seconds.
+pub(super) const DAY_WORDS: &str = "date datetime datum fecha";
+/// What gauges record besides the quantities of a scenario.
+const OTHER_MEASURES: &str = "temperature temp velocity speed height conductivity turbidity pressure voltage battery";
 
 /// What a heading of elapsed time says: seconds in its unit, if it names one. Nothing, for any other heading.
 pub(super) fn elapsed(heading: &str) -> Option<Option<f64>> {
@@ -74,85 +77,66 @@ pub(super) fn names_time(heading: &str, cell: &str) -> bool {
     }
 }
 
+/// Whether a heading is only `Hour`, `Day` or the like, which may count from midnight or from the first of the month.
+pub(super) fn may_be_part_of_a_date(heading: &str) -> bool {
+    is_among(&words(heading).concat(), "day hour hr minute")
+}
+
+/// Whether a heading names something that is measured, or a unit of that.
+pub(super) fn names_a_measure(heading: &str) -> bool {
+    let label = Label::read(heading);
+    // `h` is also the hour.
+    let is_name = |word: &String| {
+        word != "h"
+            && [DISCHARGE.names, LEVEL.names, RAIN.names, OTHER_MEASURES].iter().any(|names| is_among(word, names))
+    };
+    !label.units.is_empty() || label.words.iter().any(is_name)
+}
+
+/// Whether a heading names something that is measured, and not this quantity.
+pub(super) fn names_another(heading: &str, quantity: &Quantity) -> bool {
+    let label = quantity.label(heading);
+    (names_a_measure(heading) || label.words == ["h"])
+        && !label.has(quantity.names)
+        && !label.units.iter().any(|unit| quantity.takes(*unit))
+}
+
 impl Quantity {
-    fn label(&self, heading: &str) -> Label {
-        // The USGS heads a discharge in cubic feet with its parameter code, as in `69928_00060`.
-        let is_usgs = heading.split(['_', ' ']).any(|part| part == "00060") && !heading.contains("_cd");
-        Label::read(if is_usgs { "discharge cfs" } else { heading })
+    pub(super) fn label(&self, heading: &str) -> Label {
+        // The USGS heads a discharge with its parameter code among other codes, as in `69928_00060_00003`.
+        let parts = || heading.split(['_', ' ']);
+        if !parts().any(|part| part == "00060") {
+            return Label::read(heading);
+        }
+        let is_code = |at: usize, part: &str| {
+            (at == 0 && part == "X")
+                || ((at == 0 || part.starts_with("000")) && part.bytes().all(|byte| byte.is_ascii_digit()))
+        };
+        let rest = Vec::from_iter(parts().enumerate().filter(|(at, part)| !is_code(*at, part)).map(|(_, part)| part));
+        let mut label = Label::read(&format!("discharge {}", rest.join(" ")));
+        // The code stands for cubic feet, unless the heading says otherwise.
+        if label.units.is_empty() && DISCHARGE.understands(&label) {
+            label.units.extend(Unit::given("cfs"));
+        }
+        label
     }
 
     pub(super) fn is_rain(&self) -> bool {
         self.unit.dimension == Dimension::Speed
     }
 
-    fn takes(&self, unit: Unit) -> bool {
+    pub(super) fn takes(&self, unit: Unit) -> bool {
         unit.dimension == self.unit.dimension || (self.is_rain() && unit.dimension == Dimension::Length)
     }
 
     /// Whether a heading has nothing but this quantity's names, and perhaps one of its units.
-    fn understands(&self, label: &Label) -> bool {
+    pub(super) fn understands(&self, label: &Label) -> bool {
         let may_be_inches = label.has("in") && label.units.is_empty() && self.takes(Unit::M);
-        label.words.iter().all(|word| is_among(word, self.names) || is_among(word, NEUTRAL))
+        let datums = if self.unit == Unit::M { LAND_DATUMS } else { NEUTRAL };
+        label.words.iter().all(|word| [self.names, NEUTRAL, datums].iter().any(|list| is_among(word, list)))
             && !may_be_inches
             && label.units.len() <= 1
             && label.units.iter().all(|unit| self.takes(*unit))
-    }
-
-    /// The one column that can be meant, among those that are not `times`. Otherwise, why there is none, and the
-    /// column to propose.
-    pub(super) fn column(
-        &self,
-        sheet: &Sheet,
-        times: &[usize],
-        request: &Request,
-    ) -> Result<usize, (String, Option<usize>)> {
-        let others: Vec<usize> = sheet.columns_but(times).collect();
-        let is_key = |column: &&usize| words(&sheet.headings[**column]) == words(self.key);
-        if let [&column] = others.iter().filter(is_key).collect::<Vec<_>>()[..] {
-            return Ok(column);
-        }
-        let numeric = others.iter().filter(|column| sheet.cells(**column).any(numbers::is_number));
-        let numeric = Vec::from_iter(numeric.map(|&column| (column, self.label(&sheet.headings[column]))));
-        let may_be_it = |label: &Label| self.understands(label) || label.units.iter().any(|unit| self.takes(*unit));
-        let rivals = Vec::from_iter(numeric.iter().filter(|(_, label)| numeric.len() == 1 || may_be_it(label)));
-        // A file may give the same thing in several units, or rain both as a rate and as totals.
-        let repeats = |label: &Label, of: &Label| {
-            let is_same =
-                label.words == of.words || (self.is_rain() && self.understands(label) && self.understands(of));
-            of.unit() == Some(self.unit) && is_same && label.unit().is_some_and(|unit| unit != self.unit)
-        };
-        let stands_out = |(column, label): &&(usize, Label)| {
-            rivals.iter().all(|(other, its_label)| other == column || repeats(its_label, label))
-        };
-        // A `unit` can only be that of a file's one column, but it says nothing of a level's datum.
-        let is_vouched_for = request.unit.is_some() && numeric.len() == 1 && self.unit != Unit::M;
-        match rivals.iter().copied().find(stands_out) {
-            Some((column, label)) if is_vouched_for || self.understands(label) => Ok(*column),
-            Some(&(column, _)) if numeric.len() == 1 => {
-                let datum =
-                    ". For heights over another datum than the terrain's, add that datum's height as `offset_m`";
-                let (name, datum) = (sheet.list([column]), if self.unit == Unit::M { datum } else { "" });
-                Err((
-                    format!("the heading {name} has words that may change what `{}` is{datum}", self.key),
-                    Some(column),
-                ))
-            }
-            _ => Err((format!("can't tell which column holds `{}`, of {}", self.key, sheet.list(others)), None)),
-        }
-    }
-
-    /// Refuses levels in a file that speaks of a datum, until the scenario places that.
-    pub(super) fn check_datum(&self, remarks: &[&str], request: &Request) -> Result<(), String> {
-        let names_one = |text: &&&str| Label::read(text).has("datum zero mllw mlw mhw mhhw acd cd asd ald stnd");
-        match remarks.iter().filter(|_| self.unit == Unit::M && request.offset_m.is_none()).find(names_one) {
-            Some(text) => Err(format!(
-                "the file says `{text:.80}`. Give that datum's height on the terrain's datum, even if it is 0:\n  \
-                 {} = {{ file = {}, offset_m = ? }}",
-                self.key,
-                toml::Value::from(request.file.as_str())
-            )),
-            None => Ok(()),
-        }
     }
 
     /// A column's unit, if one is stated, or why it is not certain. `remarks` are the file's other text.

@@ -3,12 +3,17 @@
 
 mod choice;
 mod dates;
+mod datum;
+mod flags;
+mod gaps;
 mod headings;
 mod numbers;
 mod points;
 mod reading;
 mod sheet;
+mod time_columns;
 mod times;
+mod value_column;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -16,6 +21,8 @@ use std::fmt::Display;
 use std::path::Path;
 
 pub(crate) use dates::Start;
+pub(crate) use datum::{Zero, give_an_offset};
+pub(crate) use gaps::{Record, meets};
 pub(crate) use headings::{DISCHARGE, LEVEL, Quantity, RAIN};
 pub(crate) use points::{Point, check_times, check_values};
 use serde::Deserialize;
@@ -40,6 +47,25 @@ pub(crate) struct Request {
     rows: BTreeMap<String, Value>,
     totals: Option<Totals>,
     offset_m: Option<f64>,
+    decimal: Option<Mark>,
+    max_gap_s: Option<f64>,
+}
+
+/// The decimal mark.
+#[derive(Clone, Copy, Deserialize)]
+enum Mark {
+    #[serde(rename = ".")]
+    Point,
+    #[serde(rename = ",")]
+    Comma,
+}
+
+/// What a run needs of a table.
+pub(crate) struct Table {
+    /// In seconds and the quantity's unit.
+    pub points: Vec<Point>,
+    pub is_dated: bool,
+    pub zero: Zero,
 }
 
 /// The period of each amount of rain.
@@ -63,34 +89,27 @@ pub(crate) struct Run {
     pub duration_s: f64,
 }
 
-impl Run {
-    /// Whether any part of the run lies between the first and the last of some times.
-    fn meets(&self, times_s: &[f64]) -> bool {
-        times_s.iter().any(|time_s| *time_s >= self.from_s) && times_s.iter().any(|time_s| *time_s < self.duration_s)
-    }
-}
-
 /// What is wrong on a line.
 pub(crate) struct Fault {
     line: usize,
     what: String,
     /// Keys in the scenario would settle it.
     is_doubt: bool,
-    /// One of them is `time_zone`.
-    needs_zone: bool,
+    /// The one of them that is seldom needed.
+    asks: Option<&'static str>,
 }
 
 impl Fault {
     fn new(line: usize, what: impl Display) -> Fault {
-        Fault { line, what: what.to_string(), is_doubt: false, needs_zone: false }
+        Fault { line, what: what.to_string(), is_doubt: false, asks: None }
     }
 
     fn doubt(line: usize, what: impl Display) -> Fault {
         Fault { is_doubt: true, ..Fault::new(line, what) }
     }
 
-    fn of_zone(line: usize, what: impl Display) -> Fault {
-        Fault { needs_zone: true, ..Fault::doubt(line, what) }
+    fn asking(key: &'static str, line: usize, what: impl Display) -> Fault {
+        Fault { asks: Some(key), ..Fault::doubt(line, what) }
     }
 
     pub fn in_file(self, path: &Path) -> Error {
@@ -104,13 +123,12 @@ impl Request {
     }
 }
 
-/// The points that a run needs, in seconds and the quantity's unit, and whether their times were dates.
-pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Run) -> Result<(Vec<Point>, bool)> {
+pub(crate) fn read(path: &Path, request: &Request, quantity: &Quantity, run: &Run) -> Result<Table> {
     let text = text::read_lossy(path)?;
     if text.starts_with("PK\u{3}\u{4}") {
         return Err(Error::in_file(path, "it is a workbook or a ZIP archive. Save the sheet as CSV"));
     }
-    let mut sheet = Sheet::read(&text).map_err(|fault| fault.in_file(path))?;
+    let mut sheet = Sheet::read(&text, request.time_format.as_deref()).map_err(|fault| fault.in_file(path))?;
     choice::choose_rows(&mut sheet, request).map_err(|what| Error::on_line(path, sheet.line, what))?;
     reading::read(&sheet, request, quantity, run).map_err(|fault| fault.in_file(path))
 }

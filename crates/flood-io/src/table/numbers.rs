@@ -1,46 +1,68 @@
 //! Numbers as spreadsheets write them. A file has one decimal mark, so its numbers are read together.
 
+use super::Mark;
+
 /// A cell that is no number, or could be two.
 pub(super) struct Unreadable {
     pub index: usize,
     pub what: String,
+    /// The decimal mark would settle it.
+    pub is_doubt: bool,
 }
 
-/// Reads all cells with a decimal point, or all with a decimal comma: whichever fits. If both fit and disagree, it
-/// refuses, unless nothing suggests commas: neither a cell nor, as `commas_likely`, the rest of the file.
-pub(super) fn read(cells: &[&str], commas_likely: bool) -> Result<Vec<f64>, Unreadable> {
+/// Reads all cells with the `given` mark, or else with the only one that fits them all. If both fit and disagree, it
+/// refuses, unless nothing suggests commas: neither a cell nor, as `hints_at_commas` says, the rest of the file.
+pub(super) fn read(
+    cells: &[&str],
+    given: Option<Mark>,
+    hints_at_commas: impl Fn() -> bool,
+) -> Result<Vec<f64>, Unreadable> {
     let all = |decimal, group| -> Result<Vec<f64>, usize> {
         cells.iter().enumerate().map(|(index, cell)| number(cell, decimal, group).ok_or(index)).collect()
     };
-    let commas_possible = commas_likely || cells.iter().any(|cell| cell.contains(','));
-    match (all('.', ','), if commas_possible { all(',', '.') } else { Err(0) }) {
+    let readings = match given {
+        Some(Mark::Point) => (all('.', ','), Err(0)),
+        Some(Mark::Comma) => (Err(0), all(',', '.')),
+        None => (all('.', ','), all(',', '.')),
+    };
+    match readings {
         (Ok(points), Ok(commas)) => match points.iter().zip(&commas).position(|(a, b)| a != b) {
-            None => Ok(points),
-            Some(index) => {
+            Some(index) if cells.iter().any(|cell| cell.contains(',')) || hints_at_commas() => {
                 let (cell, a, b) = (cells[index], points[index], commas[index]);
-                let what =
-                    format!("`{cell}` could be {a} or {b}. Write it with no thousands mark, and not three decimals");
-                Err(Unreadable { index, what })
+                let what = format!("`{cell}` could be {a} or {b}. Give the `decimal` mark, \".\" or \",\"");
+                Err(Unreadable { index, what, is_doubt: true })
             }
+            _ => Ok(points),
         },
         (Ok(numbers), Err(_)) | (Err(_), Ok(numbers)) => Ok(numbers),
         (Err(a), Err(b)) => {
             let index = a.max(b);
             let what = match cells[index] {
                 "" => "the cell is empty. Fill it in, or delete the row".to_owned(),
+                cell if is_number(cell) && given.is_some() => format!("`{cell}` has another mark than `decimal`"),
                 cell if is_number(cell) => {
                     format!("`{cell}` has another decimal mark than the numbers above it. Use one throughout")
                 }
                 cell => format!("`{cell:.40}` is not a number. Write digits alone"),
             };
-            Err(Unreadable { index, what })
+            Err(Unreadable { index, what, is_doubt: false })
         }
     }
 }
 
 /// Whether a cell is a number, with either decimal mark.
 pub(super) fn is_number(cell: &str) -> bool {
-    number(cell, '.', ',').or_else(|| number(cell, ',', '.')).is_some()
+    either(cell).is_some()
+}
+
+/// A cell's number with a decimal point, or else with a comma. It is for comparing columns, and not for their values.
+pub(super) fn either(cell: &str) -> Option<f64> {
+    number(cell, '.', ',').or_else(|| number(cell, ',', '.'))
+}
+
+/// Whether a cell is a number only with a decimal comma.
+pub(super) fn needs_a_comma(cell: &str) -> bool {
+    number(cell, '.', ',').is_none() && is_number(cell)
 }
 
 fn number(cell: &str, decimal: char, group: char) -> Option<f64> {
@@ -49,6 +71,9 @@ fn number(cell: &str, decimal: char, group: char) -> Option<f64> {
     }
     let cell = cell.replace('−', "-");
     let (whole, fraction) = cell.split_once(decimal).unwrap_or((&cell, ""));
+    if cell.ends_with(decimal) {
+        return None;
+    }
     let groups: Vec<&str> = whole.split([group, ' ', '\u{a0}', '\u{202f}', '\'', '’']).collect();
     if let [first, rest @ ..] = &groups[..]
         && !rest.is_empty()

@@ -1,7 +1,6 @@
 //! The points of a series, checked for what can't be meant.
 
 use super::{Fault, Quantity, Run, Totals};
-use crate::units::Unit;
 
 /// A series that begins this long after the start, and after the end too, counts its times from something else.
 const LATEST_BEGINNING_S: f64 = 7.0 * 86_400.0;
@@ -71,38 +70,6 @@ pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> (&'a [Point], &'a [P
     (&points[first..=last], &points[last + 1..])
 }
 
-/// The median time between rows, or 0 for one row.
-pub(super) fn usual_step_s(times_s: impl Iterator<Item = f64>) -> f64 {
-    let mut steps = Vec::from_iter(Vec::from_iter(times_s).array_windows().map(|[a, b]| b - a));
-    steps.sort_by(f64::total_cmp);
-    steps.get(steps.len() / 2).copied().unwrap_or_default()
-}
-
-/// Refuses a hole in a record that is otherwise regular: what happened in it is not known. So is a part of the run
-/// before or after any record, unless no water comes there.
-pub(super) fn check_rows_are_whole(points: &[Point], quantity: &Quantity, run: &Run) -> Result<(), Fault> {
-    let steps = || points.array_windows().map(|[a, b]| b.time_s - a.time_s);
-    let usual = usual_step_s(points.iter().map(|point| point.time_s));
-    let is_regular = steps().len() >= 10 && 10 * steps().filter(|step| *step == usual).count() >= 8 * steps().len();
-    let most_s = match steps().reduce(f64::max) {
-        _ if is_regular && usual > 0.0 => 4.0 * usual,
-        // A few rows of rain are a storm, with dry weather around it.
-        Some(longest) if !quantity.is_rain() => longest,
-        _ => return Ok(()),
-    };
-    let end =
-        |point: &Point, time_s| (point.value != 0.0 || quantity.unit == Unit::M).then_some(Point { time_s, ..*point });
-    let (first, last) = (end(&points[0], run.from_s), end(&points[points.len() - 1], run.duration_s));
-    let bounds: Vec<Point> = first.into_iter().chain(needed(points, run).0.iter().copied()).chain(last).collect();
-    match bounds.array_windows().find(|[a, b]| b.time_s - a.time_s > most_s) {
-        Some([a, b]) => {
-            let what = format!("the rows are {usual} s apart, but there is none from {} s to {} s", a.time_s, b.time_s);
-            Err(Fault::new(b.line, what + ". Fill in the gap, or check `start` and `duration_s`"))
-        }
-        None => Ok(()),
-    }
-}
-
 /// Refuses a regular record of rain that stops in the run while it rains. Its last rate would hold to the run's end,
 /// though it may be meant for one period like the others.
 pub(super) fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> {
@@ -119,10 +86,17 @@ pub(super) fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> 
 }
 
 /// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
-pub(super) fn rates(points: &[Point], totals: Totals) -> Result<Vec<Point>, Fault> {
+pub(super) fn rates(points: &[Point], totals: Totals, run: &Run) -> Result<Vec<Point>, Fault> {
     let ([first, second, ..], [.., before, last]) = (points, points) else {
         return Err(Fault::new(points[0].line, "one total has no period. Add a row at the period's other end"));
     };
+    if matches!(totals, Totals::Running) && first.value > 0.0 && first.time_s > run.from_s {
+        let what = format!("the running total is already {} at {} s, in its first row", first.value, first.time_s);
+        return Err(Fault::new(
+            first.line,
+            what + ". Add a row above it, with the total when the run or the rain begins",
+        ));
+    }
     let (earlier, later) = (2.0 * first.time_s - second.time_s, 2.0 * last.time_s - before.time_s);
     let bounds = match totals {
         Totals::Ending => [&[Point { time_s: earlier, ..*first }], points].concat(),

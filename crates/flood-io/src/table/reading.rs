@@ -1,31 +1,30 @@
 //! From a table's cells to points in seconds and the quantity's unit, or to the keys that would settle a doubt.
 
+use std::collections::HashMap;
+
 use toml::Value;
 
 use super::choice::find;
 use super::numbers::{self, Unreadable};
 use super::points::{self, Point, check_times, check_values};
 use super::sheet::{self, Sheet};
-use super::times::{self, TimeColumn, Times};
-use super::{Fault, Quantity, Request, Run, Totals, dates, headings};
+use super::times::{TimeColumn, Times};
+use super::{Fault, Mark, Quantity, Record, Request, Run, Table, Totals, Zero};
+use super::{datum, flags, gaps, headings, time_columns, value_column};
 use crate::markers::blank_markers;
 use crate::units::{Dimension, Label, Unit};
 
-/// The points that a run needs, and whether their times were dates.
-pub(super) fn read(
-    sheet: &Sheet,
-    request: &Request,
-    quantity: &Quantity,
-    run: &Run,
-) -> Result<(Vec<Point>, bool), Fault> {
-    let mut reading = Reading { sheet, request, quantity, run, settled: Settled::default() };
-    let points = reading.points().map_err(|mut fault| {
+/// Words of the languages in whose numbers a point marks thousands.
+const COMMA_LANGUAGES: &str = "zeit datum abfluss durchfluss wasserstand niederschlag temps débit tiempo fecha caudal";
+
+pub(super) fn read(sheet: &Sheet, request: &Request, quantity: &Quantity, run: &Run) -> Result<Table, Fault> {
+    let mut reading = Reading { sheet, request, quantity, run, settled: Settled::default(), flagged: HashMap::new() };
+    reading.table().map_err(|mut fault| {
         if fault.is_doubt {
-            fault.what += &format!(". In the scenario, fill in each ? of:\n  {}", reading.keys(fault.needs_zone));
+            fault.what += &format!(". In the scenario, fill in each ? of:\n  {}", reading.keys(fault.asks));
         }
         fault
-    })?;
-    Ok((points, reading.settled.time_unit_s == Some(None)))
+    })
 }
 
 /// What is certain so far, for a refusal to show.
@@ -43,25 +42,27 @@ struct Reading<'a> {
     quantity: &'a Quantity,
     run: &'a Run,
     settled: Settled,
+    /// The lines whose value another column disowns, with that column.
+    flagged: HashMap<usize, usize>,
 }
 
 impl Reading<'_> {
-    fn points(&mut self) -> Result<Vec<Point>, Fault> {
+    fn table(&mut self) -> Result<Table, Fault> {
         let Reading { sheet, request, quantity, run, .. } = *self;
         let doubt = |what: String| Fault::doubt(sheet.line, what);
         let time_columns = match &request.time_column {
             Some(Value::Array(parts)) if !parts.is_empty() => parts.iter().map(|part| find(sheet, part)).collect(),
             Some(wanted) => find(sheet, wanted).map(|column| vec![column]),
-            None => times::columns(sheet, request, run),
+            None => time_columns::choose(sheet, request, run),
         };
-        let mut time_columns = time_columns.map_err(doubt)?;
+        let mut time_columns = time_columns.map_err(|what| Fault::asking("time_column", sheet.line, what))?;
         let has_clock = time_columns.iter().any(|&column| sheet.sample(column).contains(':'));
-        let half = times::half_of_day(sheet).filter(|half| has_clock && !time_columns.contains(half));
+        let half = time_columns::half_of_day(sheet).filter(|half| has_clock && !time_columns.contains(half));
         time_columns.extend(half);
         self.settled.time_unit_s = headings::elapsed(&sheet.headings[time_columns[0]]).flatten().map(Some);
-        let column = match &request.column {
-            Some(wanted) => find(sheet, wanted).map_err(doubt)?,
-            None => quantity.column(sheet, &time_columns, request).map_err(|(what, likely)| {
+        let (column, repeats) = match &request.column {
+            Some(wanted) => (find(sheet, wanted).map_err(doubt)?, Vec::new()),
+            None => value_column::choose(quantity, sheet, &time_columns, request).map_err(|(what, likely)| {
                 self.settled.column = likely;
                 doubt(what)
             })?,
@@ -74,7 +75,6 @@ impl Reading<'_> {
         let remarks = sheet.remarks(&taken);
         let headings = sheet.columns_but(&taken).map(|other| &*sheet.headings[other]).filter(|text| !text.is_empty());
         let other_text = remarks.iter().copied().chain(headings).next();
-        quantity.check_datum(&remarks, request).map_err(|what| Fault::new(sheet.line, what))?;
         let stated = quantity.unit_of(sheet, column, &remarks, request);
         self.settled.unit = stated.clone().ok().flatten();
         let time = TimeColumn { sheet, columns: &time_columns, request, run, remarks: &remarks, other_text };
@@ -96,15 +96,46 @@ impl Reading<'_> {
         };
         let point = |((row, &time_s), value): ((&sheet::Row, &f64), f64)| Point { line: row.line, time_s, value };
         let mut points: Vec<Point> = sheet.rows.iter().zip(&times.seconds).zip(values).map(point).collect();
-        if times.unit_s.is_none() {
-            self.order_dates(&mut points, &times, time_columns[0])?;
+        if let Some(what) = repeats.iter().find_map(|other| other.check(sheet, quantity, column, &points).err()) {
+            self.settled = Settled { column: None, unit: None, ..self.settled };
+            return Err(doubt(what));
+        }
+        let zero = match quantity.unit == Unit::M {
+            true => {
+                datum::read(sheet, &taken, column, &remarks, request).map_err(|what| Fault::new(sheet.line, what))?
+            }
+            false => Zero::Unstated,
+        };
+        flags::check_turns(sheet, &taken, request, &points)?;
+        self.flagged = flags::blank(sheet, &taken, quantity, &mut points);
+        let is_dated = times.unit_s.is_none();
+        // Agencies may list the newest reading first.
+        if is_dated && points.is_sorted_by(|a, b| a.time_s > b.time_s) {
+            points.reverse();
+        }
+        if is_dated && points.is_sorted_by_key(|point| point.time_s) && !gaps::meets(&points, run.from_s, run) {
+            let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
+            let what = format!("its times go from {first:.40} to {last:.40}, and miss the run. Check `start`");
+            return Err(Fault::new(sheet.rows[0].line, what + ", or give the dates' layout as `time_format`"));
         }
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
-        if times.unit_s.is_none() {
-            points::check_rows_are_whole(&points, quantity, run)?;
+        self.check_gaps(&points, is_dated).map_err(|Fault { line, what, .. }| {
+            Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
+        })?;
+        Ok(Table { points: self.convert(points, column, unit)?, is_dated, zero })
+    }
+
+    fn check_gaps(&self, points: &[Point], is_dated: bool) -> Result<(), Fault> {
+        let record =
+            Record { is_dated, is_rain: self.quantity.is_rain(), max_gap_s: self.request.max_gap_s.unwrap_or(0.0) };
+        match record.holes(points, self.run).next() {
+            Some((_, fault)) => Err(fault),
+            None if is_dated => {
+                record.check_ends(points, self.run, |end| end.value == 0.0 && self.quantity.unit != Unit::M)
+            }
+            None => Ok(()),
         }
-        self.convert(points, column, unit)
     }
 
     /// The times, and the values with NaN for each that is no number. A file's numbers share one decimal mark.
@@ -112,17 +143,14 @@ impl Reading<'_> {
         let rows = &self.sheet.rows;
         let values = self.sheet.cells(column).map(|cell| if numbers::is_number(cell) { cell } else { "0" });
         let mut cells: Vec<&str> = values.collect();
-        // Beside 850, a 1.250 may be in the thousands.
-        let has_hundreds = cells.iter().any(|cell| cell.len() == 3 && cell.bytes().all(|byte| byte.is_ascii_digit()));
         if time.is_numeric() {
             cells.extend(self.sheet.cells(time.columns[0]));
         }
-        let commas_likely = self.sheet.separator == ';' || (has_hundreds && self.sheet.separator != ',');
-        let mut values = numbers::read(&cells, commas_likely).map_err(|Unreadable { index, what }| {
-            Fault::new(
-                rows[index % rows.len()].line,
-                format_args!("{}: {what}", [self.quantity.key, "the time"][index / rows.len()]),
-            )
+        let read = numbers::read(&cells, self.request.decimal, || self.hints_at_commas(time, column));
+        let mut values = read.map_err(|Unreadable { index, what, is_doubt }| {
+            let line = rows[index % rows.len()].line;
+            let what = format!("{}: {what}", [self.quantity.key, "the time"][index / rows.len()]);
+            if is_doubt { Fault::asking("decimal", line, what) } else { Fault::new(line, what) }
         })?;
         let times = values.split_off(rows.len());
         let missing = values.iter_mut().zip(self.sheet.cells(column)).filter(|(_, cell)| !numbers::is_number(cell));
@@ -131,17 +159,20 @@ impl Reading<'_> {
         Ok((if time.is_numeric() { time.of_numbers(&times, is_steady) } else { time.of_text() }?, values))
     }
 
-    /// Agencies may list the newest reading first. A record must meet the run.
-    fn order_dates(&self, points: &mut [Point], times: &Times, column: usize) -> Result<(), Fault> {
-        if points.is_sorted_by(|a, b| a.time_s > b.time_s) {
-            points.reverse();
-        }
-        if self.run.meets(&times.seconds) {
-            return Ok(());
-        }
-        let [first, last] = [0, points.len() - 1].map(|row| self.sheet.rows[row].cell(column));
-        let what = format!("its times go from {first:.40} to {last:.40}, and miss the run. Check `start`");
-        Err(Fault::new(self.sheet.rows[0].line, what))
+    /// Whether anything in the file suggests that the point in a `1.250` marks thousands.
+    fn hints_at_commas(&self, time: &TimeColumn, column: usize) -> bool {
+        let sheet = self.sheet;
+        // A writer of three decimals gives them to every number of a column, and one of thousands only to the large ones.
+        let is_mixed = |column| {
+            let marks = || sheet.cells(column).filter(|cell| numbers::is_number(cell)).map(|cell| cell.contains('.'));
+            marks().any(|has_mark| has_mark) && marks().any(|has_mark| !has_mark)
+        };
+        let day = sheet.sample(time.columns[0]).split([' ', 'T']).next().unwrap_or_default();
+        let is_continental = day.matches('.').count() == 2
+            || sheet.headings.iter().any(|heading| Label::read(heading).has(COMMA_LANGUAGES));
+        sheet.separator == ';'
+            || sheet.columns().any(|other| sheet.cells(other).any(numbers::needs_a_comma))
+            || (sheet.separator != ',' && (is_continental || is_mixed(column) || is_mixed(time.columns[0])))
     }
 
     /// Brings the points that the run needs to the quantity's unit, and refuses any that is missing.
@@ -151,7 +182,7 @@ impl Reading<'_> {
         let is_totals = unit.dimension != quantity.unit.dimension;
         let is_running = Label::read(&sheet.headings[column]).has(headings::RUNNING);
         match request.totals.or(is_running.then_some(Totals::Running)) {
-            Some(totals) if is_totals => points = points::rates(&points, totals)?,
+            Some(totals) if is_totals => points = points::rates(&points, totals, run)?,
             None if is_totals => {
                 let what = r#"these are totals: say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
                 return Err(Fault::doubt(sheet.line, what));
@@ -170,8 +201,16 @@ impl Reading<'_> {
         let (needed, later) = points::needed(&points, run);
         let points: Vec<Point> = needed.iter().map(convert).collect();
         if let Some(missing) = points.iter().find(|point| point.value.is_nan()) {
-            let what = match sheet.rows.iter().find(|row| row.line == missing.line).map_or("", |row| row.cell(column)) {
+            let row = sheet.rows.iter().find(|row| row.line == missing.line);
+            let what = match row.map_or("", |row| row.cell(column)) {
                 "" => "the cell is empty".to_owned(),
+                cell if let Some((row, &flags)) = row.zip(self.flagged.get(&missing.line)) => {
+                    format!(
+                        "`{cell:.40}` has the flag `{:.40}` in the column {}, as if it is missing",
+                        row.cell(flags),
+                        sheet.list([flags])
+                    )
+                }
                 cell if numbers::is_number(cell) => format!("`{cell}` marks a missing value"),
                 cell => format!("`{cell:.40}` is not a number"),
             };
@@ -188,7 +227,7 @@ impl Reading<'_> {
     }
 
     /// The scenario's line that would settle a doubt. It guesses nothing.
-    fn keys(&self, needs_zone: bool) -> String {
+    fn keys(&self, asks: Option<&str>) -> String {
         let Reading { sheet, request, quantity, settled, .. } = self;
         let quoted = |text: &str| Value::from(text).to_string();
         let spelled = |unit: Unit| {
@@ -198,24 +237,39 @@ impl Reading<'_> {
         let time_units = [(1.0, "s"), (60.0, "min"), (3600.0, "h"), (86_400.0, "d")];
         let time_unit = match settled.time_unit_s {
             Some(unit_s) => time_units.into_iter().find(|known| Some(known.0) == unit_s).map(|known| known.1),
-            None => (!sheet.columns().any(|column| dates::is_date(sheet.sample(column)))).then_some("?"),
+            None if asks == Some("time_column") => None,
+            None => (!sheet.columns().any(|column| sheet.is_date(sheet.sample(column)))).then_some("?"),
         };
         let is_totals = settled.unit.is_some_and(|unit| unit.dimension != quantity.unit.dimension);
         let rows = (!request.rows.is_empty()).then(|| Value::Table(request.rows.clone().into_iter().collect()));
+        let totals = request.totals.map(|totals| ["ending", "starting", "running"][totals as usize]);
+        // Until the times are found, nothing is known against the scenario's other keys.
+        let open = |given: Option<String>| if asks == Some("time_column") { given } else { Some(quoted("?")) };
         let keys = [
             ("file", Some(quoted(&request.file))),
-            ("column", Some(settled.column.map_or(quoted("?"), |column| sheet.name(column)))),
-            ("unit", Some(quoted(settled.unit.and_then(spelled).unwrap_or("?")))),
-            ("time_unit", time_unit.map(quoted)),
-            ("totals", is_totals.then(|| quoted("?"))),
+            (
+                "column",
+                settled
+                    .column
+                    .map(|column| sheet.name(column))
+                    .or_else(|| open(request.column.as_ref().map(Value::to_string))),
+            ),
+            ("unit", settled.unit.and_then(spelled).map(quoted).or_else(|| open(request.unit.as_deref().map(quoted)))),
+            ("time_unit", time_unit.or(request.time_unit.as_deref()).map(quoted)),
+            ("totals", totals.or(is_totals.then_some("?")).map(quoted)),
             ("time_column", request.time_column.as_ref().map(Value::to_string)),
             ("time_format", request.time_format.as_deref().map(quoted)),
-            ("time_zone", needs_zone.then_some("?").or(request.time_zone.as_deref()).map(quoted)),
+            ("time_zone", request.time_zone.as_deref().map(quoted)),
             ("rows", rows.as_ref().map(Value::to_string)),
             ("offset_m", request.offset_m.map(|offset_m| Value::from(offset_m).to_string())),
+            ("decimal", request.decimal.map(|mark| quoted(if matches!(mark, Mark::Point) { "." } else { "," }))),
+            ("max_gap_s", request.max_gap_s.map(|gap_s| gap_s.to_string())),
         ];
-        let keys: Vec<String> =
-            keys.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}", value?))).collect();
+        let line = |(key, value): (&str, Option<String>)| match key {
+            "max_gap_s" if asks == Some(key) => Some(format!("{key} = ?")),
+            _ => Some(format!("{key} = {}", if asks == Some(key) { quoted("?") } else { value? })),
+        };
+        let keys: Vec<String> = keys.into_iter().filter_map(line).collect();
         format!("{} = {{ {} }}", quantity.key, keys.join(", "))
     }
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::headings::names_time;
-use super::{Fault, dates, numbers};
+use super::dates::{self, Written};
+use super::headings::{DATE_WORDS, TIME_WORDS, names_a_measure, names_time};
+use super::{Fault, numbers};
+use crate::units::Label;
 use crate::words::words;
 
 /// A heading may be followed by rows of units or of formats.
@@ -14,6 +16,8 @@ pub(super) struct Row {
     pub line: usize,
     /// Trimmed, and without empty ones at the end.
     cells: Vec<String>,
+    /// How many cells it had with those.
+    width: usize,
     is_comment: bool,
 }
 
@@ -29,15 +33,19 @@ pub(super) struct Sheet {
     /// At least one.
     pub rows: Vec<Row>,
     pub separator: char,
+    /// The scenario's layout of dates.
+    time_format: Option<String>,
 }
 
 impl Sheet {
-    pub fn read(text: &str) -> Result<Sheet, Fault> {
+    pub fn read(text: &str, time_format: Option<&str>) -> Result<Sheet, Fault> {
         let lines: Vec<&str> = text.lines().collect();
         let separator = separator(&lines);
-        let mut rows = rows(&lines, separator)?;
-        let Some((heading, first)) = layout(&rows, &lines, separator) else {
-            return Err(Fault::new(lines.len().max(1), "it has no rows of numbers"));
+        let is_value = |cell: &str| is_value(cell, time_format);
+        let mut rows = rows(&lines, separator, &is_value)?;
+        let Some((heading, first)) = layout(&rows, &lines, separator, &is_value) else {
+            let fix = "If it has dates in an unusual layout, give that as `time_format`";
+            return Err(Fault::new(lines.len().max(1), format_args!("it has no rows of numbers. {fix}")));
         };
         let (comments, data): (Vec<Row>, Vec<Row>) = rows.split_off(first).into_iter().partition(|row| row.is_comment);
         let width = data[0].cells.len().max(2);
@@ -60,6 +68,14 @@ impl Sheet {
             let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
             return Err(Fault::new(row.line, what + ". Head every column, and write decimals with a point"));
         }
+        // A comma in a number moves the cells after it, which goes unseen if the last of them is empty.
+        let usual_width = data.iter().map(|row| row.width).min().max(heading.map(|at| rows[at].width));
+        let is_moved =
+            |row: &&Row| Some(row.width) > usual_width && row.cells.len() > 2 && row.may_have_a_split_number();
+        if let Some(row) = data.iter().filter(|_| separator == ',').find(is_moved) {
+            let what = "it has more commas than other rows. Write numbers with no commas in them";
+            return Err(Fault::new(row.line, what));
+        }
         // Nothing shows which cell is blank, unless only columns of text are lacking.
         let has_values = |column: &usize| data.iter().any(|row| is_value(row.cell(*column)));
         if separator == ' '
@@ -74,7 +90,41 @@ impl Sheet {
         let is_text =
             |note: &&str| note.contains(char::is_alphanumeric) && !note.starts_with("sep=") && !note.starts_with("```");
         let notes = notes.filter(is_text).map(str::to_owned).collect();
-        Ok(Sheet { notes, headings, names, line, rows: data, separator })
+        let time_format = time_format.map(str::to_owned);
+        let sheet = Sheet { notes, headings, names, line, rows: data, separator, time_format };
+        match sheet.columns().skip(1).find(|&column| sheet.is_misheaded(column)) {
+            Some(column) => {
+                let what = format!("the headings don't line up with the cells, as at `{:.40}`", sheet.sample(column));
+                Err(Fault::new(line, what + ". Give each column one heading, and put one separator between two"))
+            }
+            None => Ok(sheet),
+        }
+    }
+
+    /// Whether a column shows that the headings have slipped: two tabs for one leave numbers with no heading, and one
+    /// heading for a date and its time of day leaves that under the next.
+    fn is_misheaded(&self, column: usize) -> bool {
+        let (heading, cell) = (&self.headings[column], self.sample(column));
+        if heading.is_empty() {
+            let mut later = (column..self.headings.len()).filter(|&later| !self.headings[later].is_empty());
+            return numbers::is_number(cell)
+                && later.any(|later| self.separator == '\t' || self.sample(later).is_empty());
+        }
+        let label = Label::read(heading);
+        let is_timed =
+            [TIME_WORDS, DATE_WORDS, "hh hour uhrzeit heure hora utc gmt"].iter().any(|words| label.has(words));
+        let follows_a_day = dates::clock_s(cell).is_some() && self.is_date(self.sample(column - 1));
+        follows_a_day && !is_timed && (self.separator == ' ' || names_a_measure(heading))
+    }
+
+    /// The line above rows with no headings, if it reads like headings, though it doesn't fit the rows.
+    pub fn loose_headings(&self) -> Option<&str> {
+        let is_loose = |line: &&String| names_time(line, self.sample(0)) && names_a_measure(line);
+        self.notes.iter().filter(|_| self.names.iter().all(String::is_empty)).find(is_loose).map(String::as_str)
+    }
+
+    pub fn is_date(&self, cell: &str) -> bool {
+        dates::is_date(cell) || fits(cell, self.time_format.as_deref())
     }
 
     pub fn columns(&self) -> std::ops::Range<usize> {
@@ -89,7 +139,8 @@ impl Sheet {
 
     /// The notes, and the different cells of the columns of text.
     pub fn remarks(&self, taken: &[usize]) -> Vec<&str> {
-        let texts = self.columns_but(taken).filter(|&column| !is_value(self.sample(column)));
+        let texts =
+            self.columns_but(taken).filter(|&column| !is_value(self.sample(column), self.time_format.as_deref()));
         let cells = BTreeSet::from_iter(texts.flat_map(|column| self.cells(column)).filter(|cell| !cell.is_empty()));
         self.notes.iter().map(String::as_str).chain(cells).collect()
     }
@@ -123,16 +174,20 @@ impl Row {
     fn new<'a>(line: usize, cells: impl Iterator<Item = &'a str>, separator: char, is_comment: bool) -> Row {
         let cells = cells.map(|cell| cell.trim().trim_matches('"').to_owned());
         let mut cells: Vec<String> = cells.filter(|cell| separator != ' ' || !cell.is_empty()).collect();
+        let width = cells.len();
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}
-        Row { line, cells, is_comment }
+        Row { line, cells, width, is_comment }
     }
 
     pub fn cell(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", String::as_str)
     }
 
-    fn values(&self) -> usize {
-        self.cells.iter().filter(|cell| is_value(cell)).count()
+    /// Whether a whole number is followed by a cell of digits.
+    fn may_have_a_split_number(&self) -> bool {
+        self.cells[1..]
+            .array_windows()
+            .any(|[a, b]| a.parse::<i16>().is_ok() && b.starts_with(|c: char| c.is_ascii_digit()))
     }
 
     /// The USGS puts a row such as `5s 20d 14n` below the headings.
@@ -168,8 +223,15 @@ impl Row {
     }
 }
 
-fn is_value(cell: &str) -> bool {
-    numbers::is_number(cell) || dates::is_date(cell) || dates::clock_s(cell).is_some()
+/// Tells the cells of data from those of headings and titles.
+type IsValue<'a> = &'a dyn Fn(&str) -> bool;
+
+fn is_value(cell: &str, time_format: Option<&str>) -> bool {
+    numbers::is_number(cell) || dates::is_date(cell) || dates::clock_s(cell).is_some() || fits(cell, time_format)
+}
+
+fn fits(cell: &str, time_format: Option<&str>) -> bool {
+    time_format.is_some_and(|format| Written::read_as(cell, format).is_some())
 }
 
 /// What follows a comment's sign. A spreadsheet's errors, such as #N/A, start with one too, and are data.
@@ -187,12 +249,19 @@ fn comment(line: &str) -> Option<&str> {
 fn separator(lines: &[&str]) -> char {
     let has_numbers = |line: &&&str| line.contains(|c: char| c.is_ascii_digit()) && comment(line).is_none();
     let lines: Vec<_> = lines.iter().filter(has_numbers).collect();
-    let on_most = |separator: &char| 2 * lines.iter().filter(|line| line.contains(*separator)).count() >= lines.len();
+    // A tab that follows another separator only aligns the cells.
+    let is_padded = |line: &str| {
+        line.rsplit('\t').skip(1).all(|cell| cell.trim().is_empty() || cell.trim_end().ends_with([',', ';', '|']))
+    };
+    let has = |line: &str, separator: char| {
+        line.contains(separator) && !(separator == '\t' && line.contains([',', ';', '|']) && is_padded(line))
+    };
+    let on_most = |separator: &char| 2 * lines.iter().filter(|line| has(line, *separator)).count() >= lines.len();
     ['\t', ';', '|', ','].into_iter().find(on_most).unwrap_or(' ')
 }
 
 /// The rows that are not empty, comments included.
-fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
+fn rows(lines: &[&str], separator: char, is_value: IsValue) -> Result<Vec<Row>, Fault> {
     let (mut rows, mut text) = (Vec::new(), String::new());
     for (number, line) in (1..).zip(lines) {
         match comment(line) {
@@ -213,7 +282,8 @@ fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
             return Err(Fault::new(line, format_args!("it has over {COLUMNS_MAX} columns. Put each time in a row")));
         }
         // A quote that is never closed would hide the rows below it.
-        if record.iter().any(|cell| cell.lines().skip(1).any(|part| part.split(separator).all(is_value))) {
+        let is_a_row = |line: &str| line.split(separator).any(|cell| is_value(cell.trim().trim_matches('"')));
+        if record.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
             return Err(Fault::new(line, "a quote here is not closed"));
         }
         rows.push(Row::new(line, record.iter(), separator, false));
@@ -225,13 +295,14 @@ fn rows(lines: &[&str], separator: char) -> Result<Vec<Row>, Fault> {
 }
 
 /// Where the headings are, if there are any, and the first row of data.
-fn layout(rows: &[Row], lines: &[&str], separator: char) -> Option<(Option<usize>, usize)> {
+fn layout(rows: &[Row], lines: &[&str], separator: char, is_value: IsValue) -> Option<(Option<usize>, usize)> {
+    let values = |row: &Row| row.cells.iter().filter(|cell| is_value(cell)).count();
     let is_plain_data =
         |row: &Row| !row.is_comment && row.cells.len() >= 2 && row.cells.iter().all(|cell| is_value(cell));
     let above = rows.iter().position(is_plain_data).unwrap_or(rows.len());
     let heads_data = |at: usize| {
         let below = (at + 1..rows.len()).take(UNIT_ROWS_MAX + 1);
-        let first = below.clone().find(|&below| !rows[below].is_comment && rows[below].values() > 0)?;
+        let first = below.clone().find(|&below| !rows[below].is_comment && values(&rows[below]) > 0)?;
         let cells = rows[at].regrouped(lines, separator, rows[first].cells.len().max(2))?;
         let time = (0..cells.len()).find(|&column| names_time(&cells[column], rows[first].cell(column)))?;
         let is_heading = |row: &Row| row.cells.iter().any(|cell| words(cell).iter().any(|word| word == "time"));
@@ -241,7 +312,7 @@ fn layout(rows: &[Row], lines: &[&str], separator: char) -> Option<(Option<usize
     // NumPy and MATLAB put a comment sign before the headings.
     let named = |is_comment| (0..above).filter(|&at| rows[at].is_comment == is_comment).find_map(heads_data);
     named(false).or_else(|| {
-        let is_data = |row: &Row| !row.is_comment && (row.values() >= 2 || is_value(row.cell(0)));
+        let is_data = |row: &Row| !row.is_comment && (values(row) >= 2 || is_value(row.cell(0)));
         let first = rows.iter().position(is_data)?;
         let width = rows[first].cells.len().max(2);
         let is_heading =

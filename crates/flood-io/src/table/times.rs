@@ -3,13 +3,11 @@
 use jiff::Timestamp;
 use jiff::tz::Offset;
 
-use super::dates::{self, DAY_FORMATS, Start, Written};
-use super::headings::{DATE_WORDS, elapsed, names_time};
-use super::sheet::Sheet;
-use super::zones::is_zones;
-use super::{Fault, Request, Run};
+use super::dates::{self, DAY_FORMATS, SHORT_YEAR_FIRST, Start, Written};
+use super::headings::{self, DAY_WORDS, elapsed};
+use super::sheet::{Row, Sheet};
+use super::{Fault, Request, Run, gaps, time_columns};
 use crate::units::{self, Label};
-use crate::words::{is_among, words};
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
@@ -18,7 +16,10 @@ const UNIX_MIN_S: f64 = 1e8;
 const LONG_RUN_S: f64 = 1800.0;
 /// From a spreadsheet's day 0 to 1970.
 const SPREADSHEET_EPOCH_DAYS: f64 = 25_569.0;
-const COMPACT_FORMATS: [&str; 4] = ["%Y%m%d", "%Y%m%d%H", "%Y%m%d%H%M", "%Y%m%d%H%M%S"];
+/// A layout of dates is not meant if it makes a step this many times as long as another layout's longest. A month of
+/// days is too few, as there are monthly records.
+const LEAP: f64 = 40.0;
+const GIVE_A_FORMAT: &str = r#"a `time_format` such as "%d/%m/%Y %H:%M""#;
 pub(crate) const NO_START: &str =
     "Add the moment at which the run begins above the scenario's first [table], as in start = 2024-05-01T00:00:00Z";
 
@@ -26,37 +27,6 @@ pub(super) struct Times {
     pub seconds: Vec<f64>,
     /// Seconds in the column's unit. Dates have none.
     pub unit_s: Option<f64>,
-}
-
-/// The column of times, or a date's parts. Otherwise, why they are not certain.
-pub(super) fn columns(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<usize>, String> {
-    let those = |fits: &dyn Fn(usize) -> bool| sheet.columns().filter(|&column| fits(column)).collect::<Vec<_>>();
-    let exact = those(&|column| words(&sheet.headings[column]) == ["time", "s"]);
-    let dated = those(&|column| dates::is_date(sheet.sample(column)));
-    let timed = those(&|column| dated.contains(&column) && sheet.cells(column).any(|cell| cell.contains(':')));
-    let clocks = those(&|column| dates::clock_s(sheet.sample(column).trim_end_matches([' ', 'A', 'P', 'M'])).is_some());
-    let named = those(&|column| !dated.contains(&column) && names_time(&sheet.headings[column], sheet.sample(column)));
-    let counted = those(&|column| named.contains(&column) && !clocks.contains(&column) && !is_zones(sheet, column));
-    let is_bare = sheet.headings.iter().all(String::is_empty);
-    match (&exact[..], &dated[..], &timed[..], &clocks[..], &counted[..]) {
-        ([column], ..) | (_, _, [column], _, []) | (_, [column], [], [], []) | (_, [], _, [column], []) => {
-            Ok(vec![*column])
-        }
-        (_, [day], [], [clock], []) => Ok(vec![*day, *clock]),
-        (.., [column]) if dated.is_empty() || run.start.is_none() => Ok(vec![*column]),
-        (_, [], _, [], []) if is_bare || request.time_unit.is_some() => Ok(vec![0]),
-        (_, [], _, [], []) => Err("no column is headed as a time. With a `time_unit`, the first is taken".to_owned()),
-        _ => Err(format!(
-            "can't tell which column holds the time, of {}. Name it as `time_column`, or list a date's parts there and \
-             give their `time_format`",
-            sheet.list(those(&|column| [&dated, &clocks, &counted].iter().any(|kind| kind.contains(&column))))
-        )),
-    }
-}
-
-/// The column that says AM or PM, if one does.
-pub(super) fn half_of_day(sheet: &Sheet) -> Option<usize> {
-    sheet.columns().find(|&column| is_among(&words(sheet.sample(column)).concat(), "am pm"))
 }
 
 /// Numbers as a spreadsheet's days, if all could be.
@@ -92,9 +62,7 @@ impl TimeColumn<'_> {
     /// Whether its cells are plain numbers, for [`Self::of_numbers`], and not text, for [`Self::of_text`].
     pub fn is_numeric(&self) -> bool {
         let sample = self.sheet.sample(self.columns[0]);
-        let is_compact =
-            sample.len() >= 8 && COMPACT_FORMATS.iter().any(|format| Written::read_as(sample, format).is_some());
-        let is_dated = dates::is_date(sample) || (is_compact && Label::read(self.heading()).has("date datetime datum"));
+        let is_dated = dates::is_date(sample) || time_columns::is_compact_date(self.sheet, self.columns[0]);
         self.request.time_format.is_none() && self.columns.len() == 1 && !is_dated && dates::clock_s(sample).is_none()
     }
 
@@ -124,12 +92,20 @@ impl TimeColumn<'_> {
                 unit_s: None,
             });
         }
-        if let Some(dates) = spreadsheet_dates(numbers).filter(|_| unit_s.is_none_or(|unit_s| unit_s == 86_400.0)) {
-            let seconds = self.seconds(&dates);
-            if Label::read(self.heading()).has(DATE_WORDS)
-                || seconds.as_ref().is_ok_and(|seconds| self.run.meets(seconds))
-            {
-                return Ok(Times { seconds: seconds?, unit_s: None });
+        if let Some(dates) = spreadsheet_dates(numbers) {
+            let has_start = self.run.start.is_some();
+            // No series of a flood has rows that are under a second apart.
+            let is_fine = numbers.len() > 1 && gaps::median(numbers.array_windows().map(|[a, b]| (b - a).abs())) < 1.0;
+            let are_days = match unit_s {
+                Some(unit_s) => unit_s == 86_400.0 && has_start,
+                None => Label::read(self.heading()).has(DAY_WORDS) || (has_start && is_fine),
+            };
+            if are_days {
+                return Ok(Times { seconds: self.seconds(&dates)?, unit_s: None });
+            }
+            if unit_s.is_none() && has_start {
+                let fix = r#"Give the time_unit "s" or "d""#;
+                return Err(self.doubt(format_args!("`{}` may be seconds, or a spreadsheet's date. {fix}", numbers[0])));
             }
         }
         let is_clock = |cell: &&str| cell.len() == 4 && cell.starts_with('0') && cell.parse::<u16>().is_ok();
@@ -138,6 +114,11 @@ impl TimeColumn<'_> {
             let fix = "Write hours and minutes from the start as in 1:30, or a number with no zeros before it";
             return Err(Fault::new(self.sheet.line, format_args!("`{cell}` may be a time of day. {fix}")));
         }
+        if self.request.time_unit.is_none() && self.may_be_of_the_calendar(numbers, unit_s) {
+            let what = format!("the numbers under `{:.60}` may be those of a clock or a calendar", self.heading());
+            let fix = "If so, write dates. If they count from the run's start, give their `time_unit`";
+            return Err(Fault::asking("time_unit", self.sheet.line, format_args!("{what}. {fix}")));
+        }
         if unit_s.is_none()
             && let Some(why) = self.doubt_of_seconds(numbers, is_steady)
         {
@@ -145,6 +126,21 @@ impl TimeColumn<'_> {
         }
         let unit_s = unit_s.unwrap_or(1.0);
         Ok(Times { seconds: numbers.iter().map(|time| time * unit_s).collect(), unit_s: Some(unit_s) })
+    }
+
+    /// Whether times may count from midnight or from the first of a month, and would then be other times of the run.
+    fn may_be_of_the_calendar(&self, numbers: &[f64], unit_s: Option<f64>) -> bool {
+        let (first, last) = (numbers[0], numbers[numbers.len() - 1]);
+        let is_hours = unit_s == Some(3600.0) && first >= 0.0 && last <= 24.0;
+        let starts_by_day = self.run.start.is_some_and(|start| !start.is_midnight());
+        // Totals are listed from the end of their first period.
+        let begins_late = numbers.get(1).is_some_and(|second| first > 1.01 * (second - first));
+        if headings::may_be_part_of_a_date(self.heading()) {
+            return first.fract() == 0.0
+                && if is_hours { begins_late || starts_by_day } else { first > 0.0 && unit_s != Some(3600.0) };
+        }
+        let says_elapsed = Label::read(self.heading()).has("elapsed since from");
+        is_hours && begins_late && !says_elapsed && (starts_by_day || first * 3600.0 >= self.run.duration_s)
     }
 
     /// Why times with no unit can't be taken for seconds, if there is a reason.
@@ -173,9 +169,7 @@ impl TimeColumn<'_> {
 
     /// Dates, or elapsed times such as `1:30`.
     pub fn of_text(&self) -> Result<Times, Fault> {
-        let text =
-            |row: &super::sheet::Row| self.columns.iter().map(|&column| row.cell(column)).collect::<Vec<_>>().join(" ");
-        let cells: Vec<String> = self.sheet.rows.iter().map(text).collect();
+        let cells: Vec<String> = self.sheet.rows.iter().map(|row| self.text(row)).collect();
         if self.request.time_format.is_none() && dates::clock_s(&cells[0]).is_some() {
             let is_elapsed = self.request.time_unit.is_some() || dates::clock_s(&cells[0]) == Some(0.0);
             if self.unit_s()? != Some(3600.0) || !is_elapsed {
@@ -185,42 +179,65 @@ impl TimeColumn<'_> {
             let seconds = cells.iter().enumerate().map(|(row, cell)| dates::clock_s(cell).ok_or(self.not_a_date(row)));
             return Ok(Times { seconds: seconds.collect::<Result<_, _>>()?, unit_s: Some(3600.0) });
         }
-        let (mut readings, mut unread) = (Vec::new(), 0);
-        let mut read = |read: &dyn Fn(&str) -> Option<Written>| match cells
-            .iter()
-            .enumerate()
-            .map(|(row, cell)| read(cell).ok_or(row))
-            .collect::<Result<Vec<_>, _>>()
-        {
-            Ok(dates) => readings.push(dates),
-            Err(row) => unread = unread.max(row),
+        let dates = match &self.request.time_format {
+            Some(format) => {
+                read_all(&cells, |cell| Written::read_as(cell, format)).map_err(|row| self.not_a_date(row))?
+            }
+            None => self.in_the_only_layout(&cells)?,
         };
-        match &self.request.time_format {
-            Some(format) => read(&|cell| Written::read_as(cell, format)),
-            None => {
-                DAY_FORMATS.iter().for_each(|format| read(&|cell| Written::read(cell, format)));
-                COMPACT_FORMATS.iter().for_each(|format| read(&|cell| Written::read_as(cell, format)));
+        Ok(Times { seconds: self.seconds(&dates)?, unit_s: None })
+    }
+
+    /// A row's time, with its parts joined.
+    pub(super) fn text(&self, row: &Row) -> String {
+        let mut parts = Vec::from_iter(self.columns.iter().map(|&column| row.cell(column)));
+        if let ([day, _, ..], None) = (&parts[..], &self.request.time_format) {
+            let day = dates::day_alone(day).unwrap_or(day);
+            if let Some(compact) = Written::read_compact(day).filter(|_| day.len() == 8) {
+                return format!("{} {}", compact.clock.date(), parts[1..].join(" "));
+            }
+            parts[0] = day;
+        }
+        parts.join(" ")
+    }
+
+    /// The dates, if the rows themselves leave one way to read them. The run has no say: it would make a record of
+    /// other days fit.
+    fn in_the_only_layout(&self, cells: &[String]) -> Result<Vec<Written>, Fault> {
+        let tries = DAY_FORMATS.iter().map(|format| (*format, read_all(cells, |cell| Written::read(cell, format))));
+        let (mut readings, mut unread) = (Vec::new(), 0);
+        for (format, dates) in tries.chain([("", read_all(cells, Written::read_compact))]) {
+            match dates {
+                Ok(dates) => readings.push((format, longest_step_s(&dates), dates)),
+                Err(row) => unread = unread.max(row),
             }
         }
-        // `01/05/2024` is settled by the other rows, or else by which reading meets the run.
-        let mut readings = readings.iter().map(|dates| self.seconds(dates)).collect::<Result<Vec<_>, _>>()?;
-        if readings.iter().any(|seconds| self.run.meets(seconds)) {
-            readings.retain(|seconds| self.run.meets(seconds));
+        let least_s = readings.iter().map(|(_, step_s, _)| *step_s).fold(f64::INFINITY, f64::min);
+        readings.retain(|(_, step_s, _)| *step_s <= LEAP * least_s);
+        if readings.len() > 1 && !cells[0].get(..3).is_some_and(|start| start.ends_with('-')) {
+            readings.retain(|(format, ..)| *format != SHORT_YEAR_FIRST);
         }
-        match readings.pop() {
-            None => Err(self.not_a_date(unread)),
-            Some(seconds) if self.run.meets(&seconds) && readings.iter().any(|other| *other != seconds) => {
-                let fix = r#"Give a `time_format` such as "%d/%m/%Y %H:%M""#;
-                Err(Fault::new(self.sheet.rows[0].line, format_args!("the day or the month may come first. {fix}")))
+        let (.., dates) = readings.pop().ok_or_else(|| self.not_a_date(unread))?;
+        let other = |(.., others): &(_, _, Vec<Written>)| {
+            let row = dates.iter().zip(others).position(|(ours, theirs)| ours.clock != theirs.clock)?;
+            Some((row, others[row].clock))
+        };
+        match readings.iter().find_map(other) {
+            None => Ok(dates),
+            Some((row, other)) => {
+                let [a, b] = [other, dates[row].clock].map(|clock| clock.strftime("%-d %B %Y"));
+                let what = format!("`{:.40}` may be on {a} or on {b}. Give {GIVE_A_FORMAT}", cells[row]);
+                Err(Fault::asking("time_format", self.sheet.rows[row].line, what))
             }
-            Some(seconds) => Ok(Times { seconds, unit_s: None }),
         }
     }
 
     fn not_a_date(&self, row: usize) -> Fault {
         let row = &self.sheet.rows[row];
-        let fix = r#"Write all alike, or give a `time_format` such as "%d/%m/%Y %H:%M""#;
-        Fault::new(row.line, format_args!("can't read the time `{:.40}`. {fix}", row.cell(self.columns[0])))
+        Fault::new(
+            row.line,
+            format_args!("can't read the time `{:.40}`. Write all alike, or give {GIVE_A_FORMAT}", self.text(row)),
+        )
     }
 
     fn start(&self, what: &str) -> Result<Start, Fault> {
@@ -230,4 +247,16 @@ impl TimeColumn<'_> {
     fn seconds(&self, dates: &[Written]) -> Result<Vec<f64>, Fault> {
         self.seconds_from(self.start("dates")?, dates)
     }
+}
+
+/// Every cell's date, or else the first row that has none.
+fn read_all(cells: &[String], read: impl Fn(&str) -> Option<Written>) -> Result<Vec<Written>, usize> {
+    cells.iter().enumerate().map(|(row, cell)| read(cell).ok_or(row)).collect()
+}
+
+/// The longest time between two rows. It is infinite if their days are in no order.
+fn longest_step_s(dates: &[Written]) -> f64 {
+    let days = || dates.iter().map(|date| date.clock.date());
+    let steps = dates.array_windows().map(|[a, b]| b.clock.duration_since(a.clock).as_secs_f64().abs());
+    if days().is_sorted() || days().rev().is_sorted() { steps.fold(0.0, f64::max) } else { f64::INFINITY }
 }

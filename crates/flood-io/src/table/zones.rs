@@ -3,6 +3,7 @@
 //! It comes from the date, a column of zones, the scenario, or a heading that is understood whole.
 
 use std::cell::LazyCell;
+use std::collections::HashMap;
 
 use jiff::SignedDuration;
 use jiff::civil::DateTime;
@@ -10,10 +11,9 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 
 use super::dates::{self, Start, Written};
 use super::headings::{DATE_WORDS, TIME_WORDS};
-use super::points::usual_step_s;
 use super::sheet::{Row, Sheet};
 use super::times::TimeColumn;
-use super::{Fault, Run};
+use super::{Fault, Run, gaps};
 use crate::words::{is_among, words};
 
 const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;
@@ -58,37 +58,76 @@ impl TimeColumn<'_> {
         let sheet = self.sheet;
         let zones = sheet.columns().find(|&column| is_zones(sheet, column));
         let needs_zone = zones.is_none() && dates.iter().any(|date| date.offset.is_none());
-        let common = if needs_zone || self.request.time_zone.is_some() { self.zone(start)? } else { None };
+        let given = self.request.time_zone.as_deref();
+        let headed = self.headed_zone();
+        if let Some(name) = given.filter(|name| dates::zone(name).is_none()) {
+            return Err(self.doubt_of_zone(format_args!("{name:.40?} is not a time zone")));
+        }
+        if needs_zone && given.is_none() {
+            self.check_zone(start, &headed)?;
+        }
+        let headed = Some(&*headed).filter(|name| dates::zone(name).is_some());
+        let given = given.map(|name| (name, meanings(name, true, None)));
+        // Only `time_zone` or the offset of `start` can speak for an abbreviation's rarer meaning.
+        let rarer = |name: &str| dates::rarer_offset(name).filter(|it| given.is_some() || start.offset == Some(*it));
+        let mut known: HashMap<String, Vec<TimeZone>> = HashMap::new();
         let moments = |(row, date): (&Row, &Written)| {
-            let zone = match zones.map(|column| (row.cell(column), &*sheet.headings[column])) {
-                // Elsewhere than at the USGS, this may be China's.
-                Some(("CST", "tz_cd")) => dates::zone("-6"),
-                Some((name, _)) => dates::zone(name).or(common.clone()),
-                None => common.clone(),
-            };
             let fault = |what: String| Fault::new(row.line, what);
-            let offsets = match (date.offset, zone.map(|zone| zone.to_ambiguous_timestamp(date.clock).offset())) {
+            let in_row = match (date.offset, zones.map(|column| (row.cell(column), &*sheet.headings[column]))) {
+                (Some(_), _) => abbreviation(&self.text(row)),
+                // Elsewhere than at the USGS, this may be China's.
+                (None, Some(("CST", "tz_cd"))) => Some("-06:00".to_owned()),
+                (None, cell) => cell.map(|(name, _)| name.to_owned()),
+            };
+            let mut look_up = |name: &str, is_of_all| {
+                let zones = known.entry(name.to_owned()).or_insert_with(|| meanings(name, is_of_all, rarer(name)));
+                Some((name.to_owned(), offsets_at(zones, date.clock))).filter(|(_, offsets)| !offsets.is_empty())
+            };
+            let stated = in_row.and_then(|name| look_up(&name, false));
+            if date.offset.is_some() && stated.is_none() {
+                return start.seconds_to(date).map(|seconds| [seconds; 2]).map_err(fault);
+            }
+            let is_in_row = stated.is_some();
+            let stated = stated.or_else(|| look_up(headed?, true));
+            let given = given.as_ref().map(|(name, zones)| ((*name).to_owned(), offsets_at(zones, date.clock)));
+            let (name, choices) = match (stated, given) {
+                (Some((name, mut choices)), Some((_, allowed))) => {
+                    choices.retain(|choice| allowed.iter().any(|other| allows(*other, *choice)));
+                    if choices.is_empty() {
+                        let whose = if is_in_row { "row" } else { "heading" };
+                        return Err(fault(format!(
+                            "`time_zone` is not the {whose}'s {name}. Correct or delete one of them"
+                        )));
+                    }
+                    (name, choices)
+                }
+                (Some(only), None) | (None, Some(only)) => only,
                 (None, None) if zones.is_some() => {
                     return Err(fault(format!("the time zone is not known. {GIVE_A_ZONE}")));
                 }
-                (None, Some(AmbiguousOffset::Unambiguous { offset })) => [Some(offset); 2],
-                (None, Some(AmbiguousOffset::Fold { before, after })) => [Some(before), Some(after)],
-                (None, Some(AmbiguousOffset::Gap { .. })) => {
+                (None, None) => return start.seconds_to(date).map(|seconds| [seconds; 2]).map_err(fault),
+            };
+            let offsets = match choices[..] {
+                [AmbiguousOffset::Unambiguous { offset }] => [offset; 2],
+                [AmbiguousOffset::Fold { before, after }] => [before, after],
+                [AmbiguousOffset::Gap { .. }] => {
                     let fix = "If the record keeps one offset all year, give that as its `time_zone`";
                     return Err(fault(format!("the clocks change at {}, and skip it. {fix}", date.clock)));
                 }
-                (offset, _) => [offset; 2],
+                _ => return Err(self.doubt_of_zone(format_args!("{name} has two meanings at {}", date.clock))),
             };
-            let [first, second] = offsets.map(|offset| start.seconds_to(&Written { offset, ..*date }).map_err(fault));
+            let [first, second] =
+                offsets.map(|offset| start.seconds_to(&Written { offset: Some(offset), ..*date }).map_err(fault));
             Ok([first?, second?])
         };
         let moments = sheet.rows.iter().zip(dates).map(moments).collect::<Result<Vec<_>, _>>()?;
         if needs_zone
-            && common.is_none()
+            && given.is_none()
+            && headed.is_none()
             && let Some(clock) = change_of_clocks(dates, &moments, self.run)
         {
             let what = format!("its rows skip or repeat an hour at {clock}, when some places change their clocks");
-            return Err(Fault::of_zone(sheet.line, format_args!("{what}. {GIVE_A_ZONE}")));
+            return Err(self.doubt_of_zone(what));
         }
         in_order(&moments, self.run).map_err(|row| {
             let fix = "The rows don't pass through that hour twice, so write its offset after it, as in +01:00";
@@ -99,40 +138,69 @@ impl TimeColumn<'_> {
         })
     }
 
-    /// The zone of the dates that have no offset. With none, they are on the same clock as the start.
-    fn zone(&self, start: Start) -> Result<Option<TimeZone>, Fault> {
-        let sheet = self.sheet;
-        let doubt = |what: String| Fault::of_zone(sheet.line, format_args!("{what}. {GIVE_A_ZONE}"));
-        let mut rests = Vec::from_iter(self.columns.iter().map(|&column| beyond_the_date(&sheet.headings[column])));
+    fn doubt_of_zone(&self, what: impl std::fmt::Display) -> Fault {
+        Fault::asking("time_zone", self.sheet.line, format_args!("{what}. {GIVE_A_ZONE}"))
+    }
+
+    /// What the times' headings have besides words for a date.
+    fn headed_zone(&self) -> String {
+        let mut rests =
+            Vec::from_iter(self.columns.iter().map(|&column| beyond_the_date(&self.sheet.headings[column])));
         rests.retain(|rest| !rest.is_empty());
         rests.dedup();
-        let headed = dates::zone(&rests.join(" "));
-        if let Some(name) = &self.request.time_zone {
-            return match dates::zone(name) {
-                None => Err(doubt(format!("{name:.40?} is not a time zone"))),
-                Some(given) if headed.is_some_and(|headed| is_another_offset(&headed, &given)) => {
-                    Err(doubt(format!("`time_zone` is not the heading's {}", rests[0])))
-                }
-                given => Ok(given),
-            };
-        }
-        let says = |text: &str| doubt(format!("the dates' zone is not certain, as the file says `{text:.80}`"));
-        let zone = match (&headed, start.offset) {
+        rests.join(" ")
+    }
+
+    /// Refuses dates with no offset and no `time_zone`, unless they are surely in the heading's zone or on the clock of
+    /// the start.
+    fn check_zone(&self, start: Start, headed: &str) -> Result<(), Fault> {
+        let sheet = self.sheet;
+        let says = |text: &str| {
+            self.doubt_of_zone(format_args!("the dates' zone is not certain, as the file says `{text:.80}`"))
+        };
+        let zone = match (dates::zone(headed), start.offset) {
             (Some(zone), _) => zone,
-            (None, None) => return Ok(None),
-            (None, _) if !rests.is_empty() => return Err(says(&sheet.list(self.columns.iter().copied()))),
+            (None, None) => return Ok(()),
+            (None, _) if !headed.is_empty() => return Err(says(&sheet.list(self.columns.iter().copied()))),
             (None, _) if let Some(note) = sheet.notes.first() => return Err(says(note)),
-            (None, Some(Offset::UTC)) => &TimeZone::UTC,
+            (None, Some(Offset::UTC)) => TimeZone::UTC,
             // Agencies often give UTC without saying so, and people their own time.
             (None, _) => {
-                return Err(doubt("its dates have no zone, and may be in UTC or in that of `start`".to_owned()));
+                return Err(self.doubt_of_zone("its dates have no zone, and may be in UTC or in that of `start`"));
             }
         };
         let headings = sheet.columns_but(self.columns).map(|column| &*sheet.headings[column]);
-        match headings.chain(self.remarks.iter().copied()).find(|text| may_name_another(text, zone)) {
-            Some(text) => Err(says(text)),
-            None => Ok(headed),
+        let other = headings.chain(self.remarks.iter().copied()).find(|text| may_name_another(text, &zone));
+        other.map_or(Ok(()), |text| Err(says(text)))
+    }
+}
+
+/// The letters that end a date with a zone, unless they can only mean UTC.
+fn abbreviation(date: &str) -> Option<String> {
+    let name = date[date.trim_end_matches(|c: char| c.is_ascii_alphabetic()).len()..].to_uppercase();
+    dates::offset(&name).filter(|offset| *offset != Offset::UTC).map(|_| name)
+}
+
+/// The zones that a name may stand for. For a whole record, `CET` is both an offset and a zone that has summer time.
+fn meanings(name: &str, is_of_all_rows: bool, rarer: Option<Offset>) -> Vec<TimeZone> {
+    let ruled = TimeZoneDatabase::bundled().get(name).ok().filter(|_| is_of_all_rows);
+    dates::zone(name).into_iter().chain(ruled).chain(rarer.map(TimeZone::fixed)).collect()
+}
+
+/// The different offsets that some zones have at a time on their clocks.
+fn offsets_at(zones: &[TimeZone], clock: DateTime) -> Vec<AmbiguousOffset> {
+    let mut offsets = Vec::from_iter(zones.iter().map(|zone| zone.to_ambiguous_timestamp(clock).offset()));
+    offsets.dedup();
+    offsets
+}
+
+/// Whether an offset that a file states is one that the scenario's zone has at that time.
+fn allows(given: AmbiguousOffset, stated: AmbiguousOffset) -> bool {
+    match (given, stated) {
+        (AmbiguousOffset::Fold { before, after }, AmbiguousOffset::Unambiguous { offset }) => {
+            [before, after].contains(&offset)
         }
+        _ => given == stated,
     }
 }
 
@@ -142,7 +210,7 @@ fn change_of_clocks(dates: &[Written], moments: &[[f64; 2]], run: &Run) -> Optio
     if rows[0].0 > rows[rows.len() - 1].0 {
         rows.reverse();
     }
-    let usual_s = usual_step_s(rows.iter().map(|row| row.0));
+    let usual_s = gaps::median(rows.array_windows().map(|[a, b]| b.0 - a.0));
     let zones = LazyCell::new(|| {
         let all = TimeZoneDatabase::bundled();
         Vec::from_iter(all.available().filter_map(|name| all.get(name.as_str()).ok()))
@@ -161,10 +229,6 @@ fn change_of_clocks(dates: &[Written], moments: &[[f64; 2]], run: &Run) -> Optio
         };
         zones.iter().any(changes).then_some(clock)
     })
-}
-
-fn is_another_offset(one: &TimeZone, other: &TimeZone) -> bool {
-    one.to_fixed_offset().is_ok_and(|one| other.to_fixed_offset().is_ok_and(|other| one != other))
 }
 
 /// Chooses between each row's two moments, which differ in the hour that comes twice: the rows' clock goes back once

@@ -8,7 +8,7 @@ use crate::{Folder, assert_near, assert_refused, extent};
 
 /// Follows the advice on the raster that `open` names, until it is accepted. There must be some.
 #[track_caller]
-fn follow(folder: &Folder, first: &str, open: impl Fn(&str) -> ledgerline_flood_io::Result<Scenario>) -> Scenario {
+pub fn follow(folder: &Folder, first: &str, open: impl Fn(&str) -> ledgerline_flood_io::Result<Scenario>) -> Scenario {
     let mut name = first.to_owned();
     for round in 0..3 {
         let message = match open(&name) {
@@ -24,7 +24,7 @@ fn follow(folder: &Folder, first: &str, open: impl Fn(&str) -> ledgerline_flood_
 
 /// The mended terrain has this area, and is flat at this height.
 #[track_caller]
-fn assert_mends(folder: &Folder, name: &str, keys: &str, area_m2: f64, height_m: f64) {
+pub fn assert_mends(folder: &Folder, name: &str, keys: &str, area_m2: f64, height_m: f64) {
     let [area, least, most] = extent(&follow(folder, name, |name| folder.scenario_on(name, keys)).terrain);
     assert_near(&[area], &[area_m2], 0.04, "the area");
     assert_near(&[least, most], &[height_m; 2], 1e-5, "the heights");

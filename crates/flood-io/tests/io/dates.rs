@@ -16,16 +16,11 @@ fn every_way_to_write_a_moment_gives_the_same_times() {
         ("time", "2024-05-01 14:00:00+02:00", "2024-05-01T07:30-0500"),
         ("time", "2024-05-01 08:00 EDT", "2024-05-01 13:30 BST"),
         ("Date Time", "2024/05/01 12:00", "2024/05/01 12:30:00"),
-        ("Date", "01/05/2024 12:00", "01/05/2024 12:30"),
-        ("Date", "5/1/24 12:00 PM", "5/1/24 12:30 PM"),
         ("Datum", "01.05.2024 12:00", "01.05.2024 12:30"),
         ("when", "01-May-2024 12:00", "1-MAY-2024 12:30"),
         ("Date", "01May2024 12:00", "01May2024 12:30"),
         ("Date", "\"May 1, 2024 12:00\"", "\"May 1, 2024 12:30\""),
         ("Date,Time", "2024-05-01,12:00", "2024-05-01,12:30"),
-        ("Date,Time", "5/1/2024,12:00:00 PM", "5/1/2024,12:30:00 PM"),
-        ("Date,Time,AM/PM", "5/1/2024,12:00,PM", "5/1/2024,12:30,PM"),
-        ("Time (UTC+2),AMPM", "5/1/2024 2:00,PM", "5/1/2024 2:30,PM"),
         ("Date,Time (GMT)", "2024/05/01,12:00", "2024/05/01,12:30"),
         ("Time (UTC+10)", "2024-05-01 22:00", "2024-05-01 22:30"),
         ("Time (UTC -05:00)", "2024-05-01 07:00", "2024-05-01 07:30"),
@@ -47,6 +42,21 @@ fn every_way_to_write_a_moment_gives_the_same_times() {
         let right = [0.0, 1.0, 1800.0, 2.0];
         assert_reads(&from(NOON, FLOW), &format!("{heading},m3_s\n{first},1\n{second},2\n"), "", &right);
         assert_reads(&from(NOON, FLOW), &format!("{heading},m3_s\n{second},2\n{first},1\n"), "", &right);
+    }
+}
+
+#[test]
+fn a_day_past_the_twelfth_shows_whether_the_month_comes_first() {
+    for (heading, first, second) in [
+        ("Date", "21/05/2024 12:00", "21/05/2024 12:30"),
+        ("Date", "5/21/24 12:00 PM", "5/21/24 12:30 PM"),
+        ("Date,Time", "5/21/2024,12:00:00 PM", "5/21/2024,12:30:00 PM"),
+        ("Date,Time,AM/PM", "5/21/2024,12:00,PM", "5/21/2024,12:30,PM"),
+        ("Time (UTC+2),AMPM", "5/21/2024 2:00,PM", "5/21/2024 2:30,PM"),
+    ] {
+        let (key, right) = (from("2024-05-21T12:00:00Z", FLOW), [0.0, 1.0, 1800.0, 2.0]);
+        assert_reads(&key, &format!("{heading},m3_s\n{first},1\n{second},2\n"), "", &right);
+        assert_reads(&key, &format!("{heading},m3_s\n{second},2\n{first},1\n"), "", &right);
     }
 }
 
@@ -102,7 +112,7 @@ fn dates_that_are_not_certain_are_refused() {
     assert_refused(read(&from("2024-05-01T12:00:00+01:00", FLOW), &day, ""), "may be in UTC or in that of `start`");
 
     let either = rows(&["01/02/2024 00:00", "06/07/2024 00:00"]);
-    assert_refused(read(&from(NOON, FLOW), &either, ""), "the day or the month may come first");
+    assert_refused(read(&from(NOON, FLOW), &either, ""), "may be on 1 February 2024 or on 2 January 2024");
     assert_eq!(read(&from(NOON, FLOW), &either, "time_format = '%d/%m/%Y %H:%M'").unwrap()[0], -90.5 * 86_400.0);
 
     let minutes: String = (0..20).map(|minute| format!("2024-05-01 12:{minute:02},{}\n", minute + 1)).collect();

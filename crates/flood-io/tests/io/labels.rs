@@ -6,7 +6,7 @@ use crate::{Folder, TERRAIN, assert_near, assert_refused, extent, fixture, known
 
 const US_FOOT: f64 = 1200.0 / 3937.0;
 
-fn band(items: &str) -> String {
+pub fn band(items: &str) -> String {
     format!("<PAMDataset><PAMRasterBand band=\"1\">{items}</PAMRasterBand></PAMDataset>")
 }
 

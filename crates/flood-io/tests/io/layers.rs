@@ -19,8 +19,10 @@ fn an_undeclared_255_in_a_layer_of_bytes_is_refused() {
     for keys in ["infiltration_mm_h = 'b.tif'", "rain_mm_h = [[0, 'b.tif']]", "initial_depth = 'b.tif'"] {
         assert_refused(tiff("3 255 4", "-ot Byte").scenario(keys), "255 at x = 115, y = 205, which marks a gap");
         tiff("3 254 4", "-ot Byte").scenario(keys).unwrap();
-        for options in ["-ot Int16", "-ot Byte -a_nodata 200", "-ot Byte -a_scale 0.1"] {
-            tiff("3 255 4", options).scenario(keys).unwrap();
+        tiff("3 255 4", "-ot Byte -a_nodata 200").scenario(keys).unwrap();
+        for options in ["-ot Int16", "-ot Byte -a_scale 0.1"] {
+            assert_refused(tiff("3 255 4", options).scenario(keys), "which marks a gap");
+            tiff("3 255 240", options).scenario(keys).unwrap();
         }
     }
     tiff("3 255 4", "-ot Byte -a_nodata 255").scenario("initial_depth = 'b.tif'").unwrap();
@@ -31,7 +33,7 @@ fn an_undeclared_255_in_a_layer_of_bytes_is_refused() {
 fn an_undeclared_255_in_a_terrain_of_bytes_is_refused_beside_a_cliff() {
     assert_refused(tiff("30 31 255", "-ot Byte").scenario_on("b.tif", ""), "-a_nodata 255");
     tiff("240 250 255", "-ot Byte").scenario_on("b.tif", "").unwrap();
-    tiff("30 31 255", "-ot Int16").scenario_on("b.tif", "").unwrap();
+    tiff("30 256 255", "-ot Int16").scenario_on("b.tif", "").unwrap();
 }
 
 #[test]

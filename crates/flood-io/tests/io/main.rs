@@ -3,9 +3,11 @@
 mod advice;
 mod basin;
 mod dates;
+mod gaps_and_systems;
 mod labels;
 mod layers;
 mod maps;
+mod meaning;
 mod rasters;
 mod scenarios;
 mod series;

@@ -72,14 +72,14 @@ fn the_usual_units_are_converted() {
         (FLOW, "Flow (ML/day)|Flow Ml/d", 1000.0 / 86_400.0),
         (FLOW, "Flow (m3/h)|flow_m3_per_hour", 1.0 / 3600.0),
         (LEVEL, "Level (mAOD)|Level (m AHD)|WSE m a.s.l.|Water level in metres|Total WL|h (m)|Stage", 1.0),
-        (LEVEL, "level_cm|Wasserstand [cm]", 0.01),
-        (LEVEL, "Stage (ft)|WSE (feet NAVD88)|Verified (ft)", 0.3048),
+        (LEVEL, "level_cm|Wasserstand [cm NHN]", 0.01),
+        (LEVEL, "Level (ft)|WSE (feet NAVD88)|Verified (ft)", 0.3048),
         (RAIN, "Rain mm/h|intensity|Rain in mm per hour|precip (mm h-1)|mm/hr", 1.0),
         (RAIN, "Rain (in/hr)|rain_in_h|Intensity (inches per hour)", 25.4),
         (RAIN, "Rain (mm/0.5h)|Rain (mm/0,5 h)", 2.0),
         (RAIN, "Rain (mm/2.5min)", 24.0),
-        (LEVEL, "Level (in) observed|Stage (\")", 0.0254),
-        (LEVEL, "Stage (')", 0.3048),
+        (LEVEL, "Level (in) observed|Level (\")", 0.0254),
+        (LEVEL, "Level (')", 0.3048),
         (RAIN, "Rain (mm/day)", 1.0 / 24.0),
         (RAIN, "Rain (mm/15min)|Rain (mm / 15 min)", 4.0),
         (RAIN, "pr (kg m-2 s-1)|Rain (mm/s)", 3600.0),
@@ -134,13 +134,12 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         (LEVEL, "time_s,Gauge height (m)", "column = 2", 1.0),
         (FLOW, "time_s,flow_gpm", "unit = '0.063 l/s'", 0.000_063),
         (FLOW, "time_s,Thames", "unit = 'm3/s'", 1.0),
-        (FLOW, "Czas,Przepływ", "column = 2, unit = 'm3/s', time_unit = 's'", 1.0),
         (FLOW, "# Times are in minutes? No.\ntime,m3_s", "time_unit = 's'", 1.0),
         (LEVEL, "# Heights in feet\ntime_s,level", "unit = 'ft'", 0.3048),
         (LEVEL, "time_s,Surge (m)", "column = 'Surge'", 1.0),
         (LEVEL, "time_s,Hm0 (m)", "column = 2", 1.0),
-        (LEVEL, "time_s,Level (mASD)", "column = 'Level (mASD)'", 1.0),
-        (LEVEL, "time_s,Level (m CD)", "column = 2", 1.0),
+        (LEVEL, "time_s,Level (mASD)", "column = 'Level (mASD)', offset_m = 0", 1.0),
+        (LEVEL, "time_s,Level (m CD)", "column = 2, offset_m = 0", 1.0),
         (RAIN, "Daily totals\ntime_s,rain", "unit = 'mm/day'", 1.0 / 24.0),
         (RAIN, "time_s,rainfall", "unit = 'mm/30min'", 2.0),
         (RAIN, "# inches per hour", "unit = 'in/h', time_unit = 's'", 25.4),
@@ -164,6 +163,9 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         assert_refused(read(FLOW, csv, ""), r#"time_unit = "?" }"#);
         assert_reads(FLOW, csv, "time_unit = 'h', unit = 'm3/s'", &[0.0, 1.0, 1800.0, 2.0, 3600.0, 1.0]);
     }
+    let foreign = format!("Czas,Przepływ\n{rows}");
+    assert_refused(read(FLOW, &foreign, ""), r#"time_column = "?""#);
+    assert_reads(FLOW, &foreign, "column = 2, unit = 'm3/s', time_unit = 's'", &[0.0, 1.0, 1800.0, 2.0]);
     let stations = "station,time_s,m3_s\nupper,0,1\nlower,10,20\nupper,1800,2\nlower,1810,30\n";
     assert_refused(read(FLOW, stations, ""), r#"{ file = "q.csv", rows = { "station" = "upper" } }"#);
     assert_reads(FLOW, stations, "rows = { station = 'upper' }", &[0.0, 1.0, 1800.0, 2.0]);
@@ -307,7 +309,7 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         ("time_s\tm3_s\n0\t850\n600\t1.250\n", "line 3: m3_s: `1.250` could be 1.25 or 1250"),
         ("time (ms),m3_s\n0,1\n3600000,2\n", "their heading is `time (ms)`"),
         ("day,hour,flow\n1,0,5\n1,1,6\n", "line 1: can't tell which column holds the time"),
-        ("day,m3_s\n122,5\n123,6\n", "line 2: `m3_s` begins at 10540800 s, long after the run"),
+        ("days,m3_s\n122,5\n123,6\n", "line 2: `m3_s` begins at 10540800 s, long after the run"),
         ("time,m3_s\n45413,5\n45413.5,6\n", "they would span 45413 to 45413.5"),
         ("time,m3_s\n1714521600,0\n1714523400,10\n", "line 2: it has Unix times. Add the moment"),
         ("time_s,Inflow (m3/s),Outflow (m3/s)\n0,1,2\n", "line 1: can't tell which column holds `m3_s`"),

@@ -37,7 +37,7 @@ pub(super) fn read(upper: &str) -> Crs {
         "GREATBRITAIN_GRID" if unit_m == 1.0 => keys::of_code(BRITISH_NATIONAL_GRID),
         _ => file.projected(unit_m).unwrap_or_else(|| plain(Kind::Foreign)),
     };
-    Crs { vertical: Vertical { unit_m: file.unit_m("ZUNITS"), is_down: false }, ..crs }
+    Crs { vertical: Vertical { unit_m: file.unit_m("ZUNITS"), ..Vertical::default() }, ..crs }
 }
 
 impl Keywords<'_> {
@@ -74,6 +74,10 @@ impl Keywords<'_> {
     fn projected(&self, unit_m: f64) -> Option<Crs> {
         let named = [self.get("DATUM"), self.get("SPHEROID")];
         let datum = DATUMS.into_iter().find(|(name, ..)| named.contains(name));
+        // Any other would be lost, and the maps would be on WGS 84. That has the shape of GRS 80.
+        if datum.is_none() && !(named[0].is_empty() && ["", "GRS80", "GRS1980"].contains(&named[1])) {
+            return None;
+        }
         let short = |key, code| (key, GeoKeyValue::Short(code));
         let double = |key, value| (key, GeoKeyValue::Double(vec![value]));
         let unit = UNITS.iter().find(|(_, size)| *size == unit_m).map_or(USER_DEFINED, |(code, _)| *code);

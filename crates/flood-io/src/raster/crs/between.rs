@@ -1,6 +1,9 @@
 //! Two coordinate systems: whether they differ, and where the points of one are in the other.
 
-use proj_core::{AreaOfInterest, Coord, CrsDef, SelectionOptions, Transform, TransformOutcome};
+use proj_core::{
+    AreaOfInterest, Coord, CoordinateOperationMetadata, CrsDef, SelectionOptions, SelectionPolicy, Transform,
+    TransformOutcome,
+};
 
 use super::keys;
 use super::projection::{Place, distance_m, globe};
@@ -16,7 +19,8 @@ const STEPS_PER_UNIT: f64 = 1000.0;
 const ROUNDING: f64 = std::f64::consts::LOG10_E;
 
 impl Crs {
-    /// Whether the coordinates of a grid are known to mean different places in the two systems.
+    /// Whether the coordinates of a grid mean different places in the two systems, or one of these is not
+    /// understood and is written unlike the other.
     pub fn differs_from(&self, other: &Crs, grid: &Grid) -> bool {
         if let Some((ours, theirs)) = self.epsg.zip(other.epsg)
             && ours != theirs
@@ -34,6 +38,10 @@ impl Crs {
                     (a, b) => a.is_some() != b.is_some(),
                 };
                 [grid.middle(), (grid.west, grid.north)].into_iter().any(is_apart)
+            }
+            (Kind::Unknown | Kind::Foreign, _) | (_, Kind::Unknown | Kind::Foreign) => {
+                let values = |crs: &Crs| Vec::from_iter(crs.tags.iter().map(|tag| format!("{:?}", tag.value)));
+                self.epsg.zip(other.epsg).is_none() && values(self) != values(other)
             }
             _ => (self.unit_m / other.unit_m - 1.0).abs() > 1e-9,
         }
@@ -65,19 +73,18 @@ impl Crs {
         let unknown = || "no way from there to the terrain's system is known here".to_owned();
         let (source, middle) = source.zip(projection.on_globe(grid.middle())).ok_or_else(unknown)?;
         let shift = shift(&source, &ours, middle).ok_or_else(unknown)?;
+        let doubt = || "the shift from its datum to the terrain's is not known here to half a cell".to_owned();
+        let allowed_m = 0.5 * grid.cell_m();
+        let others_agree = others_agree(&source, &ours, &shift, middle, allowed_m);
         let nowhere = || "its coordinates are nowhere near the terrain in that system".to_owned();
         let on_own_datum = Transform::from_crs_defs(&source, &globe(source.datum().clone())).map_err(|_| unknown())?;
         let shifted = |&[x, y]: &[f64; 2]| {
             // The library may use another shift than the one that it selected, or one for another part of the world.
             let TransformOutcome { coord: place, operation, .. } =
                 shift.convert_with_diagnostics((x, y)).map_err(|_| nowhere())?;
-            // A program that lacks the grid of a shift draws the line up to 26 m from where the grid puts it.
-            let is_certain = !operation.uses_grids
-                && operation.accuracy.is_some_and(|accuracy| accuracy.meters <= 0.5 * grid.cell_m())
-                && operation.area_of_use.as_ref().is_some_and(|area| area.contains_point(middle.into()));
+            let is_certain = holds(&operation, middle, allowed_m) && others_agree.unwrap_or(!operation.deprecated);
             // Datums that the registry takes for one, such as WGS 84 and ETRS89, are one in the programs that draw lines.
             let is_still = on_own_datum.convert((x, y)).is_ok_and(|own| distance_m(own, place) < 0.01);
-            let doubt = || "the shift from its datum to the terrain's is not known here to half a cell".to_owned();
             (is_certain || is_still).then_some(place).ok_or_else(doubt)
         };
         let places: Vec<Place> = points.iter().map(shifted).collect::<Result<_, _>>()?;
@@ -92,7 +99,36 @@ impl Crs {
 }
 
 /// The registry's best way from one system to another around a place.
-fn shift(from: &CrsDef, to: &CrsDef, (longitude, latitude): Place) -> Option<Transform> {
-    let area = AreaOfInterest::geographic_point(Coord::new(longitude, latitude));
-    Transform::from_crs_defs_with_selection_options(from, to, SelectionOptions::new().with_area_of_interest(area)).ok()
+fn shift(from: &CrsDef, to: &CrsDef, place: Place) -> Option<Transform> {
+    Transform::from_crs_defs_with_selection_options(from, to, around(place)).ok()
+}
+
+fn around((longitude, latitude): Place) -> SelectionOptions {
+    SelectionOptions::new().with_area_of_interest(AreaOfInterest::geographic_point(Coord::new(longitude, latitude)))
+}
+
+/// Whether a shift is good to `allowed_m` at a place, in any program.
+fn holds(operation: &CoordinateOperationMetadata, place: Place, allowed_m: f64) -> bool {
+    // A program that lacks the grid of a shift draws the line up to 26 m from where the grid puts it.
+    !operation.uses_grids
+        && operation.accuracy.is_some_and(|accuracy| accuracy.meters <= allowed_m)
+        && operation.area_of_use.as_ref().is_some_and(|area| area.contains_point(place.into()))
+}
+
+/// Whether the registry's best current shifts for a place all agree with the chosen one to `allowed_m`, if it has any.
+/// The program that drew a line may have used any of them.
+fn others_agree(from: &CrsDef, to: &CrsDef, chosen: &Transform, place: Place, allowed_m: f64) -> Option<bool> {
+    let point = chosen.inverse().ok()?.convert(place).ok()?;
+    let others = proj_core::operation_candidates_between_with_selection_options(from, to, &around(place)).ok()?;
+    let others = others.into_iter().filter(|other| holds(other, place, allowed_m));
+    let others = others.filter_map(|other| proj_core::lookup_operation(other.id?));
+    let current = others.filter(|other| !other.deprecated && !other.superseded);
+    let current = Vec::from_iter(current.filter_map(|other| Some((other.id?, other.accuracy?.meters))));
+    let best_m = current.iter().map(|(_, error_m)| *error_m).reduce(f64::min)?;
+    Some(current.into_iter().filter(|(_, error_m)| *error_m == best_m).all(|(id, _)| {
+        let options = SelectionOptions { policy: SelectionPolicy::Operation(id), ..SelectionOptions::new() };
+        let theirs =
+            Transform::from_crs_defs_with_selection_options(from, to, options).and_then(|it| it.convert(point));
+        theirs.ok().is_none_or(|theirs| distance_m(theirs, place) <= allowed_m)
+    }))
 }

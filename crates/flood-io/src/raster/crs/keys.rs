@@ -7,6 +7,7 @@ use super::projection::Projection;
 use super::system::{Crs, Datum, Kind, Vertical, exact_m, names_feet};
 use super::tags::{self, MODEL_PROJECTED, USER_DEFINED, WKT_CITATION};
 use super::wkt;
+use crate::datums::VerticalDatum;
 use crate::units::{FOOT_M, US_FOOT_M};
 
 const MODEL_GEOGRAPHIC: u16 = 2;
@@ -108,6 +109,7 @@ fn vertical(keys: &GeoKeyDirectory, cited: Option<&Crs>) -> Vertical {
         unit_m: unit_m(keys, geokeys::VERTICAL_UNITS).or(registered_m).or(cited.unit_m),
         // Neither the keys nor the registry has the direction, but EPSG's names do.
         is_down: cited.is_down || name.is_some_and(|name| name.to_lowercase().contains("depth")),
+        datum: name.and_then(VerticalDatum::named_in).or(cited.datum),
     }
 }
 

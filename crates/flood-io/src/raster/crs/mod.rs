@@ -12,5 +12,5 @@ mod text;
 mod wkt;
 
 pub(crate) use distortion::{Distortion, Remedy};
-pub(crate) use system::{Crs, Vertical};
+pub(crate) use system::Crs;
 pub(super) use tags::plain;

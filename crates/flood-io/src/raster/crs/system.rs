@@ -3,6 +3,7 @@
 use tiff_reader::Tag;
 
 use super::projection::Projection;
+use crate::datums::VerticalDatum;
 use crate::units::{FOOT_M, Label, US_FOOT_M, Unit};
 
 /// What a raster's files say of its coordinate system, which may be nothing.
@@ -48,6 +49,7 @@ pub(crate) struct Vertical {
     pub unit_m: Option<f64>,
     /// Values are depths.
     pub is_down: bool,
+    pub datum: Option<VerticalDatum>,
 }
 
 #[derive(Clone)]

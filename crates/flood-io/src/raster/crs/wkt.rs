@@ -7,6 +7,7 @@ use proj4wkt::parser::{Attribute, Processor, parse};
 use super::projection::Projection;
 use super::system::{Crs, Datum, Kind, Vertical, exact_m, names_feet};
 use super::tags;
+use crate::datums::VerticalDatum;
 use crate::units::Label;
 use crate::words::is_among;
 
@@ -108,7 +109,7 @@ impl<'a> Node<'a> {
     fn as_vertical(&self) -> Vertical {
         let is_down = self.children("AXIS").any(|axis| axis.text(1).eq_ignore_ascii_case("down"))
             || self.children("PARAMETER").any(|item| item.text(0) == "Direction" && item.text(1).starts_with('-'));
-        Vertical { unit_m: self.unit_size().and_then(exact_m), is_down }
+        Vertical { unit_m: self.unit_size().and_then(exact_m), is_down, datum: VerticalDatum::named_in(self.text(0)) }
     }
 }
 

@@ -6,6 +6,7 @@ pub(super) type Points = Vec<[f64; 2]>;
 /// Joins parts wherever exactly two ends are within `gap` of each other, in any order and direction. Each line runs as
 /// its first part does. A ring joins nothing.
 pub(super) fn join(parts: Vec<Points>, gap: f64) -> Vec<Points> {
+    let parts = without_repeats(parts, gap);
     // A part's first point is end 2 × its number, and its last point is the next.
     let ends = Vec::from_iter(parts.iter().flat_map(|part| [part[0], part[part.len() - 1]]));
     let meets = |a: usize, b: usize| (0..2).all(|axis| (ends[a][axis] - ends[b][axis]).abs() <= gap);
@@ -39,4 +40,43 @@ pub(super) fn join(parts: Vec<Points>, gap: f64) -> Vec<Points> {
         lines.push(line);
     }
     lines
+}
+
+/// Drops each part that shares an end with another and lies along it. A GIS draws the two as one, and joined they would
+/// run out and back.
+fn without_repeats(parts: Vec<Points>, gap: f64) -> Vec<Points> {
+    let is_near = |a: [f64; 2], b: [f64; 2]| (0..2).all(|axis| (a[axis] - b[axis]).abs() <= gap);
+    let ends = |part: &Points| [part[0], part[part.len() - 1]];
+    let repeats = |part: &Points, other: &Points| {
+        let shares_an_end = ends(part).into_iter().any(|a| ends(other).into_iter().any(|b| is_near(a, b)));
+        // A part that is shorter than the gap lies along anything that it touches.
+        shares_an_end && part.iter().any(|point| !is_near(*point, part[0])) && lies_along(part, other, gap)
+    };
+    let mut kept: Vec<Points> = Vec::new();
+    for part in parts {
+        if kept.iter().any(|other| repeats(&part, other)) {
+            continue;
+        }
+        kept.retain(|other| !repeats(other, &part));
+        kept.push(part);
+    }
+    kept
+}
+
+/// Whether the points of a part, and those half-way between them, are all within `gap` of a line.
+fn lies_along(part: &Points, line: &Points, gap: f64) -> bool {
+    let middles = part.array_windows().flat_map(|&[a, b]| [[0.5 * (a[0] + b[0]), 0.5 * (a[1] + b[1])], b]);
+    let (pieces, mut last) = (line.len() - 1, 0);
+    [part[0]].into_iter().chain(middles).all(|[x, y]| {
+        let is_beside = |&piece: &usize| {
+            let ([x0, y0], [x1, y1]) = (line[piece], line[piece + 1]);
+            let (dx, dy) = (x1 - x0, y1 - y0);
+            let along = (((x - x0) * dx + (y - y0) * dy) / (dx * dx + dy * dy).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+            (x0 + along * dx - x).abs().max((y0 + along * dy - y).abs()) <= gap
+        };
+        // A point is near the last one's piece, on one side or the other.
+        let outwards =
+            (0..pieces).flat_map(|step| [(last + step) % pieces, (last + pieces - step) % pieces]).find(is_beside);
+        outwards.inspect(|piece| last = *piece).is_some()
+    })
 }

@@ -1,0 +1,105 @@
+//! The parts of a run of which a record says nothing.
+
+use super::{Fault, Point, Run};
+
+/// How many steps on each side of a long one show what is usual there.
+const NEAR: usize = 10;
+/// Three missing rows make a step of four.
+const STEPS_MAX: f64 = 4.5;
+/// Loggers run late, and spreadsheets round.
+const JITTER: f64 = 0.25;
+
+/// What a record is, as far as its gaps go.
+#[derive(Clone, Copy)]
+pub(crate) struct Record {
+    /// It was measured or forecast. One in elapsed times may be designed, with a lone row far out at either end.
+    pub is_dated: bool,
+    /// Each value holds until the next time.
+    pub is_rain: bool,
+    /// The longest step that the scenario vouches for.
+    pub max_gap_s: f64,
+}
+
+/// The median of some steps, or 0 for none.
+pub(super) fn median(steps: impl IntoIterator<Item = f64>) -> f64 {
+    let mut steps = Vec::from_iter(steps);
+    steps.sort_by(f64::total_cmp);
+    steps.get(steps.len() / 2).copied().unwrap_or_default()
+}
+
+/// The usual step, and how many of some steps are about that long.
+fn rhythm(steps: &[[Point; 2]]) -> (f64, usize) {
+    let lengths = || steps.iter().map(|[a, b]| b.time_s - a.time_s);
+    let usual = median(lengths());
+    (usual, lengths().filter(|step| (step - usual).abs() <= JITTER * usual).count())
+}
+
+fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
+    let what = format!("the rows are {usual_s} s apart, but there is none from {from_s} s to {} s", to.time_s);
+    Fault::new(to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
+}
+
+/// Whether any part of the time from `from_s` to the run's end lies among some points, which are in order.
+pub(crate) fn meets(points: &[Point], from_s: f64, run: &Run) -> bool {
+    let (first, last) = (points[0].time_s, points[points.len() - 1].time_s);
+    // A record that ends just as the run begins serves only a run that is shorter than its step.
+    let serves = |[.., before, _]: &[Point; 2]| run.duration_s - from_s <= last - before.time_s;
+    first < run.duration_s && (last > from_s || (last == from_s && points.last_chunk().is_none_or(serves)))
+}
+
+impl Record {
+    /// The holes in the run: steps that are far longer than the regular ones on either side.
+    pub fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = (Point, Fault)> {
+        let steps = Vec::from_iter(points.array_windows().copied().filter(|[a, b]| b.time_s > a.time_s));
+        let shortest_s = steps.iter().map(|[a, b]| b.time_s - a.time_s).fold(f64::INFINITY, f64::min);
+        (0..steps.len()).filter_map(move |at| {
+            let [from, to] = steps[at];
+            let step_s = to.time_s - from.time_s;
+            if to.time_s <= run.from_s
+                || from.time_s >= run.duration_s
+                || step_s <= self.max_gap_s.max(STEPS_MAX * shortest_s)
+            {
+                return None;
+            }
+            let (before, after) = (&steps[at.saturating_sub(NEAR)..at], &steps[at + 1..steps.len().min(at + 1 + NEAR)]);
+            let holds_rain = self.is_rain && from.value != 0.0 && from.value != to.value;
+            let is_a_lone_end = (before.is_empty() || after.is_empty()) && !self.is_dated && !holds_rain;
+            let ((early_s, early), (late_s, late)) = (rhythm(before), rhythm(after));
+            let (usual_s, near) = (early_s.max(late_s), before.len() + after.len());
+            let is_regular = near >= if self.is_dated { 5 } else { 9 } && 10 * (early + late) >= 7 * near;
+            (is_regular && !is_a_lone_end && step_s > STEPS_MAX * usual_s)
+                .then(|| (from, gap(usual_s, from.time_s, &to)))
+        })
+    }
+
+    /// Refuses a part of the run before or after a dated record. `may_be_dry` says whether no water need come beyond
+    /// a row at the record's end.
+    pub(super) fn check_ends(
+        self,
+        points: &[Point],
+        run: &Run,
+        may_be_dry: impl Fn(&Point) -> bool,
+    ) -> Result<(), Fault> {
+        let steps = Vec::from_iter(points.array_windows().copied());
+        let (usual_s, regular) = rhythm(&steps);
+        let is_regular = steps.len() >= NEAR && 10 * regular >= 8 * steps.len() && usual_s > 0.0;
+        let most_s = match steps.iter().map(|[a, b]| b.time_s - a.time_s).reduce(f64::max) {
+            _ if is_regular => 4.0 * usual_s,
+            // A few rows of rain are a storm, with dry weather around it.
+            Some(longest) if !self.is_rain => longest,
+            _ => return Ok(()),
+        };
+        let (first, last) = (points[0], points[points.len() - 1]);
+        // A gauge's record from long before the run says nothing of the weather after its last row.
+        let is_stale = is_regular && run.from_s - first.time_s > (last.time_s - run.from_s).max(most_s);
+        if first.time_s - run.from_s > most_s.max(self.max_gap_s) && !may_be_dry(&first) {
+            return Err(gap(usual_s, run.from_s, &first));
+        }
+        if run.duration_s - last.time_s > most_s.max(self.max_gap_s)
+            && (!may_be_dry(&last) || (is_stale && run.from_s == 0.0))
+        {
+            return Err(gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }));
+        }
+        Ok(())
+    }
+}
