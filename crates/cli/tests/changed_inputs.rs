@@ -5,7 +5,7 @@ mod support;
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use support::{List, Scene, example};
+use support::{Ended, List, Scene, example};
 
 const STEPS: u64 = 8;
 const MODEL: &str = "./model rain.txt";
@@ -26,19 +26,23 @@ fn number(scene: &Scene, file: &str) -> u64 {
 }
 
 /// Does as the error advises.
-fn put_back_and_repeat(scene: &Scene, options: &str) {
+fn put_back_and_repeat(scene: &Scene, options: &str) -> Ended {
     fs::write(scene.path("rain.txt"), "1").unwrap();
     ["signs/spoil-4", "signs/brake-4"].iter().for_each(|sign| fs::remove_dir(scene.path(sign)).unwrap());
-    scene.run(options, MODEL).complete();
+    let ended = scene.run(options, MODEL).complete();
     assert_eq!(number(scene, "out/sum.bin"), (1..=STEPS).sum::<u64>());
+    ended
 }
 
 #[test]
 fn a_resume_adopts_no_save_that_was_made_after_an_input_changed() {
-    for options in ["--nodes 1 --save-every 1 --audit 0", "--nodes 2 --save-every 1 --audit 0"] {
-        let scene = spoiling(&[]);
-        scene.run(options, MODEL).failed(1, &["rain.txt changed"]);
-        put_back_and_repeat(&scene, options);
+    for options in ["--nodes 1 --save-every 0.5 --audit 0", "--nodes 2 --save-every 0.5 --audit 0"] {
+        let scene = spoiling(&["brake-3"]);
+        let mut run = scene.start(options, MODEL);
+        run.until_saved(6);
+        fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+        run.wait().failed(1, &["rain.txt changed"]);
+        assert!(put_back_and_repeat(&scene, &format!("--state state {options}")).count("tasks_executed") < 2 * STEPS);
     }
 }
 
