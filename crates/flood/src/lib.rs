@@ -43,7 +43,7 @@ use solve::Opening;
 use state::Resumed;
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
-pub const SCHEME: u32 = 4;
+pub const SCHEME: u32 = 5;
 /// The acceleration of gravity in m/s².
 const GRAVITY: f64 = 9.81;
 /// Water deeper than any sea means that the flow has turned unstable.

@@ -154,8 +154,10 @@ impl Step<'_> {
                 if IS_HELD {
                     self.start_from_rest(place, &mut advected);
                 }
-                east.drive::<U>(simd, &constants, &water, after[U] - bed, timers[U], advected[U]);
-                south.drive::<V>(simd, &constants, &water, after[V] - bed, timers[V], advected[V]);
+                let (gain, gain_after) = shape.beside(self.sheet.gain, place.cell as usize);
+                let across = [[after[U] - bed, gain_after[U] - gain], [after[V] - bed, gain_after[V] - gain]];
+                east.drive::<U>(simd, &constants, &water, across[U], timers[U], advected[U]);
+                south.drive::<V>(simd, &constants, &water, across[V], timers[V], advected[V]);
                 *faces = [east, south];
             }
         });

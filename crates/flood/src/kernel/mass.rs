@@ -51,7 +51,8 @@ impl Balance<'_, '_> {
     fn update_with<S: Simd, const IS_PLAIN: bool>(self, simd: S, constants: Constants, spots: &[Spot]) -> u64 {
         let Balance { sheet, ground, soil, rain, poured, records, soaked_m, taken, time_s } = self;
         let (rain, poured) = if IS_PLAIN { (None, None) } else { (rain, poured) };
-        let (shape, (water, flux), zero) = (Shape::of(simd, &sheet.block), sheet.arrays(), all(simd, 0.0));
+        let (shape, zero) = (Shape::of(simd, &sheet.block), all(simd, 0.0));
+        let ((water, flux), gain) = sheet.arrays_and_gain();
         let (stride, mut count) = (shape.stride, 0);
         for spot in spots {
             let (cell, at, due) = (spot.place.cell as usize, spot.place.water as usize, mask(simd, spot.due));
@@ -87,6 +88,7 @@ impl Balance<'_, '_> {
             let new = larger::<S>(old + change, zero);
             let easing = momentum::easing(simd, new, change, near.leaving() * steps);
             store::<S>(new, shape.layers(water, at), DEPTH * stride);
+            store::<S>(change / larger::<S>(steps, all(simd, 1.0)), gain, cell);
             store::<S>(timer.updated(due, taken, easing).0, shape.layers(flux, at), TIMER * stride);
             if spot.own != 0 {
                 count += u64::from((spot.due & spot.own).count_ones());

@@ -161,7 +161,7 @@ pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch,
     }
     if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(water) {
         let mut room = Room::new(block);
-        let sheet = Sheet { block: *block, water: &mut *water, flux: room.values() };
+        let sheet = Sheet::new(block, water, &mut room);
         dispatch!(model.level, simd => Wavefront::new(simd, model, &work, sheet, (&mut tiles, &mut traces)).run());
     } else {
         tiles.tally.deepest_m = 0.0;

@@ -16,6 +16,9 @@ pub const ROUNDING: f32 = 2.4e-7;
 /// A face gives the next at most this many times the momentum that it carries. Otherwise a film that falls into a pool
 /// would give all the pool its speed.
 const MOST_DRAWN: f32 = 16.0;
+/// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
+/// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
+const AHEAD: f32 = 0.5;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
@@ -148,19 +151,21 @@ impl<S: Simd> Faces<S> {
     }
 
     /// Adds the pull of the water's slope, and finds what can flow in the direction that results. `step` is how much
-    /// higher the bed is after each face.
+    /// higher the bed is after each face, and `filling` how much more depth the cell there gains in a step.
     #[inline(always)]
     pub fn drive<const LAYER: usize>(
         &mut self,
         simd: S,
         constants: &Constants,
         water: &Near<'_, S>,
-        step: S::f32s,
+        [step, filling]: [S::f32s; 2],
         timers: [Timer<S>; 2],
         advected: Advected<S>,
     ) {
         let (sill, steps) = (Sill::new::<LAYER>(simd, water, step), self.steps);
         let (both, rise) = (sill.depth[0] + sill.depth[1], sill.level[1] - sill.level[0]);
+        let courant = smaller::<S>(advected.entering * steps / larger::<S>(both, all(simd, FILM_M)), all(simd, 1.0));
+        let rise = (filling * steps).mul_add_precise(courant * AHEAD, rise);
         let rise = rise.abs().simd_gt(both * ROUNDING).select(rise * steps, all(simd, 0.0));
         // However many steps it takes, a face can't gain more speed than its neighbours have.
         let volume = larger::<S>(both, advected.entering * steps.mul_add_precise(2.0, -2.0));

@@ -163,10 +163,11 @@ fn wave_speed<S: Simd>(depth: S::f32s) -> S::f32s {
 }
 
 /// The speed of the fastest thing in a cell: a wave on the moving water, or a flood on a steep slope, which travels at
-/// 5/3 of its water's speed.
+/// 5/3 of its water's speed. Taking the slope ahead quickens the waves by √(1 + the water's Courant number), and both
+/// bounds on that hold up to the Courant limit.
 #[inline(always)]
 fn signal<S: Simd>(leaving: S::f32s, waves: S::f32s) -> S::f32s {
-    larger::<S>(leaving + waves, leaving * (5.0 / 3.0))
+    larger::<S>(smaller::<S>(leaving.mul_add_precise(1.5, waves), (leaving + waves) * 1.125), leaving * (5.0 / 3.0))
 }
 
 /// The beds to the west, east, north and south of the vector from a cell on.

@@ -1,4 +1,4 @@
-//! A block's water while a task runs: its tile, and a second array of the same shape for what no tile keeps.
+//! A block's water while a task runs: its tile, and two more arrays for what no tile keeps.
 
 use std::cell::Cell;
 
@@ -7,6 +7,7 @@ use ledgerline::grid::Block;
 
 use super::vector::{CHUNK, all, larger, load, short, smaller};
 use super::{DEPTH, U, V};
+use crate::ground;
 
 /// The layer of [`Sheet::flux`] that has each cell's [`Timer`](super::schedule::Timer).
 pub const TIMER: usize = DEPTH;
@@ -19,20 +20,34 @@ pub struct Sheet<'a> {
     pub water: &'a mut [f32],
     /// For each velocity, the depth that a step moves through its face. See also [`TIMER`].
     pub flux: &'a mut [f32],
+    /// For each cell, in the shape of the bed, the depth that it gained in each step of its last update.
+    pub gain: &'a mut [f32],
 }
 
-impl Sheet<'_> {
-    /// Where a value is in either array.
+impl<'a> Sheet<'a> {
+    /// That of a block's tile.
+    pub fn new(block: &Block, water: &'a mut [f32], room: &'a mut Room) -> Self {
+        let (flux, gain) = bytemuck::cast_slice_mut(&mut room.0).split_at_mut(block.tile_len());
+        Self { block: *block, water, flux, gain }
+    }
+
+    /// Where a value is in the tile, and in the fluxes.
     #[inline(always)]
     pub fn at(&self, layer: usize, row: usize, col: usize) -> usize {
         row * self.block.pitch() + layer * self.block.stride + col
     }
 
-    /// The two arrays. The compiler knows that they are equally long.
+    /// The tile and the fluxes. The compiler knows that they are equally long.
     #[inline(always)]
     pub fn arrays(&mut self) -> (&mut [f32], &mut [f32]) {
+        self.arrays_and_gain().0
+    }
+
+    /// Those, and the gains.
+    #[inline(always)]
+    pub fn arrays_and_gain(&mut self) -> ((&mut [f32], &mut [f32]), &mut [f32]) {
         let len = self.water.len();
-        (self.water, &mut self.flux[..len])
+        ((self.water, &mut self.flux[..len]), self.gain)
     }
 
     /// A cell's depth, as of its last update.
@@ -148,8 +163,8 @@ impl<S: Simd> Near<'_, S> {
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 struct Chunk([f32; CHUNK]);
 
-/// Room for [`Sheet::flux`], aligned like a tile. A task writes each value before it reads it, so it takes over the
-/// room of its thread's last task.
+/// Room for [`Sheet::flux`] and [`Sheet::gain`], aligned like a tile. A task writes each value before it uses it, so it
+/// takes over the room of its thread's last task.
 pub struct Room(Vec<Chunk>);
 
 thread_local! {
@@ -160,13 +175,9 @@ impl Room {
     /// Room for a block.
     pub fn new(block: &Block) -> Self {
         let mut chunks = SPARE.take();
-        chunks.resize(chunks.len().max(block.tile_len() / CHUNK), Chunk([0.0; CHUNK]));
+        let len = block.tile_len() + ground::window(block).cells();
+        chunks.resize(chunks.len().max(len / CHUNK), Chunk([0.0; CHUNK]));
         Self(chunks)
-    }
-
-    /// The values.
-    pub fn values(&mut self) -> &mut [f32] {
-        bytemuck::cast_slice_mut(&mut self.0)
     }
 }
 

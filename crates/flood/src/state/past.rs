@@ -85,13 +85,19 @@ pub fn settle(
         if past.is_regraded {
             resumed.regraded = regraded::Regraded::open(state, &model.scenario.terrain).map_err(bad_input)?;
         }
+        if !resumed.is_of_this_scheme {
+            past.notes.push(format!(
+                "an earlier release solved the first {end_s} s with another scheme, so the results are not those of one \
+                 run. The maxima and readings keep any errors of that time: CHANGELOG.md says which floods to run again"
+            ));
+        }
         if !changed.is_empty() {
             past.notes.push(format!(
                 "these differ from the run that was continued, and count only from {end_s} s, so the results are not \
                  those of one run of this scenario: {}",
                 changed.join(", ")
             ));
-        } else if resumed.clock.now_s == end_s && kept_edges.is_some() {
+        } else if resumed.clock.now_s == end_s && resumed.is_of_this_scheme {
             past.notes.push(format!(
                 "the scenario does not repeat the last minutes before {end_s} s, so it goes on from the first run's \
                  shortened last step. One longer run may take other steps there"

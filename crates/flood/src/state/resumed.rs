@@ -22,6 +22,8 @@ pub struct Resumed {
     pub clock: Memory,
     /// The blocks that have to be awake, with their loads.
     pub awake: BTreeMap<usize, f64>,
+    /// Whether this version of the scheme solved the flood up to the moment.
+    pub is_of_this_scheme: bool,
     /// The water in the culverts.
     pub culverts: KeptCulverts,
     /// What it takes to go on, if the terrain may have changed.
@@ -46,7 +48,7 @@ impl Resumed {
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
         let summary = match scheme {
             // The earlier schemes' water and records are kept as this one keeps them.
-            3 | SCHEME => postcard::from_bytes(bytes),
+            3..=SCHEME => postcard::from_bytes(bytes),
             2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::from),
             _ => {
                 let fix = "Run it again, or give its depth.tif as `initial_depth`";
@@ -68,6 +70,9 @@ impl Resumed {
             return Err(state.error(what).into());
         }
 
+        // No run of this scheme passes through another's fork.
+        let is_of_this_scheme = scheme == SCHEME;
+        let may_fork = may_fork && is_of_this_scheme;
         let moment = usize::from(!may_fork || forcing != forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?);
         let named = |file: &str| format!("{}/{file}", MOMENTS[moment]);
         let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
@@ -97,7 +102,18 @@ impl Resumed {
             ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
             awake.extend(blocks.map(|block| (block, load)));
         }
-        Ok(Self { fingerprint, clock, awake, culverts, regraded: None, ledgers, water, records, tables })
+        Ok(Self {
+            fingerprint,
+            is_of_this_scheme,
+            clock,
+            awake,
+            culverts,
+            regraded: None,
+            ledgers,
+            water,
+            records,
+            tables,
+        })
     }
 
     /// Fills a water tile of zeros, halo included.

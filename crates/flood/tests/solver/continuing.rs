@@ -282,3 +282,9 @@ fn a_state_of_version_1_is_continued() {
 fn a_state_of_version_2_is_continued_with_its_soil_and_its_culvert() {
     continue_old("kept-v2");
 }
+
+#[test]
+fn a_state_of_scheme_4_is_continued_and_the_notes_say_whose_it_was() {
+    let notes = continue_old("kept-scheme-4");
+    assert!(notes.contains("the first 900 s with another scheme") && !notes.contains("does not repeat"), "{notes}");
+}

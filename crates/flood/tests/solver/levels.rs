@@ -185,7 +185,7 @@ fn a_deep_river_waits_and_keeps_its_normal_depth() {
 
 #[test]
 fn a_flood_wave_crosses_a_waiting_river_as_it_does_one_that_takes_every_step() {
-    let runs = [100.0, 0.0].map(|well_m| {
+    let runs = [130.0, 0.0].map(|well_m| {
         let mut scenario = deep_river(well_m, 7000.0, &[(0.0, 5.0), (3000.0, 5.0), (3600.0, 12.0), (4200.0, 5.0)]);
         (scenario.gauges, scenario.output_every_s) = (vec![gauge(Cell { row: WALL_ROWS, col: 400 })], 10.0);
         Run::of(&scenario)

@@ -9,6 +9,7 @@ mod known_answers;
 mod ledger;
 mod levees;
 mod levels;
+mod long_reaches;
 mod releases;
 mod rounding;
 mod same_bits;
