@@ -181,7 +181,10 @@ impl Boundary {
             match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
                 Face::Open(law) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
-                    openings.push((row, Opening { col, facing, edge, manning, law }));
+                    let (at, along) = (row * block.stride + col, if edges::is_row(facing) { 1 } else { block.stride });
+                    let has_flanks = [at - along, at + along].map(|at| ground.bed[at] < OUTSIDE);
+                    let pool = judge.pool(cell, facing);
+                    openings.push((row, Opening { col, facing, edge, manning, law, pool, has_flanks }));
                 }
                 Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));

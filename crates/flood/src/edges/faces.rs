@@ -6,15 +6,19 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
 use super::nodata::Search;
 use super::notes::Reason;
 use super::{FLAT_SLOPE, fitted_slope, is_row, outward, place, ring, slope_error, stated};
-use crate::kernel::{U, V};
+use crate::kernel::{FILM_M, U, V};
 use crate::{GRAVITY, Model};
 
 /// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
 const SLOPE_CELLS: usize = 16;
 /// At the terrain's outlet, a bed must fall by this many standard errors of that fit for its own slope to count.
 const SURE_ERRORS: f64 = 3.0;
-/// No water leaves while that behind it is slower than this.
+/// Water that arrives more slowly than this is no current, and draws nothing after it.
 const STILL_M_S: f32 = 1e-3;
+/// The greatest Froude number of water that leaves with no current behind it. No step can then empty a corner's cell.
+const UNCARRIED: f32 = 0.25;
+/// Water whose levels differ by no more than this is at rest. A raster of depths is rounded.
+const AT_REST_M: f64 = 2e-3;
 
 /// Water leaves a flat bed at least this many times as fast as it arrives. At 1 it would pond without limit.
 const FLAT_GAIN: f32 = 1.1;
@@ -43,6 +47,37 @@ pub enum Law {
     Inlet(f32),
 }
 
+/// Water that is at rest against an open face at time 0, and so stands outside it too.
+#[derive(Clone, Copy)]
+pub struct Pool {
+    depth_m: f32,
+    /// Whether it may be a river's, which a current then draws down. Otherwise it is a lake.
+    gives_way: bool,
+}
+
+impl Pool {
+    /// The speed at which water of some depth can enter it: that behind a bore.
+    fn takes_m_s(self, depth: f32) -> f32 {
+        let outside = self.depth_m + FILM_M;
+        (depth - outside).max(0.0) * (0.5 * GRAVITY as f32 * (1.0 / depth + 1.0 / outside)).sqrt()
+    }
+}
+
+/// The water beside an open face.
+#[derive(Clone, Copy)]
+pub struct Beside {
+    /// The depth of its cell.
+    pub depth: f32,
+    /// That of the next cell inward.
+    pub inner_depth: f32,
+    /// The velocity between those two, with the sign of the water tile's.
+    pub inner_velocity: f32,
+    /// The speed of the current along the edge.
+    pub passing_m_s: f32,
+    /// What culverts bring into the cell, for each metre of its side.
+    pub piped_m2_s: f32,
+}
+
 /// An open face of a cell in one of a tile's rows.
 pub struct Opening {
     /// The cell's column in the tile.
@@ -55,6 +90,10 @@ pub struct Opening {
     pub manning: f32,
     /// What flows.
     pub law: Law,
+    /// What stands outside it.
+    pub pool: Option<Pool>,
+    /// Whether the terrain has the cell before its own along the edge, and the one after.
+    pub has_flanks: [bool; 2],
 }
 
 impl Opening {
@@ -84,25 +123,58 @@ impl Opening {
         self.inner(row).min((row, self.col))
     }
 
+    /// The layers, rows and columns of the cell's faces on each side of this one, but for those on the outline.
+    #[inline(always)]
+    pub fn flanks(&self, row: usize) -> impl Iterator<Item = (usize, usize, usize)> {
+        let col = self.col;
+        let faces =
+            if is_row(self.facing) { [(U, row, col - 1), (U, row, col)] } else { [(V, row - 1, col), (V, row, col)] };
+        faces.into_iter().zip(self.has_flanks).filter_map(|(face, is_there)| is_there.then_some(face))
+    }
+
     /// The face's velocity and its discharge per unit width, with the signs of the water tile's.
-    pub fn flow(&self, depth: f32, inner_depth: f32, inner_velocity: f32) -> (f32, f32) {
+    ///
+    /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
+    /// by the water in line with the face alone.
+    pub fn flow(&self, water: Beside) -> (f32, f32) {
         let sign = if outward(self.facing) < (0, 0) { -1.0 } else { 1.0 };
-        let arriving = sign * inner_velocity;
+        let water = Beside { inner_velocity: sign * water.inner_velocity, ..water };
+        let in_line = self.leaving_m_s(Beside { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..water });
+        let passes = !matches!(self.law, Law::Inlet(_));
+        // A shut face has a velocity of +0.
+        (sign * in_line + 0.0, if passes { sign * self.leaving_m_s(water) * water.depth } else { 0.0 })
+    }
+
+    /// The speed outward, given an inner velocity that is positive outward too.
+    fn leaving_m_s(&self, water: Beside) -> f32 {
+        let (depth, arriving) = (water.depth, water.inner_velocity);
         let uniform = |slope: f32| libm::cbrtf(depth * depth) * slope.max(0.0).sqrt() / self.manning;
-        let critical = (GRAVITY as f32 * depth).sqrt();
-        let leaving = match self.law {
-            Law::Inlet(slope) if arriving < 0.0 => return (-sign * uniform(slope).min(-arriving), 0.0),
-            Law::Inlet(_) => return (0.0, 0.0),
-            _ if arriving < STILL_M_S => return (0.0, 0.0),
+        let (critical, fed) = ((GRAVITY as f32 * depth).sqrt(), arriving + water.piped_m2_s / depth);
+        let is_head_on = fed > water.passing_m_s;
+        // Behind a shut face, water arrives only as fast as one cell fills. So some must leave without a current, unless
+        // it is only running past.
+        let (free, is_due) = match self.law {
+            Law::Inlet(slope) => return -uniform(slope).min(-arriving).max(0.0),
             // Supercritical flow knows nothing of what lies ahead.
-            _ if arriving >= critical => arriving,
-            Law::Outlet(slope) => uniform(slope),
+            _ if arriving >= critical => (arriving, false),
+            Law::Outlet(slope) => {
+                // Nothing can arrive in a ditch behind a bank or a weir.
+                let is_ditch = arriving == 0.0 && (water.inner_depth - depth).abs() > FILM_M;
+                (uniform(slope).min(critical), is_head_on || is_ditch || water.passing_m_s < STILL_M_S)
+            }
             Law::FlatOutlet { fall_m, cell_m } => {
-                uniform((fall_m + (inner_depth - depth)) / cell_m).max(FLAT_GAIN * arriving)
+                let sloping = uniform((fall_m + (water.inner_depth - depth)) / cell_m);
+                let free = if fed < STILL_M_S { fed } else { sloping.max(FLAT_GAIN * fed).min(critical) };
+                (free, is_head_on)
             }
         };
-        let leaving = leaving.min(2.0 * arriving).min(arriving.max(critical));
-        (sign * leaving, sign * leaving * depth)
+        let carried = if fed < STILL_M_S { 0.0 } else { free.min(2.0 * fed) };
+        let least = if is_due { free.min(UNCARRIED * critical) } else { 0.0 };
+        match self.pool {
+            None => carried.max(least),
+            Some(pool) if pool.gives_way => carried.max(least.min(pool.takes_m_s(depth))),
+            Some(pool) => carried.max(least).min(pool.takes_m_s(depth)),
+        }
     }
 }
 
@@ -112,6 +184,8 @@ pub struct Judge<'a> {
     /// The window, and as much around it as the rules look at.
     window: Window,
     beds: Vec<f64>,
+    /// The depths at time 0, likewise. Empty if it starts dry.
+    depths: Vec<f64>,
     search: Search<'a>,
 }
 
@@ -119,13 +193,35 @@ impl<'a> Judge<'a> {
     /// Reads the terrain.
     pub fn new(model: &'a Model, cells: Window) -> Result<Self> {
         let (window, terrain) = (cells.grown(SLOPE_CELLS), &model.scenario.terrain);
-        Ok(Self { model, window, beds: terrain.read(window)?, search: Search::new(terrain, &model.verdicts) })
+        let beds = terrain.read(window)?;
+        let depths = match &model.scenario.initial {
+            Initial::Dry => Vec::new(),
+            Initial::Level(level_m) => beds.iter().map(|&bed| level_m - f64::from(bed as f32)).collect(),
+            Initial::Depth(raster) => raster.read(window)?,
+        };
+        Ok(Self { model, window, beds, depths, search: Search::new(terrain, &model.verdicts) })
     }
 
-    /// The bed some rows and columns from a cell, or NaN outside the terrain.
-    fn bed(&self, cell: Cell, (down, right): (isize, isize)) -> f64 {
+    /// The place in the window that is some rows and columns from a cell.
+    fn at(&self, cell: Cell, (down, right): (isize, isize)) -> usize {
         let (row, col) = (cell.row as isize + down - self.window.row, cell.col as isize + right - self.window.col);
-        self.beds[row as usize * self.window.cols + col as usize]
+        row as usize * self.window.cols + col as usize
+    }
+
+    /// The bed there, or NaN outside the terrain.
+    fn bed(&self, cell: Cell, away: (isize, isize)) -> f64 {
+        self.beds[self.at(cell, away)]
+    }
+
+    /// The pool at a face, if the water that starts there is level on its way inward.
+    pub fn pool(&self, cell: Cell, facing: Edge) -> Option<Pool> {
+        let (scenario, (down, right)) = (&self.model.scenario, outward(facing));
+        let depth_m = |at: usize| self.depths.get(at).copied().filter(|&m| m > 0.0 && !self.beds[at].is_nan());
+        let inward = (0..SLOPE_CELLS as isize).map(|cells| self.at(cell, (-cells * down, -cells * right)));
+        let levels_m = inward.map_while(|at| Some(self.beds[at] + depth_m(at)?));
+        let spread_m = levels_m.clone().reduce(f64::max)? - levels_m.reduce(f64::min)?;
+        let gives_way = !scenario.inflows.is_empty() || !scenario.levels.is_empty();
+        (spread_m <= AT_REST_M).then_some(Pool { depth_m: depth_m(self.at(cell, (0, 0)))? as f32, gives_way })
     }
 
     /// The side of the terrain that a face is on.

@@ -171,7 +171,7 @@ pub fn outward(edge: Edge) -> (isize, isize) {
 }
 
 /// Whether an edge runs along a row.
-fn is_row(edge: Edge) -> bool {
+pub fn is_row(edge: Edge) -> bool {
     outward(edge).1 == 0
 }
 

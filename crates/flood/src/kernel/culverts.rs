@@ -172,12 +172,22 @@ impl<'a> Barrels<'a> {
     #[inline(never)]
     pub fn pour(&mut self, row: usize, added: &mut [f32]) {
         for site in self.work.boundary.culverts.mouths.row(row) {
-            let ((link, inward), mouth) = (site.inward(), &mut self.parts[site.slot]);
-            let given_m3 = mouth.moved_m3(self.dt_s);
-            mouth.m3 -= given_m3;
-            let m3 = given_m3 - inward * self.parts[link].moved_m3(self.dt_s);
-            added[site.col] += (m3 / self.model.cell_m2()) as f32;
+            added[site.col] += (self.given_m3(site) / self.model.cell_m2()) as f32;
+            let mouth = &mut self.parts[site.slot];
+            mouth.m3 -= mouth.moved_m3(self.dt_s);
         }
+    }
+
+    /// What its mouths are about to give a cell, less what they take.
+    pub fn given_m3_s(&self, row: usize, col: usize) -> f64 {
+        let mouths = self.work.boundary.culverts.mouths.row(row).iter().filter(|site| site.col == col);
+        mouths.map(|site| self.given_m3(site)).sum::<f64>() / self.dt_s
+    }
+
+    /// The same of one mouth, in the next step.
+    fn given_m3(&self, site: &Site) -> f64 {
+        let (link, inward) = site.inward();
+        self.parts[site.slot].moved_m3(self.dt_s) - inward * self.parts[link].moved_m3(self.dt_s)
     }
 
     /// Takes the nodes of the row below through a step, once the depths there have been, and then the row's links,

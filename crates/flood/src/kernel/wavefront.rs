@@ -19,6 +19,7 @@ use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
 use super::vector::{CHUNK, Lanes, apart, load, vectors};
 use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, Work, effort, sections};
+use crate::edges::faces::Beside;
 use crate::{GRAVITY, Model, ground};
 
 /// A step computes this many rows before the next one takes its turn.
@@ -293,7 +294,17 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 let at = |(row, col)| sheet.at(opening.layer(), row, col);
                 let (face, inner_face, inner) =
                     (at(opening.face(row)), at(opening.inner_face(row)), opening.inner(row));
-                let (velocity, discharge) = opening.flow(depth, sheet.depth(inner.0, inner.1), sheet.water[inner_face]);
+                let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(row, opening.col));
+                let (velocity, discharge) = opening.flow(Beside {
+                    depth,
+                    inner_depth: sheet.depth(inner.0, inner.1),
+                    inner_velocity: sheet.water[inner_face],
+                    passing_m_s: opening
+                        .flanks(row)
+                        .map(|(layer, row, col)| sheet.water[sheet.at(layer, row, col)].abs())
+                        .fold(0.0, f32::max),
+                    piped_m2_s: (piped_m3_s / self.model.cell_m()) as f32,
+                });
                 (sheet.water[face], sheet.flux[face]) = (velocity, discharge * self.constants.spread);
             }
         }

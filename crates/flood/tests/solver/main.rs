@@ -10,6 +10,7 @@ mod ledger;
 mod levees;
 mod levels;
 mod long_reaches;
+mod outlets;
 mod releases;
 mod rounding;
 mod same_bits;

@@ -1,0 +1,104 @@
+//! A free edge lets water out however gently it comes, and holds a lake that stands against it.
+
+use ledgerline_flood::io::{Initial, Weir};
+
+use crate::turned::Turned;
+use crate::*;
+
+/// With only the far end free.
+fn open_ended(turned: Turned, duration_s: f64, bed: impl Fn(f64, f64) -> f64 + Send + Sync + 'static) -> Scenario {
+    let mut scenario = turned.scenario(duration_s, 0.035, bed);
+    (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
+    scenario
+}
+
+/// From -0.5 mm to 0.5 mm.
+fn grain(x: f64, y: f64) -> f64 {
+    1e-3 * (noise(Cell { row: x as usize, col: y as usize }) - 0.5)
+}
+
+#[test]
+fn a_wet_river_that_rises_gently_leaves_at_its_normal_depth() {
+    for turned in Turned::each(100, 4, 5.0) {
+        let mut scenario = open_ended(turned, 20_000.0, |x, y| 0.0005 * (500.0 - x) + grain(x, y));
+        scenario.initial = Initial::Level(2.0);
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (10_000.0, 2.0), (15_000.0, 15.0)])];
+        let run = Run::of(&scenario);
+        assert_within(turned.map(&run, "depth.tif")(497.0, 7.0), (0.75 * 0.035 / 0.0005_f64.sqrt()).powf(0.6), 0.01);
+        assert!(turned.map(&run, "max_depth.tif")(497.0, 7.0) < 2.01);
+        run.assert_balanced();
+    }
+}
+
+#[test]
+fn a_trickle_leaves_a_flat_channel_that_is_already_wet() {
+    for (turned, is_rained_on) in Turned::each(50, 4, 5.0).into_iter().zip([false, true, true, false]) {
+        let mut scenario = open_ended(turned, 20_000.0, |_, _| 0.0);
+        if is_rained_on {
+            scenario.rain = vec![rain(0.0, 1000.0), rain(1800.0, 0.0)];
+        } else {
+            scenario.initial = Initial::Level(0.5);
+        }
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (2000.0, 0.0), (20_000.0, 0.1)])];
+        let run = Run::of(&scenario);
+        assert!(run.m3("outflow") > 0.95 * run.m3("inflow") && greatest(run.map("max_depth.tif")) < 0.51);
+        run.assert_balanced();
+    }
+}
+
+#[test]
+fn a_culvert_that_ends_in_an_edge_cell_drains_through_it() {
+    for (turned, slope) in Turned::each(20, 12, 10.0).into_iter().flat_map(|it| [(it, 0.002), (it, 0.0)]) {
+        let mut scenario = open_ended(turned, 30_000.0, move |x, _| slope * (200.0 - x));
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 1.5)])];
+        scenario.weirs =
+            vec![Weir { faces: turned.faces(&[[190.0, 0.0], [190.0, 120.0]]), crest_m: 6.0, breach: None }];
+        scenario.culverts = vec![culverts::culvert([turned.cell(175.0, 55.0), turned.cell(195.0, 55.0)], Some(2.0))];
+        let run = Run::of(&scenario);
+        let depths = turned.map(&run, "max_depth.tif");
+        // The critical depth of all the water in one cell is 0.13 m.
+        assert!(depths(195.0, 55.0) < 0.2 && depths(175.0, 55.0) < 0.8, "{}", depths(195.0, 55.0));
+        run.assert_balanced();
+    }
+}
+
+#[test]
+fn a_lake_against_a_free_edge_keeps_its_level_after_rain() {
+    let bed = |x: f64, y: f64| 3000.0 + 0.005 * (600.0 - x) + 0.001 * y + grain(x, y);
+    for (turned, is_stated) in Turned::each(60, 20, 10.0).into_iter().zip([true, false, false, true]) {
+        let mut scenario = open_ended(turned, 7200.0, bed);
+        scenario.initial = Initial::Level(3002.0);
+        if !is_stated {
+            (scenario.edges, scenario.boundaries) = (Edges::Free, Vec::new());
+            scenario.initial = Initial::Depth(turned.raster(move |x, y| (3002.0 - bed(x, y)).max(0.0)));
+        }
+        assert_eq!(Run::of(&scenario).m3("outflow"), 0.0);
+        for mm_h in [10.0, 100.0] {
+            scenario.rain = vec![rain(0.0, mm_h), rain(1800.0, 0.0)];
+            let run = Run::of(&scenario);
+            let level_m = turned.map(&run, "depth.tif")(505.0, 105.0) + bed(505.0, 105.0);
+            assert!((level_m - 3002.0).abs() < 0.003, "{level_m} m");
+            run.assert_balanced();
+        }
+    }
+}
+
+#[test]
+fn water_that_starts_on_a_slope_is_no_lake() {
+    for turned in Turned::each(50, 4, 10.0) {
+        let mut scenario = open_ended(turned, 7200.0, |x, _| -0.001 * x);
+        scenario.initial = Initial::Depth(turned.raster(|_, _| 1.0));
+        let run = Run::of(&scenario);
+        assert!(run.m3("stored") < 0.03 * run.m3("initial"));
+    }
+}
+
+#[test]
+fn a_current_along_a_free_edge_stays_inside() {
+    for turned in Turned::each(300, 6, 5.0) {
+        let mut scenario = turned.scenario(4000.0, 0.03, |x, y| 0.5 * grain(x, y) - 0.001 * x);
+        scenario.initial = Initial::Depth(turned.raster(|x, y| 0.96889 - 0.5 * grain(x, y)));
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 30.0)])];
+        assert_within(turned.map(&Run::of(&scenario), "depth.tif")(1400.0, 12.0), 0.96889, 0.002);
+    }
+}
