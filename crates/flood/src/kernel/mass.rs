@@ -63,11 +63,7 @@ impl Balance<'_, '_> {
             prefetch(ground.bed, cell + ROWS_AHEAD * stride);
             let timer = Timer::<S>(near.get(TIMER, 0, 0));
             let steps = due.select(all(simd, taken as f32) - timer.taken(), zero);
-            let rain = match rain {
-                Some(rates) => load(simd, rates, cell) * constants.dt,
-                None => all(simd, constants.rain),
-            };
-            let mut change = (near.net() + rain) * steps;
+            let mut change = (near.net() + constants.rain_on(simd, rain, cell)) * steps;
             if let Some((first, poured)) = poured {
                 change += load(simd, poured, cell - first);
             }
@@ -76,7 +72,7 @@ impl Balance<'_, '_> {
             if !IS_PLAIN && (soil.is_some() || constants.soak > 0.0) {
                 let there = larger::<S>(old + change, zero);
                 let soaked = match soil {
-                    Some(law) => soil::soak(simd, law, ground.soil(cell), dt, there, &mut water[at..], SOAKED * stride),
+                    Some(law) => soil::soak(simd, law, ground.soil(cell), dt, there, (water, at + SOAKED * stride)),
                     None => smaller::<S>(there, steps * constants.soak),
                 };
                 change -= soaked;

@@ -24,7 +24,7 @@ pub mod weirs;
 
 use std::ops::Range;
 
-use fearless_simd::dispatch;
+use fearless_simd::{Simd, dispatch};
 use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Field;
@@ -52,6 +52,8 @@ pub const DEPTH: usize = 2;
 pub const LAYERS: usize = 3;
 /// Water no deeper than this over a face does not flow.
 pub const FILM_M: f32 = 1e-3;
+/// A step drains a cell no lower than this by any face. It is just under the film, so that the face does shut.
+const DRAINED_M: f32 = 0.999 * FILM_M;
 
 /// How far into each layer's halo a task of this many steps depends on.
 pub fn reach(steps: usize) -> [usize; LAYERS] {
@@ -81,7 +83,7 @@ struct Constants {
     /// Manning's n squared, if it is uniform.
     n2: f32,
     pace: Pace,
-    /// The speed that would drain a metre of level through a film in half a step.
+    /// The speed that would drain a metre of level through a film in a step.
     film: f32,
 }
 
@@ -97,9 +99,18 @@ impl Constants {
             soak: if model.scenario.soil.is_some() { 0.0 } else { (model.scenario.infiltration_m_s * dt_s) as f32 },
             arrival_depth: model.scenario.arrival_depth_m as f32,
             rain: (work.uniform_rain_m_s * dt_s) as f32,
-            film: (2.0 * model.cell_m() / dt_s) as f32 / FILM_M,
+            film: (model.cell_m() / dt_s) as f32 / FILM_M,
             n2: model.uniform_n2(),
             pace: Pace::new(model, dt_s, work.rains),
+        }
+    }
+
+    /// The depth of a step's rain on the vector from a cell on, given its rates if they come from a raster.
+    #[inline(always)]
+    fn rain_on<S: Simd>(&self, simd: S, rates: Option<&[f32]>, cell: usize) -> S::f32s {
+        match rates {
+            Some(rates) => vector::load(simd, rates, cell) * self.dt,
+            None => vector::all(simd, self.rain),
         }
     }
 }

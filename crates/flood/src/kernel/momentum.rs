@@ -8,7 +8,7 @@ use fearless_simd::prelude::*;
 use super::schedule::Timer;
 use super::sheet::Near;
 use super::vector::{all, larger, smaller};
-use super::{Constants, DEPTH, FILM_M, U, V};
+use super::{Constants, DEPTH, DRAINED_M, FILM_M, U, V};
 use crate::GRAVITY;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
@@ -49,7 +49,7 @@ pub struct Faces<S: Simd> {
     rubbed: S::f32s,
     /// The square of the greatest flux that can pass.
     pub most2: S::f32s,
-    /// The greatest speed that can be kept for so many steps.
+    /// The greatest speed that leaves the film in the cell upstream.
     fastest: S::f32s,
 }
 
@@ -179,10 +179,7 @@ impl<S: Simd> Faces<S> {
         let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
         let climbs = (step * velocity).simd_gt(0.0);
         self.most2 = climbs.select((energy * constants.weir) * (energy * energy), all(simd, f32::INFINITY));
-        // A face that waits must not drain far into the film, at which it would have shut. Negating an exponent divides.
-        let per_step = S::f32s::from_bits(S::u32s::splat(simd, 0x7f00_0000) - steps.to_bits());
-        self.fastest =
-            steps.simd_gt(1.0).select((level - 0.999 * FILM_M) * constants.film * per_step, all(simd, f32::INFINITY));
+        self.fastest = (level - DRAINED_M) * constants.film;
         self.rubbed = Timer::<S>(forward.select(timers[0].0, timers[1].0)).easing().mul_add_precise(-steps, steps);
         (self.velocity, self.depth) = (velocity, depth);
     }

@@ -1,10 +1,12 @@
 //! Judging cells by their newest flows: the signal that limits Δt, the level of each, and its greatest speed.
 
 use fearless_simd::prelude::*;
+use ledgerline_flood_io::SoilLaw;
 
 use super::records::{self, HAZARD2, SPEED2};
 use super::schedule::{Beat, LEVELS, Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
+use super::soil::{self, SOAKED};
 use super::vector::{all, apart, larger, load, mask, smaller, store};
 use super::{Constants, DEPTH, FILM_M};
 use crate::ground::{Ground, OUTSIDE};
@@ -25,12 +27,12 @@ const WAVE_MARGIN: f32 = 1.5;
 /// Deep water never waits if its speed is under this share of its waves'. Each change of level gains or loses a little
 /// energy, and without a current to damp it, a ripple would feed on the changes that it causes.
 const CALM: f32 = 0.05;
-/// The share by which a depth may change while its cell waits, where friction rules and in deep water. A bore has to
-/// find its cells at the fastest level.
-const MOST_CHANGE: [f64; 2] = [0.15, 0.003];
-
+/// The share by which the depth over the film may change while its cell waits, where friction rules and in deep water.
+/// A flux goes as depth^(5/3), so the first keeps it within 2% of its mean over the wait. A bore has to find its cells at
+/// the fastest level.
+const MOST_CHANGE: [f32; 2] = [0.025, 0.003];
 /// On smoother ground than this, sheet flow is fast enough to grow its own ripples, and the first share falls as n⁴.
-const SMOOTH_MANNING: f32 = 0.022;
+const SMOOTH_MANNING: f32 = 0.014;
 
 /// What gives cells their levels during a batch.
 #[derive(Clone, Copy)]
@@ -39,8 +41,8 @@ pub struct Pace {
     signals: [f32; LEVELS - 1],
     /// Water is deep if its depth to the power of 4/3 is more than this times n².
     deep: f32,
-    /// The share by which a depth may change in a step for each m/s of a level's signal, where friction rules and in deep water.
-    leeway: [f32; 2],
+    /// A cell may wait for as many steps as this is times its signal.
+    most_m_s: f32,
     /// Water no deeper than this never changes by itself. It is negative under rain.
     still_m: f32,
 }
@@ -58,7 +60,7 @@ impl Pace {
         Self {
             signals: std::array::from_fn(signal),
             deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
-            leeway: MOST_CHANGE.map(|share| (share / most_m_s) as f32),
+            most_m_s: most_m_s as f32,
             still_m: if rains { -1.0 } else { still_m },
         }
     }
@@ -76,6 +78,10 @@ pub struct Judge<'a, 's> {
     pub sheet: &'a mut Sheet<'s>,
     /// Its ground.
     pub ground: Ground<'a>,
+    /// The soil's law, unless its rate is uniform.
+    pub soil: Option<SoilLaw>,
+    /// Rain in metres a second, unless it is uniform.
+    pub rain: Option<&'a [f32]>,
     /// Gets the speeds.
     pub records: &'a mut [f32],
     /// Gets the levels.
@@ -97,7 +103,7 @@ impl Judge<'_, '_> {
 
     #[inline(always)]
     fn judge_with<S: Simd, const STARTS_CYCLE: bool>(self, simd: S, constants: Constants, spots: &[Spot]) -> u32 {
-        let (Judge { sheet, ground, records, schedule }, zero) = (self, all(simd, 0.0));
+        let (Judge { sheet, ground, soil, rain, records, schedule }, zero) = (self, all(simd, 0.0));
         let (shape, (water, flux), pace) = (Shape::of(simd, &sheet.block), sheet.arrays(), constants.pace);
         let (mut fastest, mut schedule, stride) = (zero, schedule.writer(), shape.stride);
         for spot in spots {
@@ -119,8 +125,16 @@ impl Judge<'_, '_> {
             let haste = larger::<S>(signal::<S>(leaving, local_waves), local_waves * WAVE_MARGIN - leaving);
 
             let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
-            let leeway = is_deep.select(all(simd, pace.leeway[1]), rough * rough * pace.leeway[0]);
-            let haste = larger::<S>(haste, near_flux.net().abs() / ((depth + FILM_M) * leeway));
+            let share = is_deep.select(all(simd, MOST_CHANGE[1]), rough * rough * MOST_CHANGE[0]);
+            let soaks = match soil {
+                Some(law) => {
+                    let soaked = (&*water, at + SOAKED * stride);
+                    soil::capacity(simd, law, ground.soil(cell), all(simd, constants.dt), soaked).0
+                }
+                None => all(simd, constants.soak),
+            };
+            let gain = near_flux.net() + constants.rain_on(simd, rain, cell) - soaks;
+            let haste = larger::<S>(haste, spent(simd, depth, gain, share) * pace.most_m_s);
             let haste = (is_deep & leaving.simd_lt(waves * CALM)).select(all(simd, f32::INFINITY), haste);
 
             // As bits, a NaN is above every speed.
@@ -154,6 +168,16 @@ impl Judge<'_, '_> {
         }
         fastest.to_bits().reduce_max()
     }
+}
+
+/// How much of the change that a wait allows is spent by a step's `gain`. Over the film, that is a `share` of the depth
+/// there. Under it nothing flows, so a cell may fill up to it, and dry out at any rate.
+#[inline(always)]
+fn spent<S: Simd>(simd: S, depth: S::f32s, gain: S::f32s, share: S::f32s) -> S::f32s {
+    let (over, zero) = (depth - FILM_M, all(simd, 0.0));
+    let flows = over.simd_gt(0.0);
+    let allowed = larger::<S>(flows.select(over * share, -over), all(simd, f32::MIN_POSITIVE));
+    flows.select(gain.abs(), larger::<S>(gain, zero)) / allowed
 }
 
 /// The speed of waves. They cross two axes, which doubles g·h.

@@ -20,24 +20,22 @@ pub fn layer(scenario: &Scenario) -> Option<&'static str> {
     }
 }
 
-/// What a vector of cells takes in a time `dt` of the water that is `there`. If the law has a [`SOAKED`] layer, it is
-/// `at` a place in `water`.
+/// The most that a vector of cells can take in a time `dt`, and how much of that the law does not count as soaked. If it
+/// has a [`SOAKED`] layer, that is `at` a place in `water`.
 #[inline(always)]
-pub fn soak<S: Simd>(
+pub fn capacity<S: Simd>(
     simd: S,
     law: SoilLaw,
     parameters: [&[f32]; 3],
     dt: S::f32s,
-    there: S::f32s,
-    water: &mut [f32],
-    at: usize,
-) -> S::f32s {
+    (water, at): (&[f32], usize),
+) -> (S::f32s, S::f32s) {
     let (zero, first) = (all(simd, 0.0), load(simd, parameters[0], 0));
     if matches!(law, SoilLaw::Rate) {
-        return smaller::<S>(there, first * dt);
+        return (first * dt, zero);
     }
     let (second, third, soaked) = (load(simd, parameters[1], 0), load(simd, parameters[2], 0), load(simd, water, at));
-    let (most, uncounted) = if matches!(law, SoilLaw::Horton) {
+    if matches!(law, SoilLaw::Horton) {
         // The capacity falls in proportion to what has soaked in beyond the final rate, which under standing water
         // gives Horton's exponential.
         let (last, decay) = (second, third);
@@ -49,8 +47,23 @@ pub fn soak<S: Simd>(
         let (b, c) = (soaked * 2.0 - conducted, conducted * (suction * deficit + soaked));
         let root = (b * b + c * 8.0).sqrt();
         (b.simd_gt(0.0).select(c * 4.0 / (b + root), (root - b) * 0.5), zero)
-    };
+    }
+}
+
+/// What they take of the water that is `there`.
+#[inline(always)]
+pub fn soak<S: Simd>(
+    simd: S,
+    law: SoilLaw,
+    parameters: [&[f32]; 3],
+    dt: S::f32s,
+    there: S::f32s,
+    (water, at): (&mut [f32], usize),
+) -> S::f32s {
+    let (most, uncounted) = capacity(simd, law, parameters, dt, (water, at));
     let taken = smaller::<S>(there, most);
-    store::<S>(soaked + larger::<S>(taken - uncounted, zero), water, at);
+    if !matches!(law, SoilLaw::Rate) {
+        store::<S>(load(simd, water, at) + larger::<S>(taken - uncounted, all(simd, 0.0)), water, at);
+    }
     taken
 }

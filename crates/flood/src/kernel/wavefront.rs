@@ -18,7 +18,7 @@ use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
 use super::vector::{CHUNK, Lanes, apart, load, vectors};
-use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, Work, effort, sections};
+use super::{Constants, DEPTH, DRAINED_M, FILM_M, LAYERS, Tiles, U, V, Work, effort, sections};
 use crate::edges::faces::Beside;
 use crate::{GRAVITY, Model, ground};
 
@@ -270,7 +270,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 self.open(stage.beat, rows);
             }
             let (sheet, ground, schedule) = (&mut self.sheet, self.tiles.ground, &mut self.schedule);
-            let judge = Judge { sheet, ground, records: self.tiles.records, schedule };
+            let (soil, rain) = (self.model.scenario.soil.as_ref().map(|soil| soil.law), self.tiles.rain);
+            let judge = Judge { sheet, ground, soil, rain, records: self.tiles.records, schedule };
             self.signal = self.signal.max(judge.judge(
                 self.simd,
                 &self.constants,
@@ -305,7 +306,9 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                         .fold(0.0, f32::max),
                     piped_m2_s: (piped_m3_s / self.model.cell_m()) as f32,
                 });
-                (sheet.water[face], sheet.flux[face]) = (velocity, discharge * self.constants.spread);
+                let most = depth - DRAINED_M;
+                (sheet.water[face], sheet.flux[face]) =
+                    (velocity, (discharge.abs() * self.constants.spread).min(most).copysign(discharge));
             }
         }
     }

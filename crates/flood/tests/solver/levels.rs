@@ -78,7 +78,7 @@ fn a_wave_of_runoff_peaks_as_high_when_its_cells_wait() {
     (scenario.gauges, scenario.output_every_s) = (vec![gauge(Cell { row: WALL_ROWS, col: 20 })], 2.0);
     let waiting = Run::of(&scenario);
     scenario.solver.max_dt_s = Some(0.05);
-    assert!(mean_wait(&waiting, SIZE) > 4.0, "{}", mean_wait(&waiting, SIZE));
+    assert!(mean_wait(&waiting, SIZE) > 2.0, "{}", mean_wait(&waiting, SIZE));
     let runs = [waiting, Run::of(&scenario)];
     let [waiting, plain] = runs.each_ref().map(|run| greatest(run.readings().iter().map(|row| row[1])));
     assert_within(waiting, plain, 5e-3);

@@ -15,6 +15,7 @@ mod releases;
 mod rounding;
 mod same_bits;
 mod shipped_faults;
+mod showers;
 mod soil;
 mod structures;
 mod time_steps;

@@ -1,0 +1,54 @@
+//! Long steps keep the peak that a short burst of rain gives, on ground that is hardly wetter than the film.
+
+use ledgerline_flood::io::{Soil, SoilLaw};
+
+use crate::turned::Turned;
+use crate::*;
+
+/// A catchment of 400 m by 210 m that falls by 5% to its outlet, and by `side_slope` to its middle.
+fn catchment(turned: Turned, side_slope: f64, manning: f64) -> Scenario {
+    let bed = move |x: f64, y: f64| {
+        side_slope * (y - 105.0).abs() - 0.05 * x + 1e-3 * noise(Cell { row: x as usize, col: y as usize })
+    };
+    let mut scenario = turned.scenario(2400.0, manning, bed);
+    scenario.sections = vec![Section { name: "outlet".into(), faces: turned.faces(&[[400.0, 0.0], [400.0, 210.0]]) }];
+    scenario.output_every_s = 1.0;
+    scenario
+}
+
+#[track_caller]
+fn assert_same_peak(mut scenario: Scenario, burst: Rain, burst_s: f64) {
+    scenario.rain = vec![burst, rain(burst_s, 0.0)];
+    let peaks_m3_s = [None, Some(0.1)].map(|max_dt_s| {
+        scenario.solver.max_dt_s = max_dt_s;
+        greatest(Run::of(&scenario).rows("sections.csv").iter().map(|row| row[1].abs()))
+    });
+    assert_within(peaks_m3_s[0], peaks_m3_s[1], 0.02);
+}
+
+#[test]
+fn a_burst_of_uniform_rain_peaks_as_in_short_steps() {
+    let [one, other, ..] = Turned::each(40, 21, 10.0);
+    assert_same_peak(catchment(one, 0.05, 0.03), rain(0.0, 20.0), 300.0);
+    assert_same_peak(catchment(other, 0.0, 0.05), rain(0.0, 100.0), 120.0);
+}
+
+#[test]
+fn a_burst_from_a_raster_peaks_as_in_short_steps() {
+    let turned = Turned::each(40, 21, 10.0)[2];
+    for (side_slope, mm_h, burst_s) in [(0.05, 20.0, 300.0), (0.0, 100.0, 120.0)] {
+        let m_s = Field::Raster(turned.raster(move |_, y| (0.9 + y / 1000.0) * mm_h / 3.6e6));
+        assert_same_peak(catchment(turned, side_slope, 0.04), Rain { from_s: 0.0, m_s }, burst_s);
+    }
+}
+
+#[test]
+fn a_burst_on_ground_that_soaks_peaks_as_in_short_steps() {
+    let horton = Soil { law: SoilLaw::Horton, parameters: [2e-5, 4e-6, 5e-3].map(Field::Uniform) };
+    let green_ampt = Soil { law: SoilLaw::GreenAmpt, parameters: [5e-7, 0.1, 0.3].map(Field::Uniform) };
+    for (infiltration_m_s, soil) in [(1.2e-5, None), (0.0, Some(horton)), (0.0, Some(green_ampt))] {
+        let mut scenario = catchment(Turned::each(40, 21, 10.0)[3], 0.05, 0.03);
+        (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);
+        assert_same_peak(scenario, rain(0.0, 100.0), 200.0);
+    }
+}
