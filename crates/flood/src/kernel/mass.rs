@@ -33,7 +33,7 @@ pub struct Balance<'a, 's> {
     /// How many of the task's steps end with this one.
     pub taken: u32,
     /// When it ends.
-    pub time_s: f32,
+    pub time_s: f64,
 }
 
 impl Balance<'_, '_> {
@@ -53,6 +53,7 @@ impl Balance<'_, '_> {
         let (rain, poured) = if IS_PLAIN { (None, None) } else { (rain, poured) };
         let (shape, zero) = (Shape::of(simd, &sheet.block), all(simd, 0.0));
         let ((water, flux), gain) = sheet.arrays_and_gain();
+        let (dither, time_s) = (if IS_PLAIN { 0.0 } else { soil::dither(time_s) }, time_s as f32);
         let (stride, mut count) = (shape.stride, 0);
         for spot in spots {
             let (cell, at, due) = (spot.place.cell as usize, spot.place.water as usize, mask(simd, spot.due));
@@ -72,7 +73,9 @@ impl Balance<'_, '_> {
             if !IS_PLAIN && (soil.is_some() || constants.soak > 0.0) {
                 let there = larger::<S>(old + change, zero);
                 let soaked = match soil {
-                    Some(law) => soil::soak(simd, law, ground.soil(cell), dt, there, (water, at + SOAKED * stride)),
+                    Some(law) => {
+                        soil::soak(simd, law, ground.soil(cell), (dt, dither), there, (water, at + SOAKED * stride))
+                    }
                     None => smaller::<S>(there, steps * constants.soak),
                 };
                 change -= soaked;

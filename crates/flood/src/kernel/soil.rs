@@ -3,6 +3,7 @@
 //! The laws go by that water and not by the time, so the soil waits for the flood to come, and a dry cell never changes.
 
 use fearless_simd::prelude::*;
+use ledgerline::Arg;
 use ledgerline_flood_io::{Scenario, SoilLaw};
 
 use super::LAYERS;
@@ -50,20 +51,31 @@ pub fn capacity<S: Simd>(
     }
 }
 
+/// A number from -0.5 to 0.5 that the time of a step decides, with no pattern.
+pub fn dither(time_s: f64) -> f32 {
+    (time_s.fold(0) >> 40) as f32 / (1 << 24) as f32 - 0.5
+}
+
 /// What they take of the water that is `there`.
+///
+/// A short step's water may be less than the last bit of the total. So the step's [`dither`] moves it by up to half of
+/// that bit, and the sum is rounded up as often as it should be.
 #[inline(always)]
 pub fn soak<S: Simd>(
     simd: S,
     law: SoilLaw,
     parameters: [&[f32]; 3],
-    dt: S::f32s,
+    (dt, dither): (S::f32s, f32),
     there: S::f32s,
     (water, at): (&mut [f32], usize),
 ) -> S::f32s {
     let (most, uncounted) = capacity(simd, law, parameters, dt, (water, at));
     let taken = smaller::<S>(there, most);
     if !matches!(law, SoilLaw::Rate) {
-        store::<S>(load(simd, water, at) + larger::<S>(taken - uncounted, all(simd, 0.0)), water, at);
+        let (soaked, counted) = (load(simd, water, at), taken - uncounted);
+        let last_bit = S::f32s::from_bits(soaked.to_bits() & f32::INFINITY.to_bits()) * f32::EPSILON;
+        let more = larger::<S>(counted + last_bit * dither, all(simd, 0.0));
+        store::<S>(counted.simd_gt(0.0).select(soaked + more, soaked), water, at);
     }
     taken
 }

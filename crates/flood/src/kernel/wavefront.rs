@@ -202,7 +202,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             records: self.tiles.records,
             soaked_m: &mut self.soaked_m,
             taken: taken as u32,
-            time_s: batch.time_s(step + 1) as f32,
+            time_s: batch.time_s(step + 1),
         };
         self.effort.cells += balance.update(self.simd, &self.constants, spots);
         if boundary.gauges.any_in(&rows) || boundary.sections.any_in(&rows) || boundary.openings.any_in(&rows) {

@@ -53,3 +53,20 @@ fn each_cell_of_a_raster_takes_its_own_rate() {
     assert_within(run.map("depth.tif")[5], 0.04, 1e-4);
     assert!(run.map("depth.tif")[35] < 1e-9);
 }
+
+#[test]
+fn both_laws_hold_in_steps_whose_water_is_under_the_last_bit_of_the_total() {
+    let soaked_m = |law, parameters: [f64; 3], time_s| {
+        let mut scenario = scenario(Grid::new(2, 2, 10.0), time_s, |_| 0.0);
+        scenario.soil = Some(Soil { law, parameters: parameters.map(Field::Uniform) });
+        (scenario.initial, scenario.solver.max_dt_s) = (Initial::Level(0.2), Some(0.02));
+        scenario.solver.steps_per_task = Some(32);
+        Run::of(&scenario).m3("infiltration") / 400.0
+    };
+    // This soil seals.
+    let (first, decay) = (400.0 * MM_H, 10.0 / 3600.0);
+    assert_within(soaked_m(SoilLaw::Horton, [first, 0.0, decay], 15_000.0), first / decay, 0.001);
+    let (conductivity, pull_m, m) = (6.5 * MM_H, 0.167 * 0.34, 0.07_f64);
+    let time_s = (m - pull_m * (m / pull_m).ln_1p()) / conductivity;
+    assert_within(soaked_m(SoilLaw::GreenAmpt, [conductivity, 0.167, 0.34], time_s), m, 0.001);
+}
