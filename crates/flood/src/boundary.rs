@@ -74,6 +74,8 @@ pub struct Held {
     pub col: usize,
     /// The level boundary's place in the scenario.
     pub level: usize,
+    /// The readings that its water counts in. See [`sections::of_outer_faces`].
+    pub counted: Vec<(usize, f64)>,
 }
 
 /// One of the block's own cells whose depth is read.
@@ -122,9 +124,12 @@ impl Boundary {
         // A corner that two levels share is the first one's.
         let mut taken = HashSet::new();
         let levels = model.edges.levels.iter().enumerate().flat_map(|(level, cells)| {
-            cells.iter().filter_map(move |&(row, col)| Some((in_tile(Cell { row, col })?, level)))
+            cells.iter().filter_map(move |&(row, col)| Some((in_tile(Cell { row, col })?, Cell { row, col }, level)))
         });
-        let levels = levels.filter(|&(at, _)| taken.insert(at)).map(|((row, col), level)| (row, Held { col, level }));
+        let counted = sections::of_outer_faces(&model.scenario, block);
+        let levels = levels.filter(|&(at, ..)| taken.insert(at)).map(|((row, col), cell, level)| {
+            (row, Held { col, level, counted: counted(cell, model.scenario.levels[level].edge) })
+        });
         let gauges =
             model.scenario.gauges.iter().filter(|gauge| ground::own_window(block).index_of(gauge.cell).is_some());
         let gauges = gauges

@@ -7,14 +7,14 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Face, Scenario};
+use ledgerline_flood_io::{Cell, Edge, Face, Scenario};
 
 use super::sheet::Sheet;
 use super::{U, V, Work};
 use crate::Model;
 use crate::boundary::ByRow;
 use crate::culverts::chains::Chain;
-use crate::ground;
+use crate::{edges, ground};
 
 /// A reading counts in these.
 pub const UNIT_M3_S: f64 = 1.0 / (1_u64 << 32) as f64;
@@ -61,6 +61,23 @@ pub fn of_links(model: &Model, block: &Block) -> impl Fn(&Chain, usize) -> Vec<(
             above.get(&(cell.row as isize, cell.col as isize, before.col == after.col)).into_iter().flatten();
         let signed = |&(place, is_rightward): &_| (place, if is_rightward == (cell == before) { 1.0 } else { -1.0 });
         sections.map(signed).chain((link == chain.middle()).then(|| (own[&chain.culvert], 1.0))).collect()
+    }
+}
+
+/// For a cell that a level holds from an edge, gives the places among a block's [`meters`] that count its face towards
+/// that edge, each with the sign of water that comes in. No flux crosses that face: the level sets the cell's depth.
+pub fn of_outer_faces(scenario: &Scenario, block: &Block) -> impl Fn(Cell, Edge) -> Vec<(usize, f64)> + use<> {
+    let (own, mut counted) = (ground::own_window(block), HashMap::<_, Vec<_>>::new());
+    for (place, section) in crossing(scenario, block).enumerate().filter(|_| !scenario.levels.is_empty()) {
+        for face in scenario.sections[section].faces.iter().filter(|face| own.index_of(face.cell()).is_some()) {
+            counted.entry((face.row, face.col, face.is_south)).or_default().push((place, face.is_rightward));
+        }
+    }
+    move |cell, edge| {
+        let (down, right) = edges::outward(edge);
+        let face = (cell.row as isize + down.min(0), cell.col as isize + right.min(0), edges::is_row(edge));
+        let signed = |&(place, is_rightward): &_| (place, if is_rightward == (down + right < 0) { 1.0 } else { -1.0 });
+        counted.get(&face).into_iter().flatten().map(signed).collect()
     }
 }
 

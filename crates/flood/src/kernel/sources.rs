@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::sheet::Sheet;
-use super::{DEPTH, Work};
+use super::{DEPTH, Work, sections};
 use crate::Model;
 use crate::edges::Spread;
 use crate::ground;
@@ -52,7 +52,7 @@ impl<'a> Sources<'a> {
         row: usize,
         (bed, rain): (&[f32], impl Fn(usize) -> f32),
         (sheet, added): (&mut Sheet<'_>, &mut [f32]),
-        tally: &mut Tally,
+        (tally, readings): (&mut Tally, &mut [i64]),
     ) {
         let Work { block, boundary, batch, .. } = self.work;
         for held in boundary.levels.row(row) {
@@ -62,8 +62,11 @@ impl<'a> Sources<'a> {
             let unheld = f64::from(sheet.depth(row, col)) + f64::from(gain) + f64::from(added[col]);
             let at = sheet.at(DEPTH, row, col);
             (sheet.water[at], added[col]) = (imposed, -gain);
+            let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
+            for &(place, sign) in &held.counted {
+                sections::add_one(self.model, self.work, step, place, sign * added_m3 / batch.dt_s(), readings);
+            }
             if ground::owns(block, row, col) {
-                let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
                 tally.inflow_m3 += added_m3.max(0.0);
                 tally.outflow_m3[level.edge as usize] -= added_m3.min(0.0);
             }

@@ -212,14 +212,15 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
 
     /// Finds what the sources of some rows add in a step.
     fn pour(&mut self, step: usize, rows: Range<usize>) {
-        let (stride, Tiles { ground, rain, tally, .. }) = (self.work.block.stride, &mut *self.tiles);
+        let (stride, Tiles { ground, rain, tally, discharges, .. }) = (self.work.block.stride, &mut *self.tiles);
         self.poured.clear();
         self.poured.resize(rows.len() * stride, 0.0);
         for (row, added) in rows.zip(self.poured.chunks_mut(stride)) {
             self.sources.pour(step, row, added, tally);
             self.barrels.iter_mut().for_each(|barrels| barrels.pour(row, added));
             let rain = |col| rain.map_or(self.constants.rain, |rates| rates[row * stride + col] * self.constants.dt);
-            self.sources.hold(step, row, (&ground.bed[row * stride..], rain), (&mut self.sheet, added), tally);
+            let counts = (&mut **tally, discharges.as_deref_mut().unwrap_or_default());
+            self.sources.hold(step, row, (&ground.bed[row * stride..], rain), (&mut self.sheet, added), counts);
         }
     }
 
