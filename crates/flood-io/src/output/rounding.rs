@@ -1,10 +1,8 @@
-//! Dropping the last bits of a large map's values, which are far below the solver's error and most of the file.
+//! Dropping the last bits of a map's values, which are far below the solver's error and most of the file.
 //! journal/rounded-maps.md has the measurements.
 
 use crate::Scenario;
 
-/// A grid with more cells than this has gigabytes of exact maps if it is wet.
-const MOST_EXACT_CELLS: usize = 50_000_000;
 /// A sum with a power of two that is this many times a value's own keeps 8 of that value's bits.
 const FOR_8_BITS: f32 = 65_536.0;
 /// A sum with this is a multiple of 1/1024.
@@ -19,10 +17,9 @@ pub struct Rounding {
 }
 
 impl Rounding {
-    /// That of a scenario's depths, speeds and hazards, unless they are exact.
+    /// That of a scenario's depths, speeds and hazards, if it asks for that.
     pub fn of(scenario: &Scenario) -> Option<Self> {
-        let is_small = scenario.terrain.grid().window().cells() <= MOST_EXACT_CELLS;
-        (!scenario.exact_maps.unwrap_or(is_small)).then_some(Self { flooded_m: scenario.arrival_depth_m as f32 })
+        (scenario.exact_maps == Some(false)).then_some(Self { flooded_m: scenario.arrival_depth_m as f32 })
     }
 
     /// Values are nodata or at least 0. The loop has no branch, so that it is done in vectors.
@@ -67,13 +64,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_large_grid_is_rounded_unless_the_scenario_says_otherwise() {
+    fn no_grid_is_rounded_unless_the_scenario_asks() {
         let is_rounded = |(rows, exact_maps)| {
             let mut scenario = Scenario::new(Raster::from_fn(Grid::new(rows, 10_000, 1.0), |_| 0.0), 1.0);
             scenario.exact_maps = exact_maps;
             Rounding::of(&scenario).is_some()
         };
         let cases = [(5000, None), (5001, None), (5001, Some(true)), (1, Some(false))];
-        assert_eq!(cases.map(is_rounded), [false, true, false, true]);
+        assert_eq!(cases.map(is_rounded), [false, false, false, true]);
     }
 }

@@ -55,7 +55,7 @@ pub struct Scenario {
     pub continue_from: Option<KeptState>,
     /// Whether to leave such a state in the results.
     pub keep_state: bool,
-    /// Whether the maps keep every bit, unless the grid's size is to decide.
+    /// Whether the maps keep every bit. They do unless it is `Some(false)`.
     pub exact_maps: Option<bool>,
     /// Inflows. Several may share a cell.
     pub inflows: Vec<Inflow>,

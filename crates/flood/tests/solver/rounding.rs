@@ -1,4 +1,4 @@
-//! Maps that are rounded, as those of a large grid are.
+//! Maps that are rounded, as a scenario may ask.
 
 use super::*;
 
