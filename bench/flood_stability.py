@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints how fast the flood scheme's worst Fourier mode grows on a uniform flow, in percent a step.
 
-The step is that of crates/flood/README.md, made linear about a depth H and a velocity (U, V). Lengths are in cells, times in
-steps and depths in H, so U and V are Courant numbers. Run it with no arguments. It needs numpy.
+The step is that of crates/flood/README.md, made linear about a depth H and a velocity (U, V). Lengths are in cells,
+times in steps and depths in H, so U and V are Courant numbers. Run it with no arguments. It needs numpy.
 """
 
 from collections.abc import Callable

@@ -1,0 +1,1 @@
+# What the flood's right answers cost
