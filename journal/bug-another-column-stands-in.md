@@ -26,3 +26,6 @@ In crates/flood-io/tests/io, meaning.rs: `no_other_column_stands_in_for_a_dead_g
 
 Files with two columns of times, or an empty second column that names the quantity, need one more key. Refusing every second column was
 simpler, but would refuse a model's `time_s,time_h` and a design storm's depth beside its intensity.
+
+The first version took `H` and `min` beside `time_s` for rival times, and `Gauge` for a station's name, which let the next column stand in again. A row
+that a comma or a tab leaves short is still taken to lack its last cells, as CSV has it.

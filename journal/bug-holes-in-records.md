@@ -20,3 +20,6 @@ In crates/flood-io/tests/io, meaning.rs: `a_hole_is_refused_in_every_kind_of_rec
 
 A regular design series with a pause between two storms needs `max_gap_s`. Letting gaps between two zeros pass was considered and dropped: a
 logger can miss a whole shower. A lone last row far out is how people end a designed hydrograph, so that passes in elapsed times.
+
+A second round of 90 files, written against the new rules, found three more ways to pass: dates months apart, daily totals that end as the run begins,
+and a few dated rates of rain that stop while it rains. They are refused, as `a_dated_record_must_tell_of_the_run` shows.

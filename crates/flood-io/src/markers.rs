@@ -9,9 +9,10 @@ const SWING_MAX_M: f64 = 500.0;
 const DROP_MAX_M: f64 = 15.0;
 /// What gauges write for a faulty reading, besides nines.
 #[rustfmt::skip]
-const GAUGE_MARKERS: [f32; 24] = [
+const GAUGE_MARKERS: [f32; 30] = [
     -77.0, -77.7, -77.77, -77.777, -88.0, -88.8, -88.88, -88.888, -777.0, -888.0, -999.25, -6999.0, -7777.0, -7999.0,
     -8888.0, -9998.0, 888.88, 6999.0, 7777.0, 7999.0, 8888.0, 8888.8, 9998.0, 99_999.99,
+    999_999.9, 327.67, 655.35, 3276.7, 6553.5, -3276.8,
 ];
 /// How many readings on each side of a value show how fast the record changes there.
 const NEAR: usize = 12;
@@ -39,6 +40,8 @@ pub(crate) fn is_like_a_marker(value: f64) -> bool {
 /// are judged on the numbers as the file has them, since a marker is the same in any unit.
 pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {
     let is_level = quantity.unit == Unit::M;
+    // A designed storm may have 99 mm, but not 99 inches.
+    let is_in_inches = ["in", "in/h"].into_iter().any(|inches| Unit::given(inches) == Some(unit));
     let is_marker = |value: f64| is_like_a_marker(value) || GAUGE_MARKERS.contains(&(value as f32));
     let is_suspect = |value: f64| is_marker(value) || (is_level && value == 0.0);
     let plain =
@@ -59,14 +62,14 @@ pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
         passed += own;
         let is_missing = is_suspect(value)
             && match most {
-                None => value.abs() >= 9999.0 || value <= -99.0 || (!is_level && value >= 99.9),
+                None => value > 99.9 || value <= -99.0,
                 // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it and come back.
                 _ if value == 0.0 => around.has_dropped_out(unit),
                 // Many a river stands at 99 m.
                 _ if is_level => around.leaps_to(value, if value == 99.0 { 0.5 } else { 0.02 }),
                 _ if value < 0.0 => true,
                 Some(most) if value > 99.9 => value > 2.0 * most || around.leaps_to(value, 0.5),
-                Some(most) => value.fract() != 0.0 && value > 10.0 * most,
+                Some(most) => (value.fract() != 0.0 || is_in_inches) && value > 10.0 * most,
             };
         if is_missing || median.is_some_and(|median| (value - median).abs() * unit.size > SWING_MAX_M) {
             run.iter_mut().for_each(|point| point.value = f64::NAN);

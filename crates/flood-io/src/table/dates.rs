@@ -123,7 +123,8 @@ pub(super) fn is_date(text: &str) -> bool {
 pub(super) fn day_alone(text: &str) -> Option<&str> {
     let Some(colon) = text.find(':') else { return Some(text) };
     let (day, clock) = text.split_at(text[..colon].trim_end_matches(|c: char| c.is_ascii_digit()).len());
-    (clock_s(clock) == Some(0.0)).then(|| day.trim_end_matches([' ', 'T']))
+    (clock_s(clock) == Some(0.0) || clock.strip_suffix(" AM").and_then(clock_s) == Some(43_200.0))
+        .then(|| day.trim_end_matches([' ', 'T']))
 }
 
 /// Seconds in `h:mm` or `h:mm:ss`, with any number of hours.

@@ -9,7 +9,7 @@ use crate::words::{is_among, words};
 
 const FLAGS: &str = "flag flags quality qual qualifier qualifiers qualität qc qa qcode code cd grade status symbol valid \
                      validity missing completeness approval";
-const NOTES: &str = "note notes comment comments remark remarks bemerkung";
+const NOTES: &str = "note notes comment comments remark remarks bemerkung source method origin";
 /// What a flag says of a number that only fills a gap.
 const VOID: &str = "missing miss nodata novalue gap void bad invalid notvalid faulty fault error fail failed failure \
                     rejected outage offline eqp ausfall fehlt fehlwert lücke manquant";

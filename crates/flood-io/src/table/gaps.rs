@@ -6,6 +6,8 @@ use super::{Fault, Point, Run};
 const NEAR: usize = 10;
 /// Three missing rows make a step of four.
 const STEPS_MAX: f64 = 4.5;
+/// No record says more of the time between two dates that are further apart.
+const DATED_STEP_MAX_S: f64 = 32.0 * 86_400.0;
 /// Loggers run late, and spreadsheets round.
 const JITTER: f64 = 0.25;
 
@@ -18,6 +20,14 @@ pub(crate) struct Record {
     pub is_rain: bool,
     /// The longest step that the scenario vouches for.
     pub max_gap_s: f64,
+}
+
+/// What a record's values are, as far as the time beyond its ends goes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Values {
+    Levels,
+    Rates,
+    Totals,
 }
 
 /// The median of some steps, or 0 for none.
@@ -72,31 +82,32 @@ impl Record {
         })
     }
 
-    /// Refuses a part of the run before or after a dated record. `may_be_dry` says whether no water need come beyond
-    /// a row at the record's end.
-    pub(super) fn check_ends(
-        self,
-        points: &[Point],
-        run: &Run,
-        may_be_dry: impl Fn(&Point) -> bool,
-    ) -> Result<(), Fault> {
+    /// Refuses a part of the run before or after a dated record, or between dates that are months apart.
+    pub(super) fn check_cover(self, points: &[Point], run: &Run, values: Values) -> Result<(), Fault> {
         let steps = Vec::from_iter(points.array_windows().copied());
         let (usual_s, regular) = rhythm(&steps);
         let is_regular = steps.len() >= NEAR && 10 * regular >= 8 * steps.len() && usual_s > 0.0;
-        let most_s = match steps.iter().map(|[a, b]| b.time_s - a.time_s).reduce(f64::max) {
-            _ if is_regular => 4.0 * usual_s,
-            // A few rows of rain are a storm, with dry weather around it.
-            Some(longest) if !self.is_rain => longest,
-            _ => return Ok(()),
+        let is_too_long = |[a, b]: &&[Point; 2]| {
+            b.time_s > run.from_s
+                && a.time_s < run.duration_s
+                && b.time_s - a.time_s > DATED_STEP_MAX_S.max(self.max_gap_s)
         };
+        if let Some([a, b]) = steps.iter().find(is_too_long) {
+            return Err(gap(usual_s, a.time_s, b));
+        }
+        let Some(longest_s) = steps.iter().map(|[a, b]| b.time_s - a.time_s).reduce(f64::max) else { return Ok(()) };
+        let most_s = if is_regular { 4.0 * usual_s } else { longest_s };
+        // A few rows of rain are a storm. It is dry before them, and after them unless their last rate holds.
+        let is_a_storm = self.is_rain && !is_regular;
+        let is_dry = |end: &Point| end.value == 0.0 && values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
         // A gauge's record from long before the run says nothing of the weather after its last row.
         let is_stale = is_regular && run.from_s - first.time_s > (last.time_s - run.from_s).max(most_s);
-        if first.time_s - run.from_s > most_s.max(self.max_gap_s) && !may_be_dry(&first) {
+        if first.time_s - run.from_s > most_s.max(self.max_gap_s) && !is_dry(&first) && !is_a_storm {
             return Err(gap(usual_s, run.from_s, &first));
         }
         if run.duration_s - last.time_s > most_s.max(self.max_gap_s)
-            && (!may_be_dry(&last) || (is_stale && run.from_s == 0.0))
+            && (!(is_dry(&last) || (is_a_storm && values == Values::Totals)) || (is_stale && run.from_s == 0.0))
         {
             return Err(gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }));
         }

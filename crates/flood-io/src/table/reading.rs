@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use toml::Value;
 
 use super::choice::find;
+use super::gaps::Values;
 use super::numbers::{self, Unreadable};
 use super::points::{self, Point, check_times, check_values};
 use super::sheet::{self, Sheet};
@@ -113,27 +114,36 @@ impl Reading<'_> {
         if is_dated && points.is_sorted_by(|a, b| a.time_s > b.time_s) {
             points.reverse();
         }
-        if is_dated && points.is_sorted_by_key(|point| point.time_s) && !gaps::meets(&points, run.from_s, run) {
+        let values = match unit.dimension == quantity.unit.dimension {
+            true if quantity.unit == Unit::M => Values::Levels,
+            true => Values::Rates,
+            false => Values::Totals,
+        };
+        // Most totals tell of the time before their row.
+        let looks_back = values == Values::Totals && !matches!(request.totals, Some(Totals::Starting));
+        let is_over = looks_back && points[points.len() - 1].time_s <= run.from_s;
+        if is_dated
+            && points.is_sorted_by_key(|point| point.time_s)
+            && (is_over || !gaps::meets(&points, run.from_s, run))
+        {
             let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
             let what = format!("its times go from {first:.40} to {last:.40}, and miss the run. Check `start`");
             return Err(Fault::new(sheet.rows[0].line, what + ", or give the dates' layout as `time_format`"));
         }
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
-        self.check_gaps(&points, is_dated).map_err(|Fault { line, what, .. }| {
+        self.check_gaps(&points, is_dated, values).map_err(|Fault { line, what, .. }| {
             Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
         })?;
         Ok(Table { points: self.convert(points, column, unit)?, is_dated, zero })
     }
 
-    fn check_gaps(&self, points: &[Point], is_dated: bool) -> Result<(), Fault> {
+    fn check_gaps(&self, points: &[Point], is_dated: bool, values: Values) -> Result<(), Fault> {
         let record =
             Record { is_dated, is_rain: self.quantity.is_rain(), max_gap_s: self.request.max_gap_s.unwrap_or(0.0) };
         match record.holes(points, self.run).next() {
             Some((_, fault)) => Err(fault),
-            None if is_dated => {
-                record.check_ends(points, self.run, |end| end.value == 0.0 && self.quantity.unit != Unit::M)
-            }
+            None if is_dated => record.check_cover(points, self.run, values),
             None => Ok(()),
         }
     }
@@ -169,7 +179,8 @@ impl Reading<'_> {
         };
         let day = sheet.sample(time.columns[0]).split([' ', 'T']).next().unwrap_or_default();
         let is_continental = day.matches('.').count() == 2
-            || sheet.headings.iter().any(|heading| Label::read(heading).has(COMMA_LANGUAGES));
+            || sheet.headings.iter().chain(&sheet.notes).any(|text| Label::read(text).has(COMMA_LANGUAGES))
+            || sheet.notes.iter().flat_map(|note| note.split_whitespace()).any(numbers::needs_a_comma);
         sheet.separator == ';'
             || sheet.columns().any(|other| sheet.cells(other).any(numbers::needs_a_comma))
             || (sheet.separator != ',' && (is_continental || is_mixed(column) || is_mixed(time.columns[0])))

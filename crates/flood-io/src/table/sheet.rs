@@ -80,7 +80,8 @@ impl Sheet {
         let has_values = |column: &usize| data.iter().any(|row| is_value(row.cell(*column)));
         if separator == ' '
             && let Some(last) = (0..headings.len()).rfind(has_values)
-            && let Some(row) = data.iter().find(|row| last >= 2 && row.cells.len() <= last)
+            && let Some(row) =
+                data.iter().find(|row| last >= 2 && row.cells.len() < headings.len() && !is_value(row.cell(last)))
         {
             let what = format!("{} cells where {} are expected", row.cells.len(), headings.len());
             return Err(Fault::new(row.line, what + ". Spaces can't show which is missing, so write it as NaN"));
@@ -306,7 +307,10 @@ fn layout(rows: &[Row], lines: &[&str], separator: char, is_value: IsValue) -> O
         let cells = rows[at].regrouped(lines, separator, rows[first].cells.len().max(2))?;
         let time = (0..cells.len()).find(|&column| names_time(&cells[column], rows[first].cell(column)))?;
         let is_heading = |row: &Row| row.cells.iter().any(|cell| words(cell).iter().any(|word| word == "time"));
-        let fits = is_value(rows[first].cell(time)) && !cells.iter().any(|cell| dates::is_date(cell));
+        // A first row whose time can't be read is still a row.
+        let is_timed = |at: usize| rows.get(at).is_some_and(|row| is_value(row.cell(time)));
+        let is_timed = is_timed(first) || (is_timed(first + 1) && cells.iter().any(|cell| names_a_measure(cell)));
+        let fits = is_timed && !cells.iter().any(|cell| dates::is_date(cell));
         (fits && !rows[at + 1..first].iter().any(is_heading)).then_some((Some(at), first))
     };
     // NumPy and MATLAB put a comment sign before the headings.

@@ -12,7 +12,7 @@ use crate::words::{is_among, words};
 const DAY_PARTS: &str = "year years yr yyyy yy y month months mon mo dd doy jday julian julianday dayofyear dayofmonth \
                          jahr monat tag année annee mois jour año ano mes día dia";
 /// Words in the headings of other numbers that may tell a row's time.
-const OTHER_TIMES: &str = "time zeit lead elapsed hour hh hhmm hhmmss minute uhrzeit stunde heure hora";
+const OTHER_TIMES: &str = "time zeit lead elapsed hour hh hhmm hhmmss hrmn clock minute uhrzeit stunde heure hora";
 
 /// The column of times, or a date's parts. Otherwise, why they are not certain.
 pub(super) fn choose(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<usize>, String> {
@@ -21,14 +21,20 @@ pub(super) fn choose(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<
     let dated = those(&|column| sheet.is_date(sheet.sample(column)) || is_compact_date(sheet, column));
     let clocks = those(&|column| !dated.contains(&column) && is_clock(sheet.sample(column)));
     let is_other = |column| !dated.contains(&column) && !clocks.contains(&column) && !is_zones(sheet, column);
-    let counted = those(&|column| is_other(column) && names_time(heading(column), sheet.sample(column)));
+    let mut counted = those(&|column| is_other(column) && names_time(heading(column), sheet.sample(column)));
+    // Beside a column that surely tells the time, `H` is a level, `T` a temperature and `min` a least value.
+    let is_terse = |column: usize| is_among(&words(heading(column)).concat(), "h d s t min");
+    let is_told = !clocks.is_empty()
+        || counted.iter().any(|&column| !is_terse(column))
+        || dated.iter().any(|&column| sheet.sample(column).contains(':'));
+    counted.retain(|&column| !is_told || !is_terse(column));
     // A whole date leaves nothing for a year or a month to add.
     let rivals = those(&|column| {
         let label = Label::read(heading(column));
         let is_part = dated.is_empty() && is_among(&words(heading(column)).concat(), DAY_PARTS);
         let is_time = label.has(OTHER_TIMES) && label.units.is_empty() && !label.has("series zone step");
-        let is_number = numbers::is_number(sheet.sample(column));
-        is_other(column) && !counted.contains(&column) && (is_part || (is_time && is_number))
+        let is_time = is_time && sheet.sample(column).starts_with(|c: char| c.is_ascii_digit());
+        is_other(column) && !counted.contains(&column) && (is_part || is_time)
     });
     let chosen = match (&dated[..], &clocks[..], &counted[..]) {
         ([], [], []) => return first(sheet, request, &rivals),

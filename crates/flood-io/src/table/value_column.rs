@@ -4,6 +4,7 @@ use super::headings::{self, RUNNING};
 use super::sheet::Sheet;
 use super::{Point, Quantity, Request, choice, flags, numbers};
 use crate::units::{Label, Unit};
+use crate::words::is_among;
 
 /// The share by which two columns of one quantity may differ, beyond their last digits.
 const ROUNDING: f64 = 0.05;
@@ -24,10 +25,15 @@ pub(super) fn choose(
 ) -> Result<(usize, Vec<Repeat>), (String, Option<usize>)> {
     let others: Vec<usize> = sheet.columns_but(times).collect();
     let has_numbers = |column: usize| sheet.cells(column).any(numbers::is_number);
+    let first_numbers = others.iter().copied().find(|&column| has_numbers(column));
     // With no heading, text is a remark if it comes before the times or after the numbers.
     let is_remark = |column: usize| match &*sheet.headings[column] {
-        "" => !has_numbers(column) && (column < times[0] || others.iter().any(|&at| at < column && has_numbers(at))),
-        heading => flags::is_about_values(heading) || (choice::parts_series(heading) && others.len() > 1),
+        "" => !has_numbers(column) && (column < times[0] || first_numbers.is_some_and(|at| at < column)),
+        // A column headed `gauge` may hold the readings themselves.
+        heading if Label::read(heading).words.iter().all(|word| is_among(word, "gauge gage sensor")) => false,
+        heading => {
+            flags::is_about_values(heading) || (choice::parts_series(heading) && !sheet.sample(column).is_empty())
+        }
     };
     let is_listed = |&&column: &&usize| {
         !is_remark(column) || quantity.understands(&Label::read(&sheet.headings[column])) && has_numbers(column)
@@ -38,7 +44,9 @@ pub(super) fn choose(
     let has_key = listed.iter().any(|(column, _)| is_key(*column));
     let may_be_it = |label: &Label| {
         let has_its_unit = label.units.iter().any(|unit| quantity.takes(*unit));
-        quantity.understands(label) || label.has(quantity.names) || (has_its_unit && !has_key)
+        quantity.understands(label)
+            || (label.has(quantity.names) && (has_its_unit || label.units.is_empty()))
+            || (has_its_unit && !has_key)
     };
     let rivals = Vec::from_iter(listed.iter().filter(|(_, label)| listed.len() == 1 || may_be_it(label)));
     // A file may give the same thing in several units, or rain both as a rate and as totals.
@@ -68,10 +76,17 @@ pub(super) fn choose(
         }
         _ => Err((format!("can't tell which column holds `{}`, of {}", quantity.key, sheet.list(others)), None)),
     }
-    .and_then(|chosen| match sheet.loose_headings() {
-        Some(line) => Err((format!("`{line:.80}` may head more columns than the rows have"), None)),
-        None => Ok(chosen),
-    })
+    .and_then(|chosen| contradiction(quantity, sheet).map_or(Ok(chosen), |what| Err((what, None))))
+}
+
+/// What in a file speaks against any column that its headings point to.
+fn contradiction(quantity: &Quantity, sheet: &Sheet) -> Option<String> {
+    if let Some(line) = sheet.loose_headings() {
+        return Some(format!("`{line:.80}` may head more columns than the rows have"));
+    }
+    let parameters = sheet.columns().filter(|&column| Label::read(&sheet.headings[column]).has("parameter variable"));
+    let other = parameters.map(|column| sheet.sample(column)).find(|cell| headings::names_another(cell, quantity))?;
+    Some(format!("its rows are of `{other:.60}`, which may not be `{}`", quantity.key))
 }
 
 impl Repeat {

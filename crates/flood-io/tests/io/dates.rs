@@ -113,7 +113,10 @@ fn dates_that_are_not_certain_are_refused() {
 
     let either = rows(&["01/02/2024 00:00", "06/07/2024 00:00"]);
     assert_refused(read(&from(NOON, FLOW), &either, ""), "may be on 1 February 2024 or on 2 January 2024");
-    assert_eq!(read(&from(NOON, FLOW), &either, "time_format = '%d/%m/%Y %H:%M'").unwrap()[0], -90.5 * 86_400.0);
+    assert_eq!(
+        read(&from(NOON, FLOW), &either, "time_format = '%d/%m/%Y %H:%M', max_gap_s = 2e7").unwrap()[0],
+        -90.5 * 86_400.0
+    );
 
     let minutes: String = (0..20).map(|minute| format!("2024-05-01 12:{minute:02},{}\n", minute + 1)).collect();
     assert_refused(read(&from(NOON, RAIN), format!("time,mm/h\n{minutes}"), ""), "none from 1140 s to 3600 s");

@@ -54,6 +54,9 @@ fn no_other_column_stands_in_for_a_dead_gauge() {
         "time_s,Flow at the weir,Mean\n0,,5\n",
         "time_s,Quality code\n0,255\n",
         "time_s,Stage\n0,5\n",
+        "time_s,Station\n0,39001\n",
+        "time_s,Gauge,Sigma\n0,,5\n",
+        "time_s,Parameter,Value\n0,Stage,5\n",
         "0,,255\n1800,,255\n",
         "0,Ice,255\n1800,Ice,255\n",
         "time_s  flow  stage\n0         1.2\n1800      1.3\n",
@@ -71,6 +74,8 @@ fn headings_that_have_slipped_are_refused() {
     ] {
         assert_refused(read(&from(MAY_10, FLOW), csv, "column = 'Flow'"), "the headings don't line up");
     }
+    let blank = "time_s  m3_s  Stage  Flag\n0       10    1.2    A\n1800          1.3    A\n";
+    assert_refused(read(FLOW, blank, ""), "Spaces can't show which is missing");
     let plain = "Date       Time   Stage(m)  Flow(m3/s)\n2024-05-10 00:00  1.20      100.0\n";
     assert_reads(&from(MAY_10, FLOW), plain, "", &[0.0, 100.0]);
 }
@@ -86,11 +91,13 @@ fn a_second_column_of_times_must_agree_or_be_ruled_out() {
         assert_reads(&key, &format!("Date,Time,m3_s\n{rows}"), "", &RISE);
     }
     assert_reads(FLOW, "time_h,time_s,m3_s\n0,0,1\n0.5,1800,2\n", "", &RISE);
+    assert_reads(FLOW, "time_s,m3_s,H,T,min\n0,1,3,8,0\n1800,2,4,9,1\n", "", &RISE);
     for (heading, a, b) in [
         ("Time (s)", "32400", "34200"),
         ("Last modified", "2024-05-12 03:15", "2024-05-12 03:16"),
         ("Time", "10:00", "10:30"),
         ("HHMM", "1000", "1030"),
+        ("Clock", "10 AM", "11 AM"),
         ("Lead time", "6", "7"),
     ] {
         let csv = format!("Date,{heading},m3_s\n2024-05-10 09:00,{a},1\n2024-05-10 09:30,{b},2\n");
@@ -164,6 +171,19 @@ fn the_run_has_no_say_in_the_layout_of_dates() {
     assert_reads(&key, &one_day.replace("m3_s\n", "m3_s\n09/05/2024 23:30,0\n"), "", &RISE);
     let ends_as_it_begins = "Date,rain_mm_h\n2024-05-09 23:30,5\n2024-05-10 00:00,0\n";
     assert_refused(read(&from(MAY_10, RAIN), ends_as_it_begins, ""), "miss the run");
+}
+
+#[test]
+fn a_dated_record_must_tell_of_the_run() {
+    let (flow, rain) = (from(MAY_10, FLOW), from(MAY_10, RAIN));
+    let far_apart = "Date,m3_s\n2024-04-01,1\n2024-04-02,2\n2024-06-30,2\n";
+    assert_advice_leads_to(&flow, far_apart, "", &["8e6"], &[-38.0 * 86_400.0, 2.0, 51.0 * 86_400.0, 2.0]);
+    let totals = "Date,Rain (mm)\n2024-05-09,12\n2024-05-10,24\n";
+    assert_refused(read(&rain, totals, "totals = 'ending'"), "miss the run");
+    assert_reads(&rain, totals, "totals = 'starting'", &[0.0, 1.0, 86_400.0, 0.0]);
+    let stops = "Date,rain_mm_h\n2024-05-10 00:00,1\n2024-05-10 00:05,2\n2024-05-10 00:15,3\n";
+    assert_refused(read(&rain, stops, ""), "none from 900 s to 3600 s");
+    assert_reads(&rain, &stops.replace(",3", ",0"), "", &[0.0, 1.0, 300.0, 2.0, 900.0, 0.0]);
 }
 
 #[test]
@@ -262,6 +282,8 @@ fn a_marker_is_one_in_any_unit() {
     read(LEVEL, tide("mm", 1000.0, Some("999")), "").unwrap();
     assert_refused(read(LEVEL, "time_s,level_m\n0,2.1\n600,9.999\n1200,2.2\n", ""), "`9.999` marks");
     assert_refused(read(RAIN, "time_s,Rain (in)\n0,0\n600,99.99\n1200,0\n", "totals = 'ending'"), "`99.99` marks");
+    assert_refused(read(RAIN, "time_s,Rain (in)\n0,0\n600,99\n1200,0\n", "totals = 'ending'"), "`99` marks");
+    assert_refused(read(LEVEL, "time_s,Level (cm)\n0,999\n3600,999\n", ""), "`999` marks");
     let far_peak = (0..40).fold("time_s,m3_s\n".to_owned(), |csv, row| {
         csv + &format!("{},{}\n", 300 * row, if row == 3 { 9999 } else { 100 + 10 * row * row })
     });
@@ -374,6 +396,7 @@ fn no_rain_and_no_rows_are_dropped() {
     for rows in ["600,10,\"estimated\n1200,100,ok\n1800,0,ok\n", "600,10,\"\n1200,100,\"\n1800,0,\n"] {
         assert_refused(read(FLOW, format!("time_s,m3_s,note\n0,0,ok\n{rows}"), ""), "a quote here is not closed");
     }
+    assert_refused(read(FLOW, "time_s,m3_s\nn/a,1\n1800,2\n", ""), "line 2: the time: `n/a` is not a number");
     assert_reads(FLOW, "time_s,m3_s,note\n0,1,\"dry,\nthen wet\"\n1800,2,\n", "", &RISE);
 }
 
