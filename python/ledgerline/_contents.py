@@ -1,7 +1,8 @@
-"""Takes the values of outer variables apart, to digest them, and to put them back as they were."""
+"""Takes the values of outer variables apart, to digest them."""
 
 import collections
 import contextlib
+import contextvars
 import copyreg
 import dataclasses
 import functools
@@ -10,6 +11,7 @@ import pickle
 import random
 import sys
 import sysconfig
+import threading
 import types
 import weakref
 from collections.abc import ItemsView, Iterator, KeysView, ValuesView
@@ -18,14 +20,12 @@ from typing import Any
 
 import numpy as np
 
-from . import _values
+from . import _libraries, _values
 
 CONTAINERS = (dict, list, set, collections.deque, bytearray)
-_SCALARS = (int, float, complex, str, bytes, np.generic)
+SCALARS = (int, float, complex, str, bytes, np.generic)
 _CODE = (type, types.FunctionType, types.BuiltinFunctionType, types.ModuleType, np.ufunc)
 _LIBRARIES = (sysconfig.get_path("stdlib"), f"{Path(__file__).parent}/")
-# A snapshot leaves out larger arrays, and items beyond this many.
-_LARGEST_ARRAY, _MOST_ITEMS = 64 << 20, 100_000
 
 # The installed packages in which the script's kernels are defined.
 OWN_PACKAGES = {"__main__"}
@@ -54,7 +54,7 @@ def is_record(value: object) -> bool:
     kind = type(value)
     if kind is types.SimpleNamespace or (kind.__module__, kind.__name__) == ("argparse", "Namespace"):
         return True
-    is_plain = not isinstance(value, (*CONTAINERS, *_SCALARS, *_CODE, tuple, frozenset, np.ndarray))
+    is_plain = not isinstance(value, (*CONTAINERS, *SCALARS, *_CODE, tuple, frozenset, np.ndarray))
     is_python = all(base is object or base.__flags__ & 1 << 9 for base in kind.__mro__)
     return is_plain and is_python and (is_own(kind.__module__) or dataclasses.is_dataclass(kind))
 
@@ -80,7 +80,7 @@ def parts(value: Any, local: bool, for_saves: bool = False) -> object:
         data = np.asarray(value)
         mask = getattr(value, "_mask", None)
         return (data.tolist() if data.dtype.hasobject or data.dtype.kind == "T" else _values.checksum(data)), mask
-    if isinstance(value, (*_SCALARS, range)):
+    if isinstance(value, (*SCALARS, range)):
         return hex(value) if isinstance(value, int) else ascii(value)
     if isinstance(value, types.FunctionType):
         code = value.__code__
@@ -111,24 +111,30 @@ def parts(value: Any, local: bool, for_saves: bool = False) -> object:
         return frame and [frame.f_lasti, dict(frame.f_locals)]
     if is_record(value):
         return fields(value)
-    return kind.__name__ if id(value) in _HANDLES else _pickled_parts(value)
+    if isinstance(value, threading.local | contextvars.ContextVar) and not for_saves:
+        return vars(value) if isinstance(value, threading.local) else [value.get(None)]
+    if id(value) in _HANDLES:
+        return kind.__name__
+    return _libraries.data_of(value, for_saves) or _pickled_parts(value, for_saves)
 
 
-def _pickled_parts(value: Any) -> object:
+def _pickled_parts(value: Any, for_saves: bool) -> object:
     # Any exception can come out of pickling, and all mean that the value is no data.
     with contextlib.suppress(Exception):
         if type(value) not in _DATA:
             pickle.dumps(value, protocol=5, buffer_callback=lambda _: None)
             _DATA.add(type(value))
-        reduced = value.__reduce_ex__(4)
-        return [list(part) if isinstance(part, Iterator) else part for part in reduced[1:5]]
+        reduced = [list(part) if isinstance(part, Iterator) else part for part in value.__reduce_ex__(4)[1:5]]
+        if not for_saves:
+            reduced[1:2] = [_libraries.without_caches(value, reduced[1] if reduced[1:] else None)]
+        return reduced
     with contextlib.suppress(TypeError):
         _HANDLES[id(value)] = value
     return type(value).__name__
 
 
 def _constants(code: types.CodeType) -> list[object]:
-    return [it for it in code.co_consts if isinstance(it, (*_SCALARS, tuple))]
+    return [it for it in code.co_consts if isinstance(it, (*SCALARS, tuple))]
 
 
 def _is_the_processes(generator: object) -> bool:
@@ -151,63 +157,10 @@ def items_of(value: Any) -> Iterator[tuple[object, object]]:
         yield from list(value.items())
     elif isinstance(value, list | tuple | collections.deque):
         yield from enumerate(list(value))
-    elif _has_fields(value):
+    elif has_fields(value):
         yield from fields(value).items()
 
 
-def _has_fields(value: object) -> bool:
-    return is_record(value) or type(value) in _DATA
-
-
-class Snapshot:
-    """A value as it is now."""
-
-    def __init__(self, value: object) -> None:
-        self.value = value
-        # Each number, text and generator's state, by the keys that lead to it.
-        self._scalars: dict[tuple[object, ...], bytes] = {}
-        self._copies: list[tuple[Any, Any]] = []
-        found: list[tuple[tuple[object, ...], Any, bool]] = [((), value, True)]
-        seen = set()
-        for path, item, is_scripts in found:
-            if is_generator(item) or isinstance(item, Iterator):
-                with contextlib.suppress(Exception):
-                    self._scalars[path] = pickle.dumps(parts(item, local=True))
-            elif isinstance(item, _SCALARS):
-                # A library's object may keep counts of its own.
-                if is_scripts:
-                    self._scalars[path] = repr(parts(item, local=True)).encode()
-            elif id(item) not in seen and len(found) < _MOST_ITEMS:
-                seen.add(id(item))
-                self._copy(item)
-                is_scripts &= isinstance(item, (*CONTAINERS, tuple)) or is_record(item)
-                # A list of floats is a work array like any other.
-                if not (isinstance(item, list) and all(isinstance(part, float) for part in item)):
-                    found += [((*path, key), part, is_scripts) for key, part in items_of(item)]
-
-    def _copy(self, item: Any) -> None:
-        if isinstance(item, np.ndarray):
-            if item.flags.writeable and item.nbytes <= _LARGEST_ARRAY and not _values.is_mapped(item):
-                self._copies.append((np.asarray(item), np.array(item)))
-        elif isinstance(item, CONTAINERS):
-            self._copies.append((item, list(item.items()) if isinstance(item, dict) else list(item)))
-        elif _has_fields(item) and isinstance(getattr(item, "__dict__", None), dict):
-            self._copy(item.__dict__)
-
-    def overwrites(self, earlier: "Snapshot") -> bool:
-        """Whether a number, a text or a generator's state has been replaced since. To add one is to fill a cache."""
-        return any(self._scalars.get(path, old) != old for path, old in earlier._scalars.items())
-
-    def restore(self) -> None:
-        """Gives the value's arrays and containers the contents that they had."""
-        for item, copy in self._copies:
-            if isinstance(item, np.ndarray):
-                if item.shape == copy.shape and item.flags.writeable:
-                    np.copyto(item, copy)
-                continue
-            item.clear()
-            if isinstance(item, dict):
-                for key, part in copy:
-                    item[key] = part
-            else:
-                (item.update if isinstance(item, set) else item.extend)(copy)
+def has_fields(value: object) -> bool:
+    """Whether its attributes are data."""
+    return is_record(value) or type(value) in _DATA or isinstance(value, threading.local)

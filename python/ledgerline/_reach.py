@@ -45,6 +45,10 @@ class Place(NamedTuple):
         """Whether it is a variable of an enclosing function."""
         return isinstance(self.owner, types.CellType)
 
+    def is_cached_property(self) -> bool:
+        """Whether it is where an object keeps the value of a `functools.cached_property`."""
+        return self.keys[-2:-1] == ("__dict__",)
+
 
 class Names(NamedTuple):
     """What some instructions name."""
@@ -155,9 +159,18 @@ class Reach:
 
     def reads(self, name: str) -> bool:
         """Whether any of the code may use the value of a variable or an attribute with this name."""
-        naming = [code for code in self.codes if any(name in names for names in _names_in_code(code))]
-        naming += [code for code in self.codes if name in code.co_freevars]
+        naming = self.naming(name)
         return not naming or any(name not in _only_written(code, code.co_filename) for code in naming)
+
+    def naming(self, name: str) -> list[types.CodeType]:
+        """The code that names such a variable or attribute."""
+        return [
+            code for code in self.codes if name in code.co_freevars or any(name in it for it in _names_in_code(code))
+        ]
+
+    def names_attribute(self, owner: object, name: str) -> bool:
+        """Whether it has met the object, and code with that name in it. The object need not have the attribute yet."""
+        return id(owner) in self._seen and name in self.attributes
 
     def _is_new(self, value: object) -> bool:
         is_new = id(value) not in self._seen
@@ -201,11 +214,20 @@ class Reach:
             self._class(kind, is_named=False)
         own = fields(value)
         names = own.keys() if self.attributes & _ALL_ATTRIBUTES else own.keys() & self.attributes
-        for name in sorted(names | (own.keys() & self._assigned if is_function else self._assigned)):
+        for name in sorted(
+            names | self._cached_properties(kind) | (own.keys() & self._assigned if is_function else self._assigned)
+        ):
             shared = inspect.getattr_static(kind, name, None)
             is_computed = hasattr(type(shared), "__get__") and not isinstance(shared, types.MemberDescriptorType)
-            if not is_computed and not name.startswith("__"):
+            if isinstance(shared, functools.cached_property) and hasattr(value, "__dict__"):
+                kept = _below(_below(place, "__dict__", value.__dict__), name, own.get(name))
+                self.places[f"{label}.{name}", id(place.root)] = kept
+            elif not is_computed and not name.startswith("__"):
                 self._variable(f"{label}.{name}", _below(place, name, own.get(name, shared)))
+
+    def _cached_properties(self, kind: type) -> set[str]:
+        members = (member for base in kind.__mro__ for member in vars(base).items())
+        return {name for name, member in members if isinstance(member, functools.cached_property)} & self.attributes
 
     def _follow(self, label: str, value: Any) -> None:
         if isinstance(value, types.MethodType):
@@ -253,7 +275,7 @@ class Reach:
         code = function.__code__
         if code in self._skipped:
             return
-        names, scope = _names_in_code(code), function.__globals__
+        names, scope = self._names(code), function.__globals__
         self.codes.add(code)
         self.attributes |= names.attributes
         self._assigned |= names.assigned_attributes
@@ -274,6 +296,13 @@ class Reach:
         defaults = dict(zip(positional, reversed(function.__defaults__ or ()), strict=False))
         for name, value in (defaults | (function.__kwdefaults__ or {})).items():
             self._held(f"{name} (a default of {function.__qualname__})", value)
+
+    def _names(self, code: types.CodeType) -> Names:
+        """What a function names, less what only the skipped functions inside it do."""
+        skipped = {inside for part in nested(code) if part in self._skipped for inside in nested(part)}
+        if not skipped:
+            return _names_in_code(code)
+        return names_of(step for part in nested(code) if part not in skipped for step in dis.get_instructions(part))
 
     def _class(self, kind: type, is_named: bool) -> None:
         for base in kind.__mro__:
@@ -312,8 +341,16 @@ class Reach:
 class _Environment:
     """The environment's variables, as attributes."""
 
-    def __getattr__(self, name: str) -> str | None:
-        return os.environ.get(name)
+    def __getattr__(self, name: str) -> str:
+        if name not in os.environ:
+            raise AttributeError(name)
+        return os.environ[name]
+
+    def __setattr__(self, name: str, value: str) -> None:
+        os.environ[name] = value
+
+    def __delattr__(self, name: str) -> None:
+        del os.environ[name]
 
 
 _ENVIRONMENT = _Environment()

@@ -16,19 +16,19 @@ _SCOPES = (ast.Module, ast.FunctionDef, ast.Lambda)
 
 def block_around(opener: types.FrameType) -> tuple[types.FrameType, range]:
     """The frame and the lines of the `with` block whose flow `opener` opens. Without one, all later lines."""
-    for frame in _outwards(opener):
+    for frame in outwards(opener):
         blocks = [node for node in nodes_around(frame.f_code, frame.f_lineno) if isinstance(node, ast.With)]
         is_manager = frame.f_code.co_flags & inspect.CO_GENERATOR
         if blocks and frame.f_lineno <= blocks[-1].body[0].lineno and not is_manager:
             return frame, range(blocks[-1].lineno, (blocks[-1].end_lineno or 0) + 1)
-    frames = (frame for frame in _outwards(opener) if is_own(frame.f_globals.get("__name__")))
+    frames = (frame for frame in outwards(opener) if is_own(frame.f_globals.get("__name__")))
     frame = next(frames, opener)
     return frame, range(frame.f_lineno, sys.maxsize)
 
 
 def may_open_another_flow(frame: types.FrameType) -> bool:
     """Whether the rest of the script might, after the `with` block that `frame` is leaving. In doubt, it might."""
-    frames = list(_outwards(frame))
+    frames = list(outwards(frame))
     files = files_of(frame)
     leading = _leading_names(list(filter(None, map(tree_of, files))), {frame.f_code.co_name for frame in frames})
     for callee, frame in zip([None, *frames], frames, strict=False):
@@ -48,10 +48,11 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
 
 def files_of(frame: types.FrameType) -> set[str]:
     """The script's source files: those that led to `frame`, and those imported from its folder."""
-    return {caller.f_code.co_filename for caller in _outwards(frame)} | _own_files()
+    return {caller.f_code.co_filename for caller in outwards(frame)} | _own_files()
 
 
-def _outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:
+def outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:
+    """A frame and its callers."""
     while frame:
         yield frame
         frame = frame.f_back

@@ -45,7 +45,6 @@ def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> object:
     try:
         returned = body(*args)
     except Exception as error:
-        # The script may have moved on since the task.
         return type(error)
     return [array.tobytes() for array in _arrays((*args, returned))]
 

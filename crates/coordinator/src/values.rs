@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_core::NodeId;
-use ledgerline_core::control::Values;
+use ledgerline_core::control::{Values, Variable};
 
 const ADVICE: &str = "Every node runs the program, and must get the same value, also after a restart. So it can't come \
      from a clock, an unseeded generator, a temporary file's name, the process or the machine, or from what \
@@ -32,28 +32,53 @@ impl Digests {
     }
 }
 
+/// What all nodes have said of one variable.
 #[derive(Default)]
-struct Variable {
-    digests: Digests,
+struct Evidence {
+    merged: Variable,
+    /// Who gave which digest, at each time.
+    digests: BTreeMap<u64, Digests>,
     changed_on: Option<NodeId>,
-    /// Whether any node has shown that the function ignores the changes.
-    readers: BTreeMap<String, bool>,
+}
+
+impl Evidence {
+    fn judge(&self, what: &str) -> Result<(), String> {
+        let Variable { digests, changed_from, readers, cleared } = &self.merged;
+        let unchanged_until = changed_from.unwrap_or(u64::MAX);
+        for (reader, &last_read) in readers.iter().filter(|(reader, _)| !cleared.contains(*reader)) {
+            if let Some(node) = self.changed_on.filter(|_| last_read >= unchanged_until) {
+                return Err(format!(
+                    "{reader} reads {what}, which tasks change on node {node}. Each node would see only its own tasks' \
+                     changes. Pass the value in a tile"
+                ));
+            }
+            let what = format!("{what}, which {reader} reads,");
+            self.digests.range(..=unchanged_until).try_for_each(|(_, digests)| digests.check(&what))?;
+            if digests.range(..=unchanged_until).any(|(_, digest)| digest.is_none()) {
+                return Err(format!(
+                    "{what} differs between nodes or starts of the run, and the saves hold work that was done with \
+                     another value. Start the run afresh. {ADVICE}"
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Comparison {
     fixed: BTreeMap<String, Digests>,
-    variables: BTreeMap<String, Variable>,
+    variables: BTreeMap<String, Evidence>,
 }
 
 impl Comparison {
     pub fn add(&mut self, node: NodeId, values: Values) -> Result<(), String> {
-        for reported in values.variables {
-            let variable = self.variables.entry(reported.what).or_default();
-            variable.digests.add(node, reported.digest);
-            variable.changed_on = variable.changed_on.or(reported.changed.then_some(node));
-            for (function, cleared) in reported.readers {
-                *variable.readers.entry(function).or_default() |= cleared;
+        for (what, reported) in values.variables {
+            let evidence = self.variables.entry(what).or_default();
+            evidence.merged.merge(&reported);
+            evidence.changed_on = evidence.changed_on.or(reported.changed_from.map(|_| node));
+            for (time, digest) in reported.digests.into_iter().filter_map(|(time, digest)| Some((time, digest?))) {
+                evidence.digests.entry(time).or_default().add(node, digest);
             }
         }
         values.fixed.into_iter().try_for_each(|(what, digest)| {
@@ -65,43 +90,52 @@ impl Comparison {
 
     /// The verdict on the variables, once all nodes have run their tasks.
     pub fn judge(&self) -> Result<(), String> {
-        self.variables.iter().try_for_each(|(what, variable)| {
-            let Some((reader, _)) = variable.readers.iter().find(|(_, cleared)| !**cleared) else { return Ok(()) };
-            match variable.changed_on {
-                None => variable.digests.check(&format!("{what}, which {reader} reads,")),
-                Some(node) => Err(format!(
-                    "{reader} reads {what}, which tasks change on node {node}. Each node would see only its own tasks' \
-                     changes. Pass the value in a tile"
-                )),
-            }
-        })
+        self.variables.iter().try_for_each(|(what, evidence)| evidence.judge(what))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_core::control::Variable;
-
     use super::*;
 
-    /// Each node's digest, whether it changed the variable, and whether its reader is cleared, if that ran there.
-    fn verdict(nodes: &[(u64, bool, Option<bool>)]) -> Result<(), String> {
+    /// A variable that `step` reads until time 5, with its digests at times 1 and 9.
+    fn seen(first: u64, last: u64, changed_from: Option<u64>) -> Variable {
+        let (digests, readers) = ([(1, Some(first)), (9, Some(last))].into(), [("step".into(), 5)].into());
+        Variable { digests, changed_from, readers, ..Variable::default() }
+    }
+
+    fn verdict(nodes: impl IntoIterator<Item = Variable>) -> Result<(), String> {
         let mut comparison = Comparison::default();
-        for (node, &(digest, changed, cleared)) in (0..).zip(nodes) {
-            let readers = cleared.map(|cleared| ("step".into(), cleared)).into_iter().collect();
-            let variables = vec![Variable { what: "`work`".into(), digest, changed, readers }];
-            comparison.add(node, Values { variables, ..Values::default() })?;
+        for (node, variable) in (0..).zip(nodes) {
+            comparison.add(node, Values { variables: [("`work`".into(), variable)].into(), ..Values::default() })?;
         }
         comparison.judge()
     }
 
     #[test]
     fn a_variable_may_differ_if_it_is_work_space_or_no_task_reads_it() {
-        assert_eq!(verdict(&[(1, false, Some(false)), (2, true, Some(true))]), Ok(()));
-        assert_eq!(verdict(&[(1, false, None), (2, false, None)]), Ok(()));
-        let differs = verdict(&[(1, false, Some(false)), (2, false, None)]).unwrap_err();
+        let work_space = Variable { cleared: ["step".into()].into(), ..seen(2, 2, Some(3)) };
+        assert_eq!(verdict([seen(1, 1, None), work_space]), Ok(()));
+        let unread = |digest| Variable { readers: BTreeMap::new(), ..seen(digest, digest, None) };
+        assert_eq!(verdict([unread(1), unread(2)]), Ok(()));
+        let differs = verdict([seen(1, 1, None), seen(1, 2, None)]).unwrap_err();
         assert!(differs.starts_with("`work`, which step reads, differs between nodes 0 and 1"), "{differs}");
-        let handed = verdict(&[(1, false, Some(false)), (1, true, None)]).unwrap_err();
+        let handed = verdict([seen(1, 1, None), seen(1, 1, Some(5))]).unwrap_err();
         assert!(handed.starts_with("step reads `work`, which tasks change on node 1"), "{handed}");
+    }
+
+    #[test]
+    fn a_change_after_the_last_read_is_harmless_and_hides_no_earlier_difference() {
+        assert_eq!(verdict([seen(1, 1, None), seen(1, 2, Some(6))]), Ok(()));
+        assert!(
+            verdict([seen(1, 1, None), seen(2, 2, Some(6))]).unwrap_err().contains("differs between nodes 0 and 1")
+        );
+    }
+
+    #[test]
+    fn a_difference_from_an_earlier_start_stays_when_the_value_is_put_back() {
+        let mut restored = seen(1, 1, None);
+        [seen(2, 2, None), seen(1, 1, None)].iter().for_each(|start| restored.merge(start));
+        assert!(verdict([restored]).unwrap_err().contains("differs between nodes or starts"));
     }
 }

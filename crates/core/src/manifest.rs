@@ -2,10 +2,13 @@
 
 mod reshard;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::reshard::{NewPart, Reshard, ReshardError};
-use crate::control::RunLayout;
+use crate::control::{RunLayout, Variable};
 use crate::{Digest, Name, NodeId, Position, SaveId};
 
 /// The set of a node's tasks that a save includes: all of its own up to `walked`, except `pending`.
@@ -30,6 +33,8 @@ pub struct Cut {
     pub heard: Vec<(NodeId, Position)>,
     /// The end of the log of the values that `flow.read` has returned. [`Manifest::log_segments`] come before it.
     pub log_tail: Vec<u8>,
+    /// What the tasks in the set have shown of the program's variables. Saves before version 4 have none.
+    pub variables: Arc<BTreeMap<String, Variable>>,
 }
 
 impl Cut {

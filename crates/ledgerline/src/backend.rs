@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::control::Values;
 use ledgerline_core::walk::{Group, Step, Walk};
 use ledgerline_core::{Position, TileId};
-pub use ledgerline_node_io::WaitWrapper;
+pub use ledgerline_node_io::{VariableLog, WaitWrapper};
 
 use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
@@ -61,6 +61,11 @@ pub(crate) trait Backend: Send {
 
     /// Offers the program's values for comparison with the other nodes'.
     fn compare(&mut self, _values: &Values) {}
+
+    /// See [`Flow::variable_log`](crate::Flow::variable_log).
+    fn variable_log(&self) -> Option<VariableLog> {
+        None
+    }
 
     /// The program says how far it has got, from 0 to 1.
     fn progress(&mut self, _share: f64) {}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::control::{PART_FILE, Values};
 use ledgerline_core::walk::{Step, Walk};
 use ledgerline_core::{Position, TileId};
-use ledgerline_node_io::{Courier, Program, WaitWrapper};
+use ledgerline_node_io::{Courier, Program, VariableLog, WaitWrapper};
 use ledgerline_results::{PartWriter, READS_FILE, trace_share};
 
 use crate::backend::{Backend, Shape};
@@ -104,6 +104,10 @@ impl Backend for OnNode {
 
     fn compare(&mut self, values: &Values) {
         self.program.compare(values.clone());
+    }
+
+    fn variable_log(&self) -> Option<VariableLog> {
+        Some(self.program.variable_log())
     }
 
     fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;
-pub use crate::backend::{Shape, WaitWrapper};
+pub use crate::backend::{Shape, VariableLog, WaitWrapper};
 pub use crate::error::exit_code;
 pub use crate::exports::Rows;
 pub use crate::flow::compared::digest_of;

@@ -29,5 +29,5 @@ mod worker;
 
 pub use courier::Courier;
 pub use ledgerline_node::Gauges;
-pub use program::{Program, WaitWrapper};
+pub use program::{Program, VariableLog, WaitWrapper};
 pub use start::{join, start};

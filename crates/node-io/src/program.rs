@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_core::control::{Launch, Report, Values};
+use ledgerline_core::control::{Launch, Report, Values, Variable};
 use ledgerline_core::engine::Content;
 use ledgerline_core::walk::{Group, Step, Walk, WalkError};
 use ledgerline_core::{Buffer, Name, Position, TileId};
@@ -22,6 +22,9 @@ const BATCH: usize = 512;
 
 /// Calls the function that it is given, in which the program's thread sleeps or runs kernels.
 pub type WaitWrapper = fn(&mut (dyn FnMut() + Send));
+
+/// Adds to what is known of the variable with this description. Any thread may call it, also inside a kernel.
+pub type VariableLog = Box<dyn Fn(String, &Variable) + Send + Sync>;
 
 /// Writes out a final version, given with its tile's name.
 pub(crate) type Deliver = Box<dyn Fn(Name, &str, &Buffer) -> Result<(), String> + Send + Sync>;
@@ -128,6 +131,12 @@ impl Program {
         self.process.update(|state| state.node.compare(values));
     }
 
+    /// Where the program notes what it learns of its variables.
+    pub fn variable_log(&self) -> VariableLog {
+        let process = self.process;
+        Box::new(move |what, variable| process.lock().node.note_variable(what, variable))
+    }
+
     /// Has `wrapper` make each of this thread's waits. Says whether it is the first.
     pub fn wrap_waits(&mut self, wrapper: WaitWrapper) -> bool {
         self.process.wait_wrapper.set(wrapper).is_ok()
@@ -145,6 +154,7 @@ impl Program {
 
     /// Ends the list, and returns once all of this node's tasks have finished.
     pub fn end(&mut self, walk: &Walk) -> Result<(), Diverged> {
+        self.process.update(|state| state.node.compare_variables());
         let mut found = self.begin_step();
         let wait = self.walker.end(walk, &mut found)?;
         self.hand_over(found, Some(wait));

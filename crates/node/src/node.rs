@@ -1,9 +1,10 @@
 //! The node, which passes each input to the part that it concerns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_core::control::{Order, Pace, Peer, Report, Start};
+use ledgerline_core::control::{Order, Pace, Peer, Report, Start, Variable};
 use ledgerline_core::engine::{self, Ticket, Work};
 use ledgerline_core::job::Outputs;
 use ledgerline_core::manifest::Cut;
@@ -34,6 +35,8 @@ pub struct Node<K> {
     pub(crate) hold: Hold,
     /// The names of this node's tiles, ascending by number.
     pub(crate) names: Vec<(TileId, String)>,
+    /// What is known of the program's variables, from this start and from the save that it began with.
+    pub(crate) variables: Arc<BTreeMap<String, Variable>>,
     workers: u32,
     /// Pieces of work that have started and not finished.
     pub(crate) running: u32,
@@ -62,6 +65,7 @@ impl<K: Named> Node<K> {
             program: Program::new(),
             hold: Hold::default(),
             names: Vec::new(),
+            variables: Arc::default(),
             workers: config.workers + config.borrowed_workers,
             running: 0,
             reporting: Reporting::new(gauges, &mut out),
@@ -201,7 +205,8 @@ impl<K: Named> Node<K> {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
             engine::Action::Save { number, cut, items } => {
-                self.saves.write(number, Cut { layout: Some(self.started().layout.clone()), ..cut }, items);
+                let (layout, variables) = (Some(self.started().layout.clone()), self.variables.clone());
+                self.saves.write(number, Cut { layout, variables, ..cut }, items);
                 self.saves.advance(&mut self.out);
             }
             engine::Action::Gone { owner, name } => self.out.report(Report::Gone { owner, tile: name.tile }),

@@ -111,6 +111,7 @@ impl<K: Named> Node<K> {
     }
 
     fn compute(&mut self, engine: Engine<K>, restored: Option<Box<Cut>>) {
+        self.variables = restored.as_ref().map(|cut| cut.variables.clone()).unwrap_or_default();
         (self.engine, self.phase) = (engine, Phase::Computing { restored, filling: false });
         self.out.report(Report::Restored);
         self.pass_on_early_news();

@@ -3,7 +3,9 @@
 //! The program makes the same calls in every [`Phase`] that walks. The phase decides which walk it gets, what becomes
 //! of its findings, and when each wait is over.
 
-use ledgerline_core::control::{Report, Values};
+use std::sync::Arc;
+
+use ledgerline_core::control::{Report, Values, Variable};
 use ledgerline_core::engine::Work;
 use ledgerline_core::walk::Walk;
 
@@ -125,6 +127,19 @@ impl<K: Named> Node<K> {
     pub fn compare(&mut self, values: Values) {
         if self.phase.computes() {
             self.out.push(Action::Report(Report::Values(values)));
+        }
+    }
+
+    /// Adds to what is known of one of the program's variables. What a task shows must come before the task
+    /// [finishes](Node::finish), so that every save with the task has it.
+    pub fn note_variable(&mut self, what: String, variable: &Variable) {
+        Arc::make_mut(&mut self.variables).entry(what).or_default().merge(variable);
+    }
+
+    /// The list has ended, so the run can judge the variables.
+    pub fn compare_variables(&mut self) {
+        if !self.variables.is_empty() {
+            self.compare(Values { fixed: Vec::new(), variables: (*self.variables).clone() });
         }
     }
 

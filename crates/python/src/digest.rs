@@ -45,17 +45,15 @@ pub fn digest(value: &Bound<PyAny>, purpose: Purpose) -> PyResult<u64> {
 }
 
 pub fn digest_and_cost(value: &Bound<PyAny>, purpose: Purpose) -> PyResult<(u64, u64)> {
-    let mut digester = Digester { purpose, cost: 0, inside: SmallVec::new(), deep: Vec::new(), is_deep: None };
-    let mut digest = digester.digest(value)?;
-    if !digester.deep.is_empty() && purpose != Purpose::EarlierSaves {
-        digester.inside.resize(DEPTH, 0);
-        let mut done = 0;
-        while let Some(value) = digester.deep.get(done).cloned() {
-            digest = digester.composite(&value)?.fold(digest);
-            done += 1;
-        }
-    }
-    Ok((digest, digester.cost))
+    let mut digester = Digester::new(purpose);
+    Ok((digester.whole(value)?, digester.cost))
+}
+
+/// The digest of each array inside a value, for nodes to compare.
+pub fn digests_of_arrays(value: &Bound<PyAny>) -> PyResult<Vec<u64>> {
+    let mut digester = Digester { arrays: Some(Vec::new()), ..Digester::new(Purpose::Whole) };
+    digester.whole(value)?;
+    Ok(digester.arrays.unwrap_or_default())
 }
 
 struct Digester<'py> {
@@ -66,9 +64,28 @@ struct Digester<'py> {
     /// The values below [`DEPTH`], each once, and their addresses.
     deep: Vec<Bound<'py, PyAny>>,
     is_deep: Option<HashSet<usize>>,
+    /// The digests of the arrays that it has met, if those are wanted.
+    arrays: Option<Vec<u64>>,
 }
 
 impl<'py> Digester<'py> {
+    fn new(purpose: Purpose) -> Self {
+        Self { purpose, cost: 0, inside: SmallVec::new(), deep: Vec::new(), is_deep: None, arrays: None }
+    }
+
+    fn whole(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
+        let mut digest = self.digest(value)?;
+        if !self.deep.is_empty() && self.purpose != Purpose::EarlierSaves {
+            self.inside.resize(DEPTH, 0);
+            let mut done = 0;
+            while let Some(value) = self.deep.get(done).cloned() {
+                digest = self.composite(&value)?.fold(digest);
+                done += 1;
+            }
+        }
+        Ok(digest)
+    }
+
     fn is_for_saves(&self) -> bool {
         matches!(self.purpose, Purpose::Saves | Purpose::EarlierSaves)
     }
@@ -107,6 +124,14 @@ impl<'py> Digester<'py> {
     }
 
     fn composite(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
+        let digest = self.contents(value)?;
+        if let Some(arrays) = self.arrays.as_mut().filter(|_| value.is_instance_of::<PyUntypedArray>()) {
+            arrays.push(digest);
+        }
+        Ok(digest)
+    }
+
+    fn contents(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
         static PARTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         if let Ok(items) = value.cast::<PyTuple>() {
             return self.items(items.len(), || items.iter());

@@ -1,10 +1,10 @@
 //! The calls behind the Python class `Flow`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use ledgerline::grid::Layout;
-use ledgerline::raw::{self, Foreign, Op, RawArray, RawReduction, Shape, TileId, Variable, View, intern};
+use ledgerline::raw::{self, Foreign, Op, RawArray, RawReduction, Shape, TileId, Variable, VariableLog, View, intern};
 use ledgerline::{Arg, Block, Flow, Group, Tiling};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
@@ -67,6 +67,7 @@ fn flat<'py>(values: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
 pub struct Session {
     walker: Arc<Walker>,
     totals: Mutex<HashMap<TileId, Newest>>,
+    variable_log: Option<VariableLog>,
 }
 
 /// An `init` function or a fold.
@@ -198,7 +199,8 @@ impl Session {
     #[new]
     fn open(py: Python) -> Self {
         keep_temporaries();
-        Self { walker: Arc::new(Walker::new(py.detach(Flow::open))), totals: Mutex::default() }
+        let flow = py.detach(Flow::open);
+        Self { variable_log: flow.variable_log(), walker: Arc::new(Walker::new(flow)), totals: Mutex::default() }
     }
 
     fn close(&self, py: Python, error: Option<String>) -> PyResult<()> {
@@ -370,11 +372,20 @@ impl Session {
         })
     }
 
-    fn compare_variable(&self, what: String, digest: u64, changed: bool, readers: Vec<(String, bool)>) -> PyResult<()> {
-        self.walker.quickly(|flow| {
-            flow.compare_variable(Variable { what, digest, changed, readers });
-            Ok(())
-        })
+    /// The keywords are the fields of a [`Variable`]. Tasks may call it too.
+    #[pyo3(signature = (what, *, digests=None, changed_from=None, readers=None, cleared=None))]
+    fn note_variable(
+        &self,
+        what: String,
+        digests: Option<BTreeMap<u64, Option<u64>>>,
+        changed_from: Option<u64>,
+        readers: Option<BTreeMap<String, u64>>,
+        cleared: Option<String>,
+    ) {
+        if let Some(note) = &self.variable_log {
+            let (digests, readers) = (digests.unwrap_or_default(), readers.unwrap_or_default());
+            note(what, &Variable { digests, changed_from, readers, cleared: BTreeSet::from_iter(cleared) });
+        }
     }
 
     fn write_file(&self, file: &str, bytes: &[u8]) -> PyResult<()> {

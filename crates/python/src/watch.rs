@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFloat, PyInt, PyString};
 
-use crate::digest::{Purpose, digest, digest_and_cost, is_function};
+use crate::digest::{Purpose, digest, digest_and_cost, digests_of_arrays, is_function};
 use crate::own;
 
 /// What a node spends on a variable at each call that it passes.
@@ -20,6 +20,9 @@ const AT_A_TASK: u64 = 4096;
 
 /// A Python that is linked at a fixed address has its heap below this. There a plain number may be mapped on one node alone.
 const LOW_HEAP: usize = 3 << 29;
+
+/// How many calls of watched functions the script has made. It is a clock on which all nodes agree.
+static CALLS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether it is of the common kinds that can't change.
 fn is_constant(value: &Bound<PyAny>) -> PyResult<bool> {
@@ -65,6 +68,7 @@ pub struct Slot {
     /// Its local digest when it was last looked at, and what that cost.
     last: AtomicU64,
     cost: AtomicU64,
+    /// Whether a look sees only which object it is, and not what that holds.
     is_settled: AtomicBool,
     /// Its value at the last call.
     at_call: Mutex<Option<Py<PyAny>>>,
@@ -90,16 +94,21 @@ impl Slot {
 
     /// The present value, or `None` if there is none.
     fn value<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
-        let step = |owner: Bound<'py, PyAny>, key: &Py<PyString>| match owner.cast_exact::<PyDict>() {
-            Ok(dict) => dict.get_item(key).ok()?,
-            Err(_) => owner.getattr(key).ok(),
-        };
-        self.keys.iter().try_fold(self.root.bind(py).clone(), step).unwrap_or_else(|| py.None().into_bound(py))
+        self.found(py).unwrap_or_else(|| py.None().into_bound(py))
+    }
+
+    fn has_value(&self, py: Python) -> bool {
+        self.found(py).is_some()
     }
 
     /// For nodes to compare.
     fn digest(&self, py: Python) -> PyResult<u64> {
         digest(&self.value(py), Purpose::Whole)
+    }
+
+    /// The same for each array in it.
+    fn digests_of_arrays(&self, py: Python) -> PyResult<Vec<u64>> {
+        digests_of_arrays(&self.value(py))
     }
 
     /// For saves, and as the saves of 0.3.0 have it. What may be an address waits for the run's end.
@@ -120,14 +129,14 @@ impl Slot {
 
     /// Whether the value has changed since the last look.
     fn look(&self, py: Python) -> PyResult<bool> {
-        let value = self.value(py);
-        let (digest, cost) = if is_function(&value)? {
-            (value.as_ptr().addr() as u64, 0)
-        } else {
-            digest_and_cost(&value, Purpose::Local)?
-        };
+        let (digest, cost) = self.appearance(py)?;
         self.cost.store(cost, Relaxed);
         Ok(self.last.swap(digest, Relaxed) != digest)
+    }
+
+    /// The same, without counting as a look.
+    fn peek(&self, py: Python) -> PyResult<bool> {
+        Ok(self.last.load(Relaxed) != self.appearance(py)?.0)
     }
 
     /// Whether it is too large to look at around every task.
@@ -135,13 +144,35 @@ impl Slot {
         self.cost.load(Relaxed) >= AT_A_TASK
     }
 
-    /// Stops looking at it around tasks, or starts again.
-    fn settle(&self, settled: bool) {
+    /// Has later looks see only whether it is another object, or again all that it holds. The caller keeps the
+    /// object, so that no other gets its address.
+    fn settle(&self, py: Python, settled: bool) -> PyResult<()> {
         self.is_settled.store(settled, Relaxed);
+        if settled {
+            self.look(py)?;
+        }
+        Ok(())
     }
 }
 
 impl Slot {
+    fn found<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyAny>> {
+        let step = |owner: Bound<'py, PyAny>, key: &Py<PyString>| match owner.cast_exact::<PyDict>() {
+            Ok(dict) => dict.get_item(key).ok()?,
+            Err(_) => owner.getattr(key).ok(),
+        };
+        self.keys.iter().try_fold(self.root.bind(py).clone(), step)
+    }
+
+    /// What a look sees, and what that costs.
+    fn appearance(&self, py: Python) -> PyResult<(u64, u64)> {
+        let value = self.value(py);
+        if self.is_settled.load(Relaxed) || is_function(&value)? {
+            return Ok((value.as_ptr().addr() as u64, 0));
+        }
+        digest_and_cost(&value, Purpose::Local)
+    }
+
     /// Adds the value at a call to the trail.
     #[inline]
     fn glance(&self, py: Python) -> PyResult<()> {
@@ -175,13 +206,25 @@ pub struct Watch {
     at_call: Py<PyAny>,
     calls: AtomicU64,
     due: AtomicU64,
+    /// The time of the last call, by [`CALLS`].
+    last_call: AtomicU64,
 }
 
 #[pymethods]
 impl Watch {
     #[new]
     fn new(at_call: Py<PyAny>) -> Self {
-        Self { slots: Mutex::default(), at_call, calls: 0.into(), due: 0.into() }
+        Self { slots: Mutex::default(), at_call, calls: 0.into(), due: 0.into(), last_call: 0.into() }
+    }
+
+    /// The time of the script's latest call of any function.
+    #[staticmethod]
+    fn now() -> u64 {
+        CALLS.load(Relaxed)
+    }
+
+    fn last_call(&self) -> u64 {
+        self.last_call.load(Relaxed)
     }
 
     fn set_slots(&self, slots: Vec<Py<Slot>>) {
@@ -201,6 +244,7 @@ impl Watch {
     pub fn pass_call(&self, py: Python) -> PyResult<()> {
         let calls = self.calls.load(Relaxed);
         self.calls.store(calls + 1, Relaxed);
+        self.last_call.store(CALLS.fetch_add(1, Relaxed) + 1, Relaxed);
         if calls == self.due.load(Relaxed) {
             self.due.store(self.at_call.call1(py, (calls,))?.extract(py)?, Relaxed);
         }
@@ -212,9 +256,7 @@ impl Watch {
 
     /// Looks at the slots that are due before a function's run with this number. Returns them, and those that changed.
     fn before(&self, py: Python, run: u64) -> PyResult<(Slots, Slots)> {
-        let is_due = |slot: &Py<Slot>| {
-            !slot.get().is_settled.load(Relaxed) && run.is_multiple_of(slot.get().cost.load(Relaxed) / AT_A_TASK + 1)
-        };
+        let is_due = |slot: &Py<Slot>| run.is_multiple_of(slot.get().cost.load(Relaxed) / AT_A_TASK + 1);
         let due: Vec<_> = (0..).map_while(|index| self.slot(py, index)).filter(is_due).collect();
         let changed = Self::after(py, due.iter().map(|slot| slot.clone_ref(py)).collect())?;
         Ok((due, changed))

@@ -2,6 +2,7 @@
 
 mod version_1;
 mod version_2;
+mod version_3;
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::space::Extents;
 
 const ENVELOPE: Envelope = Envelope { magic: b"LLSAVE\r\n", trailer: Trailer::Xxh3 };
 /// The version of the manifest file, and of the tiles file that it describes.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// No file is this long, and sums of offsets below it can't overflow.
 const MAX_OFFSET: u64 = 1 << 60;
 
@@ -77,6 +78,7 @@ impl ManifestFile {
         let (version, body) = ENVELOPE.open(file).and_then(<[u8]>::split_first_chunk).ok_or(Unreadable::Damaged)?;
         let record = match u32::from_le_bytes(*version) {
             VERSION => postcard::from_bytes(body).ok(),
+            3 => version_3::decode(body),
             2 => version_2::decode(body),
             1 => version_1::decode(body),
             other => return Err(Unreadable::Version(other)),
@@ -144,7 +146,7 @@ mod tests {
 
         #[test]
         fn another_version_is_not_taken_for_damage(record in record()) {
-            prop_assert_eq!(ManifestFile::decode(&forge(&record, |file| file[8] = 4)), Err(Unreadable::Version(4)));
+            prop_assert_eq!(ManifestFile::decode(&forge(&record, |file| file[8] = 5)), Err(Unreadable::Version(5)));
         }
 
         #[test]

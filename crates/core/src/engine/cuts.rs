@@ -61,7 +61,8 @@ pub(super) struct Cuts {
 impl Cuts {
     pub fn new(restored: &Cut, announced: u64) -> Self {
         let (pending, heard) = (restored.pending.clone(), restored.heard.clone());
-        let restored = Cut { pending, heard, layout: None, log_tail: Vec::new(), ..*restored };
+        let restored =
+            Cut { pending, heard, layout: None, log_tail: Vec::new(), variables: Arc::default(), ..*restored };
         Self { restored, newest: announced, open: None, pinned: 0, uncommitted: Vec::new() }
     }
 }
@@ -201,6 +202,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             tasks: restored.tasks + self.schedule.started,
             heard: self.keeping.heard(|node| self.handovers.needs_of(node as NodeId)),
             log_tail: self.reads.log.tail.clone(),
+            variables: Arc::default(),
         };
         // Rule 8: a running task may be changing its old version in place, so it can only be inside the cut.
         if !rules.on(Rule::CutStartedTasks) {

@@ -66,6 +66,10 @@ impl Reshard {
         let last_of = |part: &Manifest| part.versions().map(|entry| entry.name.version).max().unwrap_or(0);
         let furthest = parts.iter().max_by_key(|part| last_of(part)).expect("a save has tasks");
         let longest_log = parts.iter().max_by_key(|part| part.log_bytes());
+        let mut part = NewPart::default();
+        for (what, variable) in parts.iter().flat_map(|part| part.cut.variables.iter()) {
+            Arc::make_mut(&mut part.cut.variables).entry(what.clone()).or_default().merge(variable);
+        }
         Ok(Self {
             newest,
             last_task: last_of(furthest),
@@ -74,7 +78,7 @@ impl Reshard {
             read_bytes: 0,
             check: (furthest.cut.walked, furthest.cut.list_hash.ok_or(ReshardError::Unchecked)?),
             layout,
-            part: NewPart::default(),
+            part,
             is_cut: false,
         })
     }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use ledgerline_core::Digest;
-use ledgerline_core::control::{Values, Variable};
+use ledgerline_core::control::Values;
 
-use crate::raw::fold_bytes;
+use crate::raw::{VariableLog, fold_bytes};
 use crate::{Arg, Flow, Result};
 
 /// Later files are compared only through the walk's hash, since each report repeats all the names.
@@ -58,10 +58,10 @@ impl Flow {
         self.compared.add(what.into(), digest);
     }
 
-    /// Has the run judge a variable of the program's when all tasks have run. Call it at the list's end.
-    pub fn compare_variable(&mut self, variable: Variable) {
-        self.compared.values.variables.push(variable);
-        self.compared.has_news = true;
+    /// On a node, where to note what is learnt of the program's variables. Saves keep all that was noted before their
+    /// tasks ended, and the run judges it once all tasks have.
+    pub fn variable_log(&self) -> Option<VariableLog> {
+        self.backend.variable_log()
     }
 
     /// Has the nodes compare the fields of the report, which are final once the list has ended.

@@ -30,6 +30,6 @@ struct Stored {
 pub(super) fn decode(body: &[u8]) -> Option<ManifestFile> {
     let Stored { serial, save, node, disks, walked, walk_hash, pending, tasks, heard, log, entries, places } =
         postcard::from_bytes(body).ok()?;
-    let cut = Cut { walked, walk_hash, list_hash: None, layout: None, pending, tasks, heard, log_tail: log };
+    let cut = Cut { walked, walk_hash, pending, tasks, heard, log_tail: log, ..Cut::default() };
     Some(ManifestFile { serial, manifest: Arc::new(Manifest { save, node, disks, cut, entries }), places })
 }

@@ -34,7 +34,7 @@ pub(super) fn decode(body: &[u8]) -> Option<ManifestFile> {
     let stored: Stored = postcard::from_bytes(body).ok()?;
     let Stored { walked, walk_hash, list_hash, layout, pending, tasks, heard, log_tail, .. } = stored;
     let layout = layout.map(|(nodes, shares)| RunLayout::from_parts(nodes, shares));
-    let cut = Cut { walked, walk_hash, list_hash, layout, pending, tasks, heard, log_tail };
+    let cut = Cut { walked, walk_hash, list_hash, layout, pending, tasks, heard, log_tail, ..Cut::default() };
     let Stored { serial, save, node, disks, entries, places, .. } = stored;
     Some(ManifestFile { serial, manifest: Arc::new(Manifest { save, node, disks, cut, entries }), places })
 }

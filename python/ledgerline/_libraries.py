@@ -1,0 +1,76 @@
+"""What the objects of some libraries hold besides their data: caches, unused room, pointers and random ids."""
+
+import sys
+import zlib
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+# The attributes that SciPy fills when first asked.
+_FILLED_LATER = {"_has_sorted_indices", "_has_canonical_format", "_transform", "_vertex_neighbor_vertices"}
+_FILLED_LATER |= {"_vertex_to_simplex"}
+
+
+class _Lazy:
+    """The arrays of xarray's that load their file's values when all are first read, which changes no value."""
+
+    def __init__(self) -> None:
+        # Each array, what stood for its values before, and the checksum of the file's values once that is needed.
+        self._known: dict[int, tuple[Any, Any, int | None]] = {}
+        self._limit = 64
+
+    def data(self, cached: Any) -> object:
+        if len(self._known) > self._limit:
+            # The record holds one reference, and the call another.
+            self._known = {key: known for key, known in self._known.items() if sys.getrefcount(known[0]) > 2}
+            self._limit = 64 + 2 * len(self._known)
+        _, source, in_file = self._known.setdefault(id(cached), (cached, cached.array, None))
+        if source is cached.array:
+            return source
+        if in_file is None:
+            self._known[id(cached)] = cached, source, (in_file := _checksum(source))
+        return source if _checksum(cached.array) == in_file else cached.array
+
+
+def _checksum(array: Any) -> int:
+    values = np.asarray(array.get_duck_array())
+    return zlib.crc32(repr(values.tolist()).encode() if values.dtype.hasobject else values.tobytes())
+
+
+# By package and class: the data of one of its objects, and whether saves cover it in that form.
+_DATA: dict[tuple[str, str], tuple[Callable[[Any], object], bool]] = {
+    ("scipy", "UnivariateSpline"): (lambda spline: (spline._eval_args, spline.ext), False),
+    ("scipy", "cKDTree"): (lambda tree: (tree.data, tree.indices, tree.leafsize, tree.size, tree.boxsize), False),
+    ("xarray", "CachingFileManager"): (lambda file: (file._opener, file._args, file._mode, file._kwargs), True),
+    ("xarray", "MemoryCachedArray"): (_Lazy().data, False),
+}
+
+
+def data_of(value: Any, for_saves: bool) -> object:
+    """The data of an object whose pickle holds more than that, or else `None`."""
+    for kind in type(value).__mro__:
+        known = _DATA.get((kind.__module__.partition(".")[0], kind.__name__))
+        if known and (known[1] or not for_saves):
+            # Another release of the library may have other attributes, and then the whole pickle counts.
+            try:
+                return [known[0](value)]
+            except AttributeError:
+                return None
+    return None
+
+
+def without_caches(value: object, state: object) -> object:
+    """The state that an object of pandas, xarray or SciPy pickles, less what reading it fills."""
+    if type(value).__module__.partition(".")[0] not in ("pandas", "xarray", "scipy"):
+        return state
+    # Attributes are pickled as dicts, alone or in a tuple, and an empty one may be left out.
+    parts = state if isinstance(state, tuple) else [state]
+    attributes = (item for part in parts if isinstance(part, dict) for item in part.items())
+    others = [part for part in parts if not isinstance(part, dict | None)]
+    return others, [(key, part) for key, part in attributes if not _is_filled_later(key, part)]
+
+
+def _is_filled_later(key: object, part: object) -> bool:
+    is_empty = part is None or (type(part) is dict and not part)
+    return isinstance(key, str) and key.startswith("_") and (is_empty or key.endswith("_cache") or key in _FILLED_LATER)

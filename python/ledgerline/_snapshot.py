@@ -1,0 +1,92 @@
+"""Keeps the contents of a value, to put them back for a trial."""
+
+import contextlib
+import operator
+import pickle
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from . import _values
+from ._contents import CONTAINERS, SCALARS, has_fields, is_generator, is_record, items_of, parts
+
+# A snapshot leaves out larger arrays, and items beyond this many.
+LARGEST_ARRAY, _MOST_ITEMS = 64 << 20, 100_000
+
+
+class Snapshot:
+    """A value as it is now."""
+
+    def __init__(self, value: object, exists: bool = True) -> None:
+        self.value, self.exists = value, exists
+        self.has_library_objects = self.is_partial = False
+        # Each number, text and generator's state, by the keys that lead to it.
+        self._scalars: dict[tuple[object, ...], bytes] = {}
+        self._copies: list[tuple[Any, Any]] = []
+        found: list[tuple[tuple[object, ...], Any, bool]] = [((), value, True)]
+        seen = set()
+        for path, item, is_scripts in found:
+            if is_generator(item) or isinstance(item, Iterator):
+                with contextlib.suppress(Exception):
+                    self._scalars[path] = pickle.dumps(parts(item, local=True))
+            elif isinstance(item, SCALARS):
+                # A library's object may keep counts of its own.
+                if is_scripts:
+                    self._scalars[path] = repr(parts(item, local=True)).encode()
+            elif len(found) >= _MOST_ITEMS:
+                self.is_partial = True
+            elif id(item) not in seen:
+                seen.add(id(item))
+                self._copy(item)
+                is_scripts &= isinstance(item, (*CONTAINERS, tuple)) or is_record(item)
+                self.has_library_objects |= not (is_scripts or item is None or callable(item) or _is_array(item))
+                # A list of floats is a work array like any other.
+                if not (isinstance(item, list) and all(isinstance(part, float) for part in item)):
+                    found += [((*path, key), part, is_scripts) for key, part in items_of(item)]
+
+    def _copy(self, item: Any) -> None:
+        if isinstance(item, np.ndarray):
+            if item.nbytes > LARGEST_ARRAY or _values.is_mapped(item):
+                self.is_partial = True
+            elif item.flags.writeable:
+                self._copies.append((np.asarray(item), np.array(item)))
+        elif isinstance(item, CONTAINERS):
+            self._copies.append((item, list(item.items()) if isinstance(item, dict) else list(item)))
+        elif has_fields(item) and isinstance(getattr(item, "__dict__", None), dict):
+            self._copy(item.__dict__)
+
+    def overwrites(self, earlier: "Snapshot") -> bool:
+        """Whether a number, a text or a generator's state has been replaced since. To add one is to fill a cache."""
+        return any(self._scalars.get(path, old) != old for path, old in earlier._scalars.items())
+
+    def restore(self) -> None:
+        """Gives the value's arrays and containers the contents that they had.
+
+        A container that still has them is not touched: the script may be in a loop over it.
+        """
+        for item, copy in self._copies:
+            if isinstance(item, np.ndarray):
+                if item.shape == copy.shape and item.flags.writeable:
+                    np.copyto(item, copy)
+            elif isinstance(item, dict):
+                _restore_dict(item, copy)
+            elif len(item) != len(copy) or not all(map(operator.is_, item, copy)):
+                item.clear()
+                (item.update if isinstance(item, set) else item.extend)(copy)
+
+
+def _is_array(value: object) -> bool:
+    return type(value) is np.ndarray
+
+
+def _restore_dict(items: dict[Any, Any], copy: list[tuple[Any, Any]]) -> None:
+    now = list(items.items())
+    kept = 0
+    while kept < min(len(now), len(copy)) and now[kept][0] is copy[kept][0]:
+        kept += 1
+    for key, _ in now[kept:]:
+        del items[key]
+    for index, (key, value) in enumerate(copy):
+        if index >= kept or now[index][1] is not value:
+            items[key] = value

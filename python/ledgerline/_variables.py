@@ -1,0 +1,166 @@
+"""What is known of each outer variable, and of each place that has one."""
+
+import contextlib
+import dataclasses
+import pickle
+import types
+
+import numpy as np
+
+from ._native import Session, Slot, Trail
+from ._reach import Place
+from ._snapshot import LARGEST_ARRAY, Snapshot
+
+# The time after all calls.
+END = 2**64 - 1
+# The arrays inside one variable are compared in this many groups.
+_GROUPS = 16
+_ANY_READER = "a task"
+
+
+class Variable:
+    """All that goes by one name in messages. A closure's variable has a place for each time that it is made."""
+
+    def __init__(self, label: str, session: Session) -> None:
+        name, bracket, scope = label.partition(" (")
+        scope, closing, path = scope.partition(")")
+        self.shown = f"`{name}{path}`{bracket}{scope}{closing}"
+        self.what = f"the variable {self.shown}"
+        self.trail = Trail()
+        # The names of the first function that changed it, and of the first that broke rule 2 if any task reads it.
+        self.changer: str | None = None
+        self.overwriter: str | None = None
+        self.changes = 0
+        self.is_read_by_script: bool | None = None
+        self.readers: list[str] = []
+        # Other names for the same container.
+        self.twins: list[Variable] = []
+        # The place that was last in a function's reach, and the last that a task changed.
+        self.latest: Outer | None = None
+        self.changed: Outer | None = None
+        self._session = session
+        self._groups = 0
+
+    def names(self) -> "list[Variable]":
+        """It and its twins."""
+        return [self, *self.twins]
+
+    def note_trail(self, time: int) -> None:
+        """Has the nodes, and the run's later starts, compare the values so far."""
+        self._session.note_variable(self.what, digests={time: self.trail.digest()})
+
+    def note_change(self, function: str, since: int) -> None:
+        """A task of `function` has changed it, at a call no earlier than `since`."""
+        self.changer = self.changer or function
+        self._session.note_variable(self.what, changed_from=since, cleared=function)
+
+    def note_cleared(self, function: str) -> None:
+        """The function ignores what tasks have changed in it."""
+        self._session.note_variable(self.what, cleared=function)
+
+    def note_readers(self, last_reads: dict[str, int]) -> None:
+        """The list has ended, and these functions read it until these times."""
+        self._session.note_variable(self.what, readers=last_reads)
+        for group in range(self._groups if last_reads else 0):
+            self._session.note_variable(self._part(group), readers={_ANY_READER: END})
+
+    def note_first_arrays(self, digests: list[int]) -> None:
+        """Has the arrays inside it compared by themselves, so that a cache or a work array beside them hides none."""
+        self._groups = min(len(digests), _GROUPS)
+        for group in range(self._groups):
+            digest = hash(tuple(digests[group::_GROUPS])) & END
+            self._session.note_variable(self._part(group), digests={0: digest})
+
+    def note_changed_arrays(self, before: list[int], now: list[int]) -> None:
+        """Those of its arrays that tasks have changed are work space."""
+        kept = set(now)
+        for group in {index % _GROUPS for index, digest in enumerate(before) if digest not in kept}:
+            self._session.note_variable(self._part(group), changed_from=0, cleared=_ANY_READER)
+
+    def _part(self, group: int) -> str:
+        return f"{self.what} (array {group + 1} in it)"
+
+
+class Baseline(Snapshot):
+    """A variable as the script left it."""
+
+    def __init__(self, slot: Slot) -> None:
+        super().__init__(slot.value(), slot.has_value())
+        is_plain = isinstance(self.value, np.ndarray | int | float | str | types.FunctionType | None)
+        self.arrays = [] if is_plain else slot.digests_of_arrays()
+        # A library's object may hold its data where a snapshot doesn't reach.
+        self.digest = slot.digest() if self.has_library_objects and not self.is_partial else None
+        self.pickled = None if self.digest is None else _pickled(self.value)
+
+
+class Outer:
+    """One place of a variable."""
+
+    def __init__(self, variable: Variable, place: Place) -> None:
+        self.variable, self.place = variable, place
+        self.slot = Slot(place.root, list(place.keys), variable.trail)
+        # As the script left it, and as it was when a task's change was last looked into.
+        self.scripts: Baseline | None = None
+        self.last: Snapshot | None = None
+        # The object that it had at the last look.
+        self.held: object = None
+        # How often tasks have been seen to change it, and how often the script.
+        self.changes = self.edits = 0
+
+    def owner(self) -> object:
+        """What has the last key."""
+        return Slot(self.place.root, list(self.place.keys[:-1]), self.variable.trail).value()
+
+    def snapshot(self) -> Snapshot:
+        """It as it is now."""
+        return Snapshot(self.slot.value(), self.slot.has_value())
+
+    def put_back(self, snapshot: Snapshot) -> None:
+        """Makes it as it was."""
+        if snapshot.exists:
+            self.assign(snapshot.value)
+        elif self.slot.has_value():
+            self._store(None, delete=True)
+        snapshot.restore()
+
+    def undo_changes(self) -> bool:
+        """Makes it as the script left it, or else gives it a copy of that. Says whether either could be done."""
+        if not self.scripts:
+            return True
+        self.put_back(self.scripts)
+        if self.scripts.digest in (None, self.slot.digest()):
+            return True
+        if self.scripts.pickled and self.place.keys:
+            self.assign(pickle.loads(self.scripts.pickled))
+            return True
+        return False
+
+    def assign(self, value: object) -> None:
+        """Gives it another object."""
+        if self.slot.value() is not value or not self.slot.has_value():
+            self._store(value, delete=False)
+
+    def _store(self, value: object, delete: bool) -> None:
+        owner, key = self.owner(), self.place.key()
+        if type(owner) is dict:
+            if delete:
+                del owner[key]
+            else:
+                owner[key] = value
+            return
+        # A frozen dataclass may keep a cache too.
+        kind = object if dataclasses.is_dataclass(owner) and not isinstance(owner, type) else type(owner)
+        if delete:
+            kind.__delattr__(owner, key)
+        else:
+            kind.__setattr__(owner, key, value)
+
+
+def _pickled(value: object) -> bytes | None:
+    # Any exception can come out of pickling, and all mean that there is no copy.
+    with contextlib.suppress(Exception):
+        sizes: list[int] = []
+        rest = pickle.dumps(value, protocol=5, buffer_callback=lambda data: sizes.append(data.raw().nbytes))
+        if len(rest) + sum(sizes) <= LARGEST_ARRAY:
+            return pickle.dumps(value, protocol=5) if sizes else rest
+    return None

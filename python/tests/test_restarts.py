@@ -1,0 +1,85 @@
+"""A stop and a resume change no verdict on a script's variables, and no correct script's result."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+from conftest import COMMAND, PATIENCE
+from test_program_order import kernel, program
+
+STEPS = 6000
+layouts = pytest.mark.parametrize("nodes", [2, 3], ids=["the same nodes", "other nodes"])
+
+
+class Stopped:
+    """A run whose first calls are in a save. Until it is stopped, a brake keeps it from its end."""
+
+    def __init__(self, scene, elsewhere):
+        self.scene, self.value, self.brake = scene, elsewhere / "value", elsewhere / "brake"
+        self.value.write_text("5000000")
+
+    def begin(self, before, first, nodes=2):
+        brake = kernel(f"time.sleep(0.05 * os.path.exists({str(self.brake)!r}))\nh += 1", "slow")
+        before = f"value = int(open({str(self.value)!r}).read())\n{before}{brake}"
+        self.script = program(self.scene, before, f"{first}\nfor _ in range({STEPS}):\n    slow.map(y)")
+        self.brake.touch()
+        words = ["run", "--nodes", nodes, "--workers", 1, "--save-every", 0.1, "--out", "out", self.script]
+        with subprocess.Popen([COMMAND, *map(str, words)]) as run:
+            try:
+                deadline = time.monotonic() + PATIENCE
+                while not self._has_saved():
+                    assert run.poll() is None and time.monotonic() < deadline
+                    time.sleep(0.05)
+            finally:
+                run.send_signal(signal.SIGINT)
+        self.brake.unlink()
+
+    def _has_saved(self):
+        asked = subprocess.run([COMMAND, "status", "--state", "out", "--json"], capture_output=True)
+        return asked.returncode == 0 and json.loads(asked.stdout)["tasks_saved"] > 100
+
+    def refusal(self, nodes):
+        return self.scene.fail("--nodes", nodes, self.script)
+
+    def result(self, nodes):
+        results = self.scene.run("--nodes", nodes, self.script)
+        assert results.report["tasks_executed"] < 6 * STEPS
+        return results["y"] - STEPS
+
+
+@pytest.fixture
+def stopped(scene, tmp_path_factory):
+    return Stopped(scene, tmp_path_factory.mktemp("elsewhere"))
+
+
+@layouts
+def test_an_array_that_differs_between_nodes_is_still_refused(stopped, nodes):
+    stopped.begin("noise = np.random.rand(1)" + kernel("h += noise"), "step.map(y)")
+    for _ in range(2):
+        assert "`noise`, which step reads, differs" in stopped.refusal(nodes)
+
+
+@layouts
+def test_what_a_saved_task_left_for_another_is_still_refused(stopped, nodes):
+    stopped.begin(
+        "table = np.zeros(1)" + kernel("table[:] = 5", "fill") + kernel("h += table"), "fill(y[0])\nstep(y[5])"
+    )
+    assert "step reads the variable `table`, which tasks change" in stopped.refusal(nodes)
+
+
+@layouts
+@pytest.mark.parametrize("volume", ["np.array([value])", "value"])
+def test_a_value_that_differs_after_the_stop_is_refused(stopped, volume, nodes):
+    stopped.begin(f"volume = {volume}" + kernel("h += volume"), "step.map(y)")
+    stopped.value.write_text("6000000")
+    assert "`volume`, which step reads, differs" in stopped.refusal(nodes)
+
+
+@layouts
+def test_work_space_that_only_saved_tasks_used_may_differ(stopped, nodes):
+    before = "work, kit = np.random.rand(1), [np.ones(1), np.random.rand(1)]"
+    body = "work[:] = kit[1][:] = kit[0]\nh += work + kit[1]"
+    stopped.begin(before + kernel(body), "step.map(y)")
+    assert (stopped.result(nodes) == 2).all()

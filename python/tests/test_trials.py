@@ -1,0 +1,247 @@
+"""The reruns that test a task's variables never disturb a correct script, and find what an incorrect one leaves."""
+
+import numpy as np
+import pytest
+from test_program_order import both_ways, kernel, program
+
+WORK = "work = np.zeros(8)\n"
+DAYS = "days = np.arange(30.0)\n"
+EACH_DAY = "for t in range({}):\n    step.map(y)"
+
+
+@both_ways
+@pytest.mark.parametrize(
+    "days",
+    [
+        "days = {0: 0, 1: 1, 20: 20, 300: 300, 4000: 4000}\ndel days[0]",
+        "import collections\ndays = collections.deque([1, 20, 300, 4000])",
+        "days = {*range(99), 300, 4000}\ndays -= {*range(99)} - {1, 20}",
+    ],
+    ids=["dict", "deque", "set"],
+)
+def test_a_loop_over_what_a_kernel_reads_sees_every_item(scene, days, way):
+    before = WORK + days + kernel("work[:] = day * (day in days)\nh += work[0]", parameters="h: ll.Update, day")
+    script = program(scene, before, "for day in days:\n    step.map(y, day)")
+    assert (scene.run(*way.split(), script)["y"] == 4321).all()
+
+
+def test_no_trial_runs_while_a_pure_task_does(scene):
+    # A trial empties the cache. The pure task lasts until it has seen one, or has had every chance to.
+    before = """
+        import threading
+        cache, began, tried = {}, threading.Event(), threading.Event()
+
+        @ll.kernel
+        def step(h: ll.Update):
+            if began.is_set() and not cache:
+                tried.set()
+            h += cache.setdefault("rate", 1)
+
+        @ll.kernel(pure=True)
+        def slow(h: ll.Update):
+            began.set()
+            h += 100 * tried.wait(1)
+    """
+    block = "step.map(y)\nslow(y[0])\nadd(y[1], 0)\nbegan.wait()"
+    assert scene.run("--nodes", 1, "--audit", 0, program(scene, before, block))["y"].tolist() == [1] * 6
+
+
+@both_ways
+@pytest.mark.parametrize(("change", "size"), [("n = size", "n"), ("setup['n'] = size", "setup['n']")])
+def test_a_task_is_never_run_with_the_variables_of_another_call(scene, change, size, way):
+    body = f"len(h) == {size} or os._exit(9)\nwork[: len(h)] = h + 1\nh[:] = work[: len(h)]"
+    block = f"""
+        for size in (2, 4, 8):
+            {change}
+            y = flow.array(f"y{{size}}", 6 * size, tile=size)
+            for _ in range(9):
+                step.map(y)
+    """
+    results = scene.run(*way.split(), program(scene, WORK + "setup = {}" + kernel(body), block))
+    assert (results["y"] == 9).all() and not results.report["recoveries"]
+
+
+# What is set up, a kernel that adds 1, and the block.
+RIGHT = {
+    "a spline": (
+        DAYS + "from scipy.interpolate import UnivariateSpline\nrating = UnivariateSpline(days, days**0.5)",
+        "h += rating(h) > -9",
+        EACH_DAY.format(30),
+    ),
+    "a tree": (
+        "from scipy.spatial import KDTree\ngauges = KDTree(np.random.default_rng(0).random((500, 2)))",
+        "h += gauges.query([h[0], 0])[0] > 0",
+        EACH_DAY.format(30),
+    ),
+    "an interpolator that the block uses too": (
+        "from scipy.interpolate import LinearNDInterpolator\n"
+        "bed = LinearNDInterpolator([[0, 0], [0, 50], [50, 0], [50, 50]], [1, 2, 3, 4])",
+        "h += bed(t, t) > 0",
+        EACH_DAY.format("30 * len(bed.values) // 4"),
+    ),
+    "a table with dates": (
+        DAYS + "import pandas as pd\nrain = pd.DataFrame(dict(mm=days), pd.date_range('2020-01-01', periods=30))",
+        "h += rain.loc[rain.index[t], 'mm'] == t",
+        EACH_DAY.format("len(rain)"),
+    ),
+    "a column as work space": (
+        "import pandas as pd\ntable = pd.DataFrame(dict(one=[1.0]))",
+        "table['next'] = table['one'] + h\nh[:] = table['next']",
+        EACH_DAY.format(30),
+    ),
+    "a labelled array": (
+        DAYS + "import xarray\nrain = xarray.DataArray(days, dict(t=days), 't')",
+        "h += float(rain.interp(t=t / 2)) >= 0",
+        EACH_DAY.format("rain.sizes['t']"),
+    ),
+    "a file that is loaded when first read": (
+        "import xarray\nforcing = xarray.open_dataset('rain.nc')",
+        "h += forcing.rain.values[t]",
+        EACH_DAY.format("forcing.sizes['t']"),
+    ),
+    "an attribute that is made when needed": (
+        "class Solver:\n    def solve(self, h):\n        if not hasattr(self, 'work'):\n"
+        "            self.work = np.zeros(1)\n        h[:] = np.add(h, 1, out=self.work)\nsolver = Solver()",
+        "solver.solve(h)",
+        EACH_DAY.format(30),
+    ),
+    "a work array for each size": (
+        "",
+        "h[:] = np.add(h, 1, out=work)",
+        "for size in (2, 3):\n    work, y = np.zeros(size), flow.array(f'y{size}', 6 * size, tile=size)\n"
+        "    for t in range(30):\n        step.map(y)",
+    ),
+    "unset work arrays in a list": (
+        "works = [np.random.rand(1), np.random.rand(1)]",
+        "works[0][:] = h\nworks[1] = works[0] + 1\nh[:] = works[1]",
+        EACH_DAY.format(30),
+    ),
+    "a cached property that the block reads too": (
+        "class Mesh:\n    @functools.cached_property\n    def size(self): return 1\nmesh = Mesh()",
+        "h += mesh.size",
+        EACH_DAY.format(29) + "\nadd.map(y, mesh.size)",
+    ),
+}
+
+
+@both_ways
+@pytest.mark.parametrize("case", RIGHT)
+def test_a_correct_script_completes(scene, case, way):
+    before, body, block = RIGHT[case]
+    if "rain.nc" in before:
+        import xarray
+
+        xarray.Dataset({"rain": ("t", np.ones(30))}).to_netcdf("rain.nc", engine="scipy")
+    assert (scene.run(*way.split(), program(scene, before + kernel(body), block))["y"] == 30).all()
+
+
+@both_ways
+def test_a_helper_may_prepare_the_work_array_of_its_kernel(scene, way):
+    before = """
+        shared = np.zeros(1)
+
+        def solve(y):
+            pad = np.zeros(2)
+            pad[1] = 1
+
+            @ll.kernel
+            def step(h: ll.Update):
+                shared[:] = pad[0] = h[0]
+                h[:] = pad.sum()
+
+            for _ in range(30):
+                step.map(y)
+    """
+    assert (scene.run(*way.split(), program(scene, before, "solve(y)"))["y"] == 30).all()
+
+
+COUNTS = {
+    "`count` (in solve)": """
+        def solve(flow, y):
+            count = 0
+            @ll.kernel(pure=PURE)
+            def step(h: ll.Update):
+                nonlocal count
+                count += 1
+            step.map(y)
+            flow.read(y)
+            add.map(y, count)
+    """,
+    "`self.count` (a Model)": """
+        class Model:
+            count = 0
+            def step(self, h: ll.Update):
+                self.count += 1
+            def gather(self, y):
+                ll.kernel(self.step, pure=PURE).map(y)
+            def mean(self):
+                return 1 / self.count
+            def run(self, flow, y):
+                self.gather(y)
+                flow.read(y)
+                add.map(y, self.mean())
+        def solve(flow, y):
+            Model().run(flow, y)
+    """,
+}
+
+
+@both_ways
+@pytest.mark.parametrize("pure", ["False", "True"])
+@pytest.mark.parametrize("name", COUNTS)
+def test_a_count_may_not_reach_a_function_that_the_block_calls(scene, name, pure, way):
+    script = program(scene, COUNTS[name].replace("PURE", pure), "solve(flow, y)")
+    assert f"changes {name}, which the script reads" in scene.fail(*way.split(), "--audit", 0, script)
+
+
+@both_ways
+@pytest.mark.parametrize(
+    ("new", "item"),
+    [
+        ("np.zeros(1)", "peak[0]"),
+        ("__import__('pandas').Series({'a': 0.0})", "peak['a']"),
+        ("__import__('pandas').DataFrame({'a': [0.0]})", "peak.loc[0, 'a']"),
+        ("__import__('array').array('d', [0])", "peak[0]"),
+        ("__import__('ctypes').c_double()", "peak.value"),
+        ("__import__('threading').local()\npeak.value = 0", "peak.value"),
+    ],
+)
+def test_a_kernel_may_not_read_a_maximum_that_another_gathers(scene, new, item, way):
+    before = f"peak = {new}" + kernel(f"{item} = max({item}, h[0])", "find") + kernel(f"h /= {item}")
+    block = "add.map(y, ll.each(range(1, 7)))\nfind.map(y)\nstep.map(y)"
+    assert "`peak`" in scene.fail(*way.split(), program(scene, before, block))
+
+
+@both_ways
+def test_a_cached_property_may_not_go_stale(scene, way):
+    before = "class Channel:\n    @functools.cached_property\n    def flow(self): return self.n\nchannel = Channel()"
+    block = "for channel.n, tile in enumerate(y):\n    step(tile)"
+    assert "`channel.flow`" in scene.fail(*way.split(), program(scene, before + kernel("h += channel.flow"), block))
+
+
+@both_ways
+def test_a_flag_is_found_although_the_script_has_moved_on(scene, way):
+    body = "if h[0] > 99:\n    wet[0] = 1\nh += 1 + wet[0] + 0 * t"
+    block = "y = flow.array('z', 3, tile=1, init=[80, 0, 0])\n" + EACH_DAY.format(30)
+    assert "`wet`" in scene.fail(*way.split(), program(scene, "wet = np.zeros(1)" + kernel(body), block))
+
+
+@pytest.mark.parametrize(
+    ("made", "used"),
+    [
+        (
+            "__import__('pandas').DataFrame({'mm': drawn}, np.arange(4).astype('M8[D]'))",
+            "rain.loc[rain.index[1], 'mm']",
+        ),
+        ("scipy.interpolate.LinearNDInterpolator([[0, 0], [0, 5], [5, 0], [5, 5]], drawn)", "rain(1, 1)"),
+        ("scipy.interpolate.UnivariateSpline(range(4), drawn)", "rain(1)"),
+        ("scipy.spatial.KDTree(drawn[:, None])", "rain.query([0])[0]"),
+        ("[drawn, np.zeros(4)]", "np.add(h, rain[0], out=rain[1])[0]"),
+    ],
+)
+def test_a_cache_or_work_space_hides_no_data_that_differs(scene, made, used):
+    before = f"import scipy.interpolate, scipy.spatial\ndrawn = np.random.rand(4)\nrain = {made}" + kernel(
+        f"h += {used}"
+    )
+    error = scene.fail("--nodes", 2, program(scene, before, EACH_DAY.format(9)))
+    assert "the variable `rain`" in error and "differs between nodes" in error
