@@ -111,7 +111,8 @@ impl Coordinator {
         this
     }
 
-    /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come.
+    /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come. Name all of the cluster's: with a
+    /// lost or old record, any of them may hold the newest save.
     pub fn name_machine(&mut self, machine: MachineId, name: &str) {
         self.run.hosts.set_name(machine, name);
     }
@@ -171,15 +172,20 @@ impl Coordinator {
             return self.run.outbox.drain_ready();
         }
         let repair: &[fn(&mut Self)] = &[
+            |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.relocation.poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
-            |this| startup::end_repair(&mut this.run),
+            |this| {
+                let may_tidy = this.search.has_best_save(&this.run);
+                startup::end_repair(&mut this.run, may_tidy);
+            },
         ];
         let compute: &[fn(&mut Self)] = &[
+            |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
@@ -225,10 +231,12 @@ impl Coordinator {
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
-        let mut view = view::of(run, saves, stall, &self.collection, stall.reason(run, &self.search, partition));
+        let stalled = stall.reason(run, &self.search, partition).or_else(|| self.failures.reason());
+        let mut view = view::of(run, saves, stall, &self.collection, stalled);
         view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
             view.missing_tiles = stall.missing_tiles(partition);
+            view.missing_tiles.extend(self.search.vigil.tiles().cloned());
         }
         view
     }
@@ -297,6 +305,7 @@ impl Coordinator {
                 self.run.walks.forget_after(position);
                 self.saves.await_shift(&self.run, position);
             }
+            Change::Spawning(node, machine) => self.search.spawning(&mut self.run, node, machine),
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
                 self.recovery.rolled_back();
@@ -362,7 +371,11 @@ impl Coordinator {
     fn start_nodes(&mut self) {
         let run = &mut self.run;
         let none_started = run.nodes.tally.of(Phase::Up) == run.nodes.count();
-        if !run.nodes.all_up() || none_started && !self.search.choose_save(run) {
+        if !run.nodes.all_up() {
+            return;
+        }
+        self.failures.all_up();
+        if none_started && !self.search.choose_save(run) {
             return;
         }
         if self.startup.is_due(run) {
@@ -380,15 +393,17 @@ impl Coordinator {
         let arrival = self.run.hosts.connect(&machine);
         let mut absent = self.run.hosts[machine.id].nodes.clone();
         self.relocation.look_again();
-        self.startup.repeat_orders();
-        self.shifts.repeat_orders();
-        // It may have missed a probe.
-        self.saves.interrupt();
-        self.deadlock.disturb();
-        self.collection.count_again();
+        // Its nodes may have missed orders. Any other machine may come and go without holding up a save.
+        if !absent.is_empty() {
+            self.startup.repeat_orders();
+            self.shifts.repeat_orders();
+            self.saves.interrupt();
+            self.deadlock.disturb();
+            self.collection.count_again();
+        }
         for node in machine.folders.into_iter().filter(|&node| usize::from(node) < MAX_NODES) {
             self.run.hosts.add_folder(node, machine.id);
-            self.search.folder_seen(node, machine.id);
+            self.search.folder_seen(&mut self.run, node, machine.id, arrival.first_meeting);
         }
         if arrival.was_away {
             self.stall.retry_now();
@@ -414,8 +429,10 @@ impl Coordinator {
             }
         }
         for node in absent {
-            if self.run.nodes[node].phase != Phase::Unplaced {
-                self.run.restart(node, Destination::Here);
+            match self.run.nodes[node].phase {
+                Phase::Unplaced => {}
+                _ if arrival.first_meeting => self.run.restart(node, Destination::Here),
+                _ => self.failures.vanished(&mut self.run, node),
             }
         }
     }
@@ -466,6 +483,7 @@ impl Coordinator {
             }
             return;
         }
+        let Some(report) = self.search.vigil.hear(instance, report) else { return };
         match report {
             Report::Remains(acks) => self.search.remains_seen(node, acks),
             Report::Up(acks) => self.search.node_up(run, node, acks),
@@ -495,7 +513,8 @@ impl Coordinator {
             Report::Sealing(_) => {}
             Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
-            Report::SaveFailed { save, disk, error } => self.saves.failed(run, save, disk, error),
+            Report::SaveFailed(save, failure) => self.saves.failed(run, node, save, &failure),
+            Report::CopyFailed(failure) => self.relocation.copy_failed(run, node, &failure),
             Report::Copied { save, ticket } => {
                 if Some(save) == run.record.save && Some(ticket) == run.nodes[node].ticket {
                     run.nodes.edit(node, |state| state.short_of_copies = false);
@@ -520,7 +539,14 @@ impl Coordinator {
                 run.log(format!("{}: {error}", run.describe(node)));
                 self.failures.kernel_failed(run, node, task, &error);
             }
-            Report::Broken(error) => self.failures.broken(run, node, &error),
+            Report::Broken(error) => {
+                self.search.node_broken(run, node);
+                self.failures.broken(run, node, &error);
+            }
+            Report::NoPort(error) => {
+                self.search.node_broken(run, node);
+                self.failures.no_port(run, node, &error);
+            }
             Report::Failed { error, bad_input } => {
                 let cause = if bad_input { Cause::BadInput } else { Cause::Other };
                 run.end(Outcome::Failed { error, cause, missing_tiles: Vec::new() });

@@ -29,8 +29,13 @@ impl Run {
         machines.filter(|&machine| self.hosts.is_connected(machine)).collect()
     }
 
+    /// Whether the layout's nodes would span enough machines in these homes.
+    pub fn would_span_enough(&self, homes: &[MachineId]) -> bool {
+        BTreeSet::from_iter(homes).len() >= self.machines_needed().min(homes.len())
+    }
+
     /// A node and its backups.
-    fn disks_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+    pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
         [node].into_iter().chain(self.assignment(node).backups.iter().copied())
     }
 
@@ -62,7 +67,7 @@ impl Run {
 
     /// Why no save can be made, if the run has too few machines and there is no other to go to.
     pub fn lack_of_machines(&self) -> Option<String> {
-        if self.config.save_every == SaveEvery::Never || self.is_spread() {
+        if self.config.save_every == SaveEvery::Never && !self.is_resharding() || self.is_spread() {
             return None;
         }
         let mut usable = self.machines_of_keepers(|_| true);

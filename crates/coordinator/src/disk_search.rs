@@ -1,19 +1,21 @@
 //! Choosing a save by what the disks hold.
 //!
 //! A record can't show by itself that it is the newest. So until a coordinator has committed a save of its own, it
-//! looks in every folder whenever all nodes restart, and goes on from the newest whole save there.
+//! looks in every folder whenever all nodes restart, and goes on from the newest whole save there. Once the record is
+//! known to be lost or old, it does so only if no later save can be out of sight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use ledgerline_core::control::RunLayout;
 use ledgerline_core::manifest::Ack;
-use ledgerline_core::{NodeId, Rule, SaveId};
+use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::commit_test::readers_behind;
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
-use crate::{MachineId, Time};
+use crate::vigil::{Fragment, Vigil};
+use crate::{MachineId, SaveEvery};
 
 #[derive(Default)]
 pub(crate) struct DiskSearch {
@@ -35,22 +37,39 @@ pub(crate) struct DiskSearch {
     listed_in: BTreeMap<(NodeId, MachineId), u64>,
     /// The folders that agents have listed, in which no node has come up yet.
     unvisited: BTreeSet<(NodeId, MachineId)>,
-    /// The nodes that had a folder before this coordinator made one.
-    had_folder: BTreeSet<NodeId>,
+    /// Those in which a node has failed to come up. They count as out of reach.
+    unlisted: BTreeSet<(NodeId, MachineId)>,
+    /// The folders from before the search, and those that it has made.
+    old_folders: BTreeSet<(NodeId, MachineId)>,
+    new_folders: BTreeSet<(NodeId, MachineId)>,
     /// The saves that a node could not restore.
     unusable: Vec<SaveId>,
     /// Those that have been given a second try.
     retried: Vec<SaveId>,
-    /// Since when it has waited for machines that may hold the rest of a save.
-    waiting_since: Option<Time>,
+    /// The tasks of the newest save that was found with all its copies. It may have been called saved.
+    tasks_safe: u64,
+    /// The machine that the inherited record has for each node, if there is such a record.
+    homes: Option<Vec<Option<MachineId>>>,
+    /// Whether the record has been held against the folders that the agents list.
+    reviewed: bool,
+    /// Whether running nodes can't vouch for the record, so that they must restart for a search.
+    must_search: bool,
+    /// Whether a search has seen all that it must, since the record last fell into doubt.
+    has_seen_enough: bool,
+    pub vigil: Vigil,
 }
 
 impl DiskSearch {
     /// A run with no `inherited` record gets its first epoch.
     pub fn new(run: &mut Run, inherited: bool) -> Self {
         let mut search = Self { inherited: run.record.announced, unchecked: true, ..Self::default() };
-        if !inherited {
+        if inherited {
+            search.homes = Some(run.nodes.ids().map(|node| run.machine_of(node)).collect());
+        } else {
             search.draw_epoch(run);
+        }
+        if let Some(folders) = &run.record.doubt {
+            (search.new_folders, search.must_search) = (folders.clone(), true);
         }
         search
     }
@@ -96,23 +115,77 @@ impl DiskSearch {
         self.unusable.clear();
     }
 
-    pub fn waits_for_folders(&self) -> bool {
-        self.waiting_since.is_some()
+    /// An agent lists a folder. At its `first_meeting` with this coordinator, that is an earlier one's.
+    pub fn folder_seen(&mut self, run: &mut Run, node: NodeId, machine: MachineId, first_meeting: bool) {
+        if self.sure || self.manifests.contains_key(&(node, machine)) {
+            return;
+        }
+        self.unvisited.insert((node, machine));
+        if !first_meeting {
+            return;
+        }
+        let is_on_record =
+            self.homes.as_ref().is_some_and(|homes| homes.get(usize::from(node)) == Some(&Some(machine)));
+        // The node may have gone on there after this record, whose own nodes were given up and know nothing of that.
+        self.must_search |= !is_on_record && run.config.save_every != SaveEvery::Never;
+        if !self.new_folders.contains(&(node, machine)) {
+            self.old_folders.insert((node, machine));
+        }
+        if self.homes.is_none() {
+            self.doubt_record(run);
+        }
     }
 
-    pub fn folder_seen(&mut self, node: NodeId, machine: MachineId) {
-        if !self.sure && !self.manifests.contains_key(&(node, machine)) {
-            self.unvisited.insert((node, machine));
-            self.had_folder.insert(node);
+    pub fn spawning(&mut self, run: &mut Run, node: NodeId, machine: MachineId) {
+        if !self.sure && !self.old_folders.contains(&(node, machine)) {
+            self.new_folders.insert((node, machine));
+            run.record.doubt.iter_mut().for_each(|folders| _ = folders.insert((node, machine)));
         }
+    }
+
+    fn doubt_record(&mut self, run: &mut Run) {
+        if run.config.rules.on(Rule::DisksAreTheTruth) && run.config.save_every != SaveEvery::Never {
+            run.record.doubt = Some(self.new_folders.clone());
+            run.outbox.record_changed();
+        }
+    }
+
+    /// Restarts the nodes if they can't vouch for the record. Call it once the record's machines are heard or lost.
+    pub fn poll(&mut self, run: &mut Run) {
+        if !run.config.rules.on(Rule::DisksAreTheTruth) {
+            return;
+        }
+        let has_process = |node: NodeId| run.nodes[node].process.is_some();
+        let is_deserted = !self.reviewed && !run.nodes.ids().any(has_process);
+        self.reviewed = true;
+        if is_deserted && self.first_save_may_be_hidden(run) {
+            self.doubt_record(run);
+            self.renew_epoch(run);
+        }
+        if take(&mut self.must_search) && run.nodes.ids().any(|node| run.nodes[node].may_have_run()) {
+            run.log(
+                "the run's record may be out of date, so all nodes restart from the newest save on the disks".into(),
+            );
+            run.restart_all();
+        }
+    }
+
+    /// Whether the record names no save, and the folders in which it would have a node's part are all out of sight.
+    fn first_save_may_be_hidden(&self, run: &Run) -> bool {
+        let is_hidden = |disk: NodeId| {
+            // Folders are made after the record that names them, and before the run begins.
+            let is_gone = |machine| !self.unvisited.contains(&(disk, machine)) && run.has_begun();
+            run.machine_of(disk).is_some_and(|machine| !run.hosts.is_connected(machine) || is_gone(machine))
+        };
+        run.record.save.is_none() && (0..run.layout().nodes()).any(|node| run.disks_of(node).all(is_hidden))
     }
 
     pub fn save_committed(&mut self) {
         *self = Self { sure: true, ..Self::default() };
     }
 
-    /// The tasks of the newest save that has all its copies. Whether or not it committed, it is as good as if it had.
-    fn tasks_safe(&self, saves: &[Vec<Ack>]) -> u64 {
+    /// The tasks of the newest save that has all its copies. Only a record could say whether it committed.
+    fn tasks_with_all_copies(&self, saves: &[Vec<Ack>]) -> u64 {
         let is_on = |ack: &Ack, disk: NodeId| {
             self.manifests
                 .range((disk, 0)..=(disk, MachineId::MAX))
@@ -122,8 +195,8 @@ impl DiskSearch {
         saves.iter().filter(has_all_copies).map(|acks| tasks(acks)).max().unwrap_or(0)
     }
 
-    /// The saves whose manifests are all on some disk and pass the commit test, each with its owners' acknowledgements.
-    fn whole_saves(&self) -> Vec<Vec<Ack>> {
+    /// The saves that have a manifest on some disk, each with those owners' acknowledgements.
+    fn saves_in_sight(&self) -> impl Iterator<Item = Vec<Ack>> {
         let mut saves: BTreeMap<(u64, u64), BTreeMap<NodeId, &Ack>> = BTreeMap::new();
         let mut ambiguous = BTreeSet::new();
         for ack in self.manifests.values().flatten() {
@@ -134,8 +207,22 @@ impl DiskSearch {
             }
         }
         saves.retain(|key, _| !ambiguous.contains(key));
-        let saves = saves.into_values().map(|owners| owners.into_values().cloned().collect::<Vec<Ack>>());
-        let whole = saves.filter(|acks| {
+        saves.into_values().map(|owners| owners.into_values().cloned().collect())
+    }
+
+    /// The saves that lack some node's manifest.
+    fn fragments(&self) -> impl Iterator<Item = Fragment> {
+        self.saves_in_sight().filter_map(|acks| {
+            let layout = layout_of(&acks);
+            let is_missing = |node: &NodeId| acks.binary_search_by_key(node, |ack| ack.node).is_err();
+            let missing = Vec::from_iter((0..layout.nodes()).filter(is_missing));
+            (!missing.is_empty()).then(|| Fragment { save: acks[0].save, layout, walked: walked(&acks), missing })
+        })
+    }
+
+    /// The saves whose manifests are all on some disk and pass the commit test.
+    fn whole_saves(&self) -> Vec<Vec<Ack>> {
+        let whole = self.saves_in_sight().filter(|acks| {
             let layout = layout_of(acks);
             acks.iter().all(|ack| suits(ack, &layout)) && acks.iter().map(|ack| ack.node).eq(0..layout.nodes())
         });
@@ -158,10 +245,34 @@ impl DiskSearch {
             run.nodes.edit(node, |state| state.phase = Phase::Up);
             if !self.sure {
                 self.unvisited.remove(&(node, machine));
+                self.unlisted.remove(&(node, machine));
+                self.old_folders.extend((!acks.is_empty()).then_some((node, machine)));
                 self.manifests.insert((node, machine), acks);
                 self.listed_in.insert((node, machine), run.record.epoch);
             }
         }
+    }
+
+    /// A node can't start where it is. The search must not send it back there again and again.
+    pub fn node_broken(&mut self, run: &Run, node: NodeId) {
+        let folder = run.machine_of(node).filter(|_| run.nodes[node].phase == Phase::Launching);
+        self.unlisted.extend(folder.and_then(|machine| self.unvisited.take(&(node, machine))));
+    }
+
+    /// Whether enough machines are out of sight to hold all copies of some part.
+    fn may_miss_a_part(&self, run: &Run) -> bool {
+        let unlisted = self.unlisted.iter().map(|&(_, machine)| machine);
+        BTreeSet::from_iter(run.hosts.absent().chain(unlisted)).len() >= run.machines_needed()
+    }
+
+    /// Whether every folder within reach has been listed, and the record's save is surely the best of them.
+    pub fn has_best_save(&self, run: &Run) -> bool {
+        let is_confirmed = run.record.tasks_in_save() == run.record.floor();
+        is_confirmed
+            && run.record.doubt.is_none()
+            && self.unusable.is_empty()
+            && self.unlisted.is_empty()
+            && !self.unvisited.iter().any(|&(_, machine)| run.hosts.is_connected(machine))
     }
 
     /// Whether a manifest may be of a later save than the record knows of. Epochs are random, so saves of different
@@ -191,7 +302,8 @@ impl DiskSearch {
     pub fn record_is_stale(&mut self, run: &mut Run) {
         if run.config.rules.on(Rule::DisksAreTheTruth) {
             run.log("the registry's record of the run is out of date; the disks decide where it goes on".into());
-            self.sure = false;
+            (self.sure, self.has_seen_enough) = (false, false);
+            self.doubt_record(run);
             run.note(Change::RecordSetAside);
             self.renew_epoch(run);
         }
@@ -201,7 +313,9 @@ impl DiskSearch {
     pub fn doubt_save(&mut self, run: &mut Run) -> bool {
         let doubtful = |save: &SaveId| !self.sure && !self.unusable.contains(save);
         let Some(save) = run.record.save.filter(doubtful) else { return false };
-        if !run.config.rules.on(Rule::DisksAreTheTruth) {
+        // A save that may have been called saved is given up only if it is damaged, and not if it is out of reach.
+        let may_have_counted = run.record.doubt.is_some() || self.tasks_safe >= run.record.tasks_in_save();
+        if !run.config.rules.on(Rule::DisksAreTheTruth) || may_have_counted && self.may_miss_a_part(run) {
             return false;
         }
         self.unusable.push(save);
@@ -209,11 +323,10 @@ impl DiskSearch {
         true
     }
 
-    /// Looks at the disks again if a save other than the record's was given up. A resharded save has as many tasks as
-    /// the one before it, so the run may have fallen back to the one that is lost for good. Says whether it does.
+    /// Looks at the disks again if a save other than the record's was given up. The run may have turned from it to
+    /// one that is lost for good. Says whether it does.
     pub fn retry_other_saves(&mut self, run: &mut Run) -> bool {
-        let is_other =
-            |acks: &Vec<Ack>| Some(acks[0].save) != run.record.save && tasks(acks) >= run.record.tasks_in_save();
+        let is_other = |acks: &Vec<Ack>| Some(acks[0].save) != run.record.save && tasks(acks) >= run.record.floor();
         let others: Vec<SaveId> = self.whole_saves().into_iter().filter(is_other).map(|acks| acks[0].save).collect();
         // Each gets one more try, since going back and forth between two would hold off the stall's time-out.
         let again = self.unusable.extract_if(.., |save| others.contains(save) && !self.retried.contains(save));
@@ -237,12 +350,23 @@ impl DiskSearch {
             return false;
         }
         let saves = self.candidates(run);
-        let tasks_safe = self.tasks_safe(&saves);
-        let is_on_record = |acks: &[Ack]| Some(acks[0].save) == run.record.save;
+        self.tasks_safe = self.tasks_safe.max(self.tasks_with_all_copies(&saves));
+        let on_record = run.record.save;
+        let is_on_record = |acks: &[Ack]| Some(acks[0].save) == on_record;
         // The newest may lack a copy. If it can't be restored, the older ones are still there.
         let best = saves
             .into_iter()
             .max_by_key(|acks| (tasks(acks), is_on_record(acks), acks.len() == run.config.nodes.into()));
+        if self.may_miss_a_save(run, best.is_some()) {
+            let is_later = |fragment: &Fragment| best.as_ref().is_none_or(|acks| fragment.walked > walked(acks));
+            let latest = self.fragments().filter(is_later).max_by_key(|fragment| fragment.walked);
+            self.vigil.keep(run, latest);
+            return false;
+        }
+        self.vigil.end(run);
+        if !run.nodes.all_up() {
+            return false;
+        }
         match best {
             Some(acks) if is_on_record(&acks) => {}
             Some(_) if !self.epoch_unused => {
@@ -258,13 +382,11 @@ impl DiskSearch {
                 }
                 run.log(format!("resuming from a save of {} tasks that the disks hold", tasks(&acks)));
                 run.use_save(acks[0].save, layout, &acks.iter().collect::<Vec<_>>());
-                run.record.tasks_committed = run.record.floor().max(tasks_safe);
                 self.relocated = true;
             }
-            None if !run.has_begun() && self.wait_for_folders(run) => return false,
             None => {}
         }
-        (self.waiting_since, self.unchecked) = (None, false);
+        (self.has_seen_enough, self.unchecked) = (true, false);
         self.note_holders(run);
         if let (Some(save), true) = (run.record.save, take(&mut self.relocated)) {
             self.return_to_folders_with(run, save);
@@ -320,14 +442,15 @@ impl DiskSearch {
         !moves.is_empty()
     }
 
-    /// Part of a save is here, and some nodes' folders are not. Starting from zero could throw saved work away.
-    fn wait_for_folders(&mut self, run: &mut Run) -> bool {
-        let nodes = self.manifests.values().flatten().map(|ack| layout_of(std::slice::from_ref(ack)).nodes()).max();
-        if nodes.is_none_or(|nodes| (0..nodes).all(|node| self.had_folder.contains(&node))) {
-            return false;
-        }
-        let since = *self.waiting_since.get_or_insert(run.now());
-        !run.clock.due(since + run.config.stall_timeout)
+    /// Whether the record is in doubt, and going on from what is in sight could throw saved work away. A repair deletes
+    /// nothing, so it need not wait.
+    fn may_miss_a_save(&self, run: &Run, has_whole_save: bool) -> bool {
+        // A node that had its folder, with no part in it, never acknowledged that save.
+        let had_folder = |&node: &NodeId| self.old_folders.range((node, 0)..=(node, MachineId::MAX)).next().is_some();
+        let may_have_committed = |fragment: Fragment| !fragment.missing.iter().any(had_folder);
+        let would_start_anew = !has_whole_save && run.record.save.is_none();
+        (run.record.doubt.is_some() && !self.has_seen_enough && !run.repairs)
+            && (self.may_miss_a_part(run) || would_start_anew && self.fragments().any(may_have_committed))
     }
 }
 
@@ -345,6 +468,10 @@ fn suits(ack: &Ack, layout: &RunLayout) -> bool {
     let own = layout_of(std::slice::from_ref(ack));
     let unknown = layout.shifts().nth(own.shifts().len());
     (ack.layout.is_none() || own.leads_to(layout)) && unknown.is_none_or(|position| ack.walked <= position)
+}
+
+fn walked(acks: &[Ack]) -> Position {
+    acks.iter().map(|ack| ack.walked).max().unwrap_or(0)
 }
 
 fn tasks(acks: &[Ack]) -> u64 {

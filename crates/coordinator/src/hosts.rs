@@ -23,6 +23,8 @@ pub(crate) struct Host {
     pub has_no_cores: bool,
     /// Whether it has ever connected to this leader.
     met: bool,
+    /// Whether the driver has named it, as opposed to only the record.
+    is_member: bool,
     pub draining: bool,
     /// Whether the coordinator itself is emptying it. Unlike draining, this outlasts a reconnection.
     pub evacuating: bool,
@@ -93,6 +95,11 @@ impl Hosts {
         self.connected().filter(|(_, host)| !host.has_no_cores)
     }
 
+    /// The cluster's machines that are out of reach.
+    pub fn absent(&self) -> impl Iterator<Item = MachineId> {
+        self.iter().filter(|(_, host)| host.is_member && !host.connected).map(|(id, _)| id)
+    }
+
     pub fn is_connected(&self, machine: MachineId) -> bool {
         self.hosts.get(&machine).is_some_and(|host| host.connected)
     }
@@ -105,7 +112,8 @@ impl Hosts {
     }
 
     pub fn set_name(&mut self, machine: MachineId, name: &str) {
-        self.entry(machine).name = name.into();
+        let host = self.entry(machine);
+        (host.name, host.is_member) = (name.into(), true);
     }
 
     pub fn set_room(&mut self, machine: MachineId, nodes: u32) {
@@ -137,10 +145,11 @@ impl Hosts {
 
     pub fn connect(&mut self, machine: &Machine) -> Arrival {
         self.unheard.remove(&machine.id);
+        self.set_name(machine.id, &machine.name);
         let host = self.entry(machine.id);
         let arrival = Arrival { was_away: !host.connected, first_meeting: !host.met };
         (host.connected, host.met, host.draining, host.has_no_cores) = (true, true, false, machine.has_no_cores);
-        (host.name, host.share, host.spare_workers) = (machine.name.clone(), machine.share, machine.spare_workers);
+        (host.share, host.spare_workers) = (machine.share, machine.spare_workers);
         arrival
     }
 

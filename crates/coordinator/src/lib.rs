@@ -52,8 +52,10 @@ mod software;
 mod stall;
 mod startup;
 mod text;
+mod trouble;
 mod values;
 mod view;
+mod vigil;
 mod walks;
 
 pub use config::{Config, SaveEvery};

@@ -1,5 +1,6 @@
 //! What a coordinator needs to carry on under another leader.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_core::control::Counters;
@@ -22,7 +23,7 @@ pub struct Record {
     /// The tasks that have been reported to the user as saved. They can be found on the disks even if this record is
     /// lost.
     pub(crate) tasks_saved: u64,
-    /// The tasks in the newest save that is known to have had all its copies. They may not have been reported as saved
+    /// The tasks in the newest save that is known to have committed. They may not have been reported as saved
     /// yet.
     pub(crate) tasks_committed: u64,
     pub(crate) saves: u64,
@@ -50,6 +51,10 @@ pub struct Record {
     /// The [software](crate::Process::software) of its first process.
     #[serde(default)]
     pub(crate) software: Vec<String>,
+    /// From when an earlier record was found to be lost or old until the next commit: the folders that have been made
+    /// meanwhile. That they lack a save says nothing about whether it committed.
+    #[serde(default)]
+    pub(crate) doubt: Option<BTreeSet<(NodeId, MachineId)>>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -116,6 +121,11 @@ impl Record {
     /// Whether that save may lack a copy on a disk that this record names.
     pub fn is_short_of_copies(&self) -> bool {
         self.short_of_copies
+    }
+
+    /// Whether an earlier record was found to be lost or old, and no save has committed since.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
     }
 
     /// The layout of that save.

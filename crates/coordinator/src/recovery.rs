@@ -113,6 +113,7 @@ impl Recovery {
     fn assign(&mut self, run: &mut Run, node: NodeId, machine: MachineId) {
         let old = run.assignment_mut(node).machine.replace(machine);
         run.hosts.assign(node, old, machine);
+        run.note(Change::Spawning(node, machine));
         if old != Some(machine) {
             self.moved = true;
             run.note(Change::Moved);
@@ -137,12 +138,13 @@ impl Recovery {
 fn place_new_nodes(run: &mut Run) -> bool {
     let Some(shares) = run.hosts.shares(run.now()) else { return false };
     let homes = placement::blocks(run.layout().nodes(), &shares);
+    let has_homes = !run.repairs && run.would_span_enough(&homes);
     let (count, new) = (homes.len(), run.nodes.ids().filter(|&node| run.machine_of(node).is_none()));
     for node in new.collect::<Vec<_>>() {
         let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
         let has_folder_at_home = folders.clone().any(|machine| machine == home);
         let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
-        let home = (!run.repairs && !(run.layout().nodes()..run.keepers()).contains(&node)).then_some(home);
+        let home = (has_homes && !(run.layout().nodes()..run.keepers()).contains(&node)).then_some(home);
         let to = folder.or(home).map_or(Destination::Elsewhere, Destination::At);
         run.to_spawn.insert(node, (to, run.now()));
     }

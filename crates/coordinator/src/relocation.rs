@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 
 use ledgerline_core::NodeId;
+use ledgerline_core::control::DiskFailure;
 
 use crate::run::{Destination, Run};
+use crate::trouble::Trouble;
 use crate::{Time, placement};
 
 #[derive(Default)]
@@ -15,8 +17,8 @@ pub(crate) struct Relocation {
     /// The nodes that have been sent to their places under a new node count, and when the last ones were.
     sent: BTreeSet<NodeId>,
     sent_at: Option<Time>,
-    /// Since when a run on too few machines has waited for its copies.
-    waiting_since: Option<Time>,
+    /// Copies of the committed save that keep failing.
+    trouble: Option<Trouble>,
 }
 
 impl Relocation {
@@ -37,7 +39,7 @@ impl Relocation {
         };
         let homes = placement::blocks(run.layout().nodes(), &shares);
         // Some of the allotted machines are lost, so `poll` finds others.
-        if BTreeSet::from_iter(&homes).len() < run.machines_needed().min(homes.len()) {
+        if !run.would_span_enough(&homes) {
             return true;
         }
         let moves: Vec<_> = (0..).zip(homes).filter(is_due).collect();
@@ -46,19 +48,23 @@ impl Relocation {
         if moves.is_empty() || run.clock.due(limit) {
             return true;
         }
-        if !run.nodes.ids().any(|node| run.nodes[node].short_of_copies && run.assignment(node).tasks > 0) {
+        if !is_copying(run) {
             self.sent.extend(move_some(run, moves.into_iter().map(|(node, home)| (node, Destination::At(home)))));
             self.sent_at = Some(run.now());
         }
         false
     }
 
-    /// Empties the machines that are to be left, and then spreads a run that spans too few.
+    /// Empties the machines that are to be left, and then spreads a run that spans too few. A move takes a disk out of
+    /// reach for a while, so it waits until all copies are made.
     pub fn poll(&mut self, run: &mut Run) {
-        if !self.changed || !self.may_move(run) {
+        if !run.nodes.all_running() || is_copying(run) {
             return;
         }
-        (self.changed, self.waiting_since) = (false, None);
+        self.trouble.take_if(|_| run.copies_are_made());
+        if run.all_computed() || !std::mem::take(&mut self.changed) {
+            return;
+        }
         let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
         let leaving = emptied.flat_map(|(_, host)| &host.nodes).copied();
         let mut leaving = Vec::from_iter(leaving.filter(|&node| run.has_elsewhere(node)));
@@ -81,17 +87,21 @@ impl Relocation {
         move_some(run, leaving.into_iter().map(|node| (node, Destination::Elsewhere)));
     }
 
-    /// A move takes a disk out of reach for a while, so it waits until all copies are made. A run on too few machines
-    /// has no saves whose failures would move it off a disk that takes no copy, so it doesn't wait for ever.
-    fn may_move(&mut self, run: &mut Run) -> bool {
-        if !run.nodes.all_running() || run.all_computed() {
-            self.waiting_since = None;
-            return false;
+    /// An `owner` has failed to copy the committed save to a backup. It mends its own disk by itself.
+    pub fn copy_failed(&mut self, run: &mut Run, owner: NodeId, failure: &DiskFailure) {
+        let is_owed = run.nodes[owner].short_of_copies && run.assignment(owner).backups.contains(&failure.disk);
+        if is_owed && run.nodes.all_running() && !run.all_computed() {
+            let trouble = self.trouble.get_or_insert_with(|| Trouble::new(run, failure));
+            trouble.note(run, owner, failure);
+            trouble.copy_failed(run, failure);
         }
-        run.copies_are_made()
-            || !run.is_spread()
-                && run.clock.due(*self.waiting_since.get_or_insert(run.now()) + run.config.stall_timeout)
     }
+}
+
+/// Whether a part with tasks lacks a copy. One without may be lost for good, and is then short until the next commit.
+fn is_copying(run: &Run) -> bool {
+    let lacks_copy = |node| run.nodes[node].short_of_copies && run.assignment(node).tasks > 0;
+    run.nodes.tally.short_of_copies > 0 && run.nodes.ids().any(lacks_copy)
 }
 
 /// Makes as many of these moves as it can without taking two copies of one save out of reach, and returns those.

@@ -40,6 +40,8 @@ pub(crate) enum Change {
     },
     /// A node has been assigned to another machine.
     Moved,
+    /// A node is about to be spawned on this machine.
+    Spawning(NodeId, MachineId),
     /// Replay can't work, so all nodes must restart.
     MustRollBack,
     /// All nodes that had run have been restarted.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
-use ledgerline_core::control::Order;
+use ledgerline_core::control::{DiskFailure, Order};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::walk::stop_after;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
@@ -13,17 +13,18 @@ use crate::clock::doubled;
 use crate::commit_test::readers_behind;
 use crate::interval::Situation;
 use crate::lull::Lull;
-use crate::run::{Change, Destination, Run};
+use crate::run::{Change, Run};
+use crate::trouble::{Trouble, give_up_new_shares};
 use crate::walks::ADVICE;
-use crate::{Action, MachineId, SaveEvery, Time};
+use crate::{Action, SaveEvery, Time};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A round in which nothing moves for this long is given up for a new one. That gets twice as long, since a node
-/// that only writes to its own disk shows no progress.
+/// A round in which nothing moves for this long is given up for a new one. That gets twice as long, since a cut
+/// may be waiting for a slow kernel.
 const ROUND_LIMIT: Duration = Duration::from_secs(120);
-/// For how many stall timeouts a run whose saves keep failing may try other machines.
-const MOVING_LIMITS: u32 = 4;
+/// A save that has failed the commit test is tried again after this many of its durations at most.
+const IN_VAIN: u32 = 4;
 /// The size of a new leader's leap in save numbers. It leaves room for billions of leaders.
 const LEAP_BITS: u32 = 32;
 
@@ -50,20 +51,6 @@ fn replay_time(run: &Run) -> f64 {
     run.nodes.ids().map(of).fold(0.0, f64::max)
 }
 
-fn give_up_new_shares(run: &mut Run) {
-    run.log("the new shares can't be saved, so the run goes on with the old ones".into());
-    run.note(Change::ReshardFailed);
-}
-
-/// Saves that keep failing.
-struct Trouble {
-    since: Time,
-    /// When they began to fail on each machine. Full disks take turns to be the first to fail.
-    machines: BTreeMap<Option<MachineId>, Time>,
-    failures: u32,
-    error: String,
-}
-
 #[derive(Default)]
 pub(crate) struct Saves {
     round: Option<Round>,
@@ -81,6 +68,8 @@ pub(crate) struct Saves {
     unsettled: bool,
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
     behind: BTreeMap<NodeId, Position>,
+    /// When a save is tried in any case. What they lacked may be redone although their prefixes stand still.
+    behind_until: Time,
     lull: Lull,
     /// At the last commit: how long the run was expected to take, and how long a second's work to replay.
     length: Duration,
@@ -181,15 +170,17 @@ impl Saves {
                 return;
             }
             let progress = (round.acks.len(), bytes_sent(run));
-            if progress != round.progress {
+            // A slow disk shows no progress, and a new round would only begin its work again.
+            let is_writing = |node| run.nodes[node].status.writes_save == Some(round.number);
+            if progress != round.progress || run.nodes.ids().any(is_writing) {
                 (round.looked_at, round.progress) = (run.now(), progress);
                 return run.clock.wake_at(run.now() + limit);
             }
             self.overruns += 1;
             self.interrupt();
         }
-        let worthwhile =
-            (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding()) && self.behind.is_empty();
+        let worthwhile = (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding())
+            && (self.behind.is_empty() || run.clock.due(self.behind_until));
         // Progress can only put a save off, and finding it takes a look at every node.
         if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) || !run.is_spread() {
             return;
@@ -272,7 +263,7 @@ impl Saves {
         // Time in which no save could be tried, as in a stall, doesn't count against the disks.
         let overdue = run.now().saturating_sub(self.not_before.max(self.announced_at));
         if let Some(trouble) = &mut self.trouble {
-            trouble.machines.values_mut().chain([&mut trouble.since]).for_each(|since| *since += overdue);
+            trouble.skip(overdue);
         }
         let after = run.record.save.filter(|save| save.epoch == run.record.epoch).map_or(0, |save| save.number);
         let number = run.record.announced + 1 + take(&mut self.leap);
@@ -323,6 +314,7 @@ impl Saves {
             self.behind = readers_behind(&acks);
             if !self.behind.is_empty() {
                 self.not_before = run.now() + RETRY_AFTER;
+                self.behind_until = run.now() + run.config.patience.max((run.now() - self.announced_at) * IN_VAIN);
                 // If the reader that is behind is the owner itself, there is no watermark to wait for, so the save is
                 // tried again.
                 let names_itself = |node: NodeId| round.acks[&node].heard.iter().any(|&(reader, _)| reader == node);
@@ -345,6 +337,7 @@ impl Saves {
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
+        run.record.doubt = None;
         self.hurried = false;
         run.note(Change::SaveCommitted);
         run.broadcast(Order::Committed(save));
@@ -365,48 +358,21 @@ impl Saves {
         }
     }
 
-    /// Tries again, then moves the failing disk's node, and in the end stops a run that can't be kept safe.
-    pub fn failed(&mut self, run: &mut Run, number: u64, disk: NodeId, error: String) {
+    /// A `writer` has failed to write its part of a save. The round is tried again.
+    pub fn failed(&mut self, run: &mut Run, writer: NodeId, number: u64, failure: &DiskFailure) {
         if number > run.record.announced {
             return run.note(Change::RecordIsStale);
         }
-        if !run.has_node(disk) || self.round.take_if(|round| round.number == number).is_none() {
+        if !run.has_node(failure.disk) || number < run.record.announced {
             return;
         }
-        let now = run.now();
-        let error = format!("saves can't be written to the disk of {}: {error}", run.describe(disk));
-        let mut trouble = self.trouble.take().unwrap_or_else(|| {
-            run.log(error.clone());
-            Trouble { since: now, machines: BTreeMap::new(), failures: 0, error: String::new() }
-        });
-        let machine = run.machine_of(disk);
-        let disk_since = *trouble.machines.entry(machine).or_insert(now);
-        trouble.error = error;
-        self.not_before = now + doubled(RETRY_AFTER, trouble.failures.min(4));
-        trouble.failures += 1;
-        let limit = run.config.stall_timeout.max(run.config.patience * 2);
-        // Saves that fit no machine must not go on filling one after another.
-        let may_move = now < trouble.since + limit * MOVING_LIMITS && run.has_elsewhere(disk);
-        if now >= disk_since + run.config.patience && may_move {
-            run.log(format!("moving {}, whose disk takes no saves", run.describe(disk)));
-            run.avoid_machine_of(disk);
-            run.restart(disk, Destination::Elsewhere);
-            trouble.machines.insert(machine, now);
-        } else if now >= trouble.since + run.config.patience
-            && run.is_resharding()
-            && run.record.saved_layout.nodes() == run.config.nodes
-        {
-            give_up_new_shares(run);
-        } else if now < trouble.since + limit && run.is_resharding() && trouble.failures.is_multiple_of(4) {
-            // Its part of the old save may have been damaged since it was restored, and a restart repairs that.
-            run.restart(disk, Destination::Here);
-        } else if now >= trouble.since + limit {
-            run.fail(format!(
-                "{}. No save has succeeded for {} s. Free some space or mend the disk, then resume the run",
-                trouble.error,
-                (now - trouble.since).as_secs()
-            ));
+        if self.round.take().is_none() {
+            // The round's other failures show which machine is at fault.
+            return self.trouble.iter_mut().for_each(|trouble| trouble.note(run, writer, failure));
         }
-        self.trouble = Some(trouble);
+        let trouble = self.trouble.get_or_insert_with(|| Trouble::new(run, failure));
+        self.not_before = run.now() + doubled(RETRY_AFTER, trouble.failures.min(4));
+        trouble.note(run, writer, failure);
+        trouble.save_failed(run, writer, failure);
     }
 }

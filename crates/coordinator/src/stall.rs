@@ -151,7 +151,11 @@ impl Stall {
     }
 
     fn give_up(&mut self, run: &mut Run, search: &mut DiskSearch, partition: &Partition) {
-        if run.record.floor() == 0 && !self.lacks.is_empty() && search.has_unusable_saves() {
+        if run.record.floor() == 0
+            && run.record.doubt.is_none()
+            && !self.lacks.is_empty()
+            && search.has_unusable_saves()
+        {
             // The save was only found on the disks, and may never have had its second copy.
             run.log("no save can be restored, and none is known to have committed: starting from zero".into());
             *self = Self::default();
@@ -175,11 +179,8 @@ impl Stall {
         if self.since.is_some() && has_no_machine(run) {
             return Some("no machine is left to run the nodes, so all tiles are out of reach. Bring one back".into());
         }
-        if search.waits_for_folders() {
-            return Some("the disks hold only part of a save. Bring back the machines that ran the other nodes".into());
-        }
         if self.lacks.is_empty() {
-            return partition.reason(run);
+            return search.vigil.reason(run).or_else(|| partition.reason(run));
         }
         let tiles = some_of(self.lacks.values().flat_map(|lack| &lack.tiles));
         let disks = some_of(self.lacks.keys().map(|&node| match &run.assignment(node).holders[..] {

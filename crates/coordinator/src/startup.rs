@@ -73,14 +73,19 @@ pub(crate) fn go(run: &mut Run) {
 }
 
 /// Ends a repair once the save has all the copies that it can have, and the durable record says so. It has failed if
-/// they are on too few machines.
-pub(crate) fn end_repair(run: &mut Run) {
+/// they are on too few machines. It `may_tidy` if the folders that nodes have left can't hold a better save.
+pub(crate) fn end_repair(run: &mut Run, may_tidy: bool) {
     if !run.copies_are_made() {
         return;
     }
     if run.record.short_of_copies {
         run.outbox.record_changed();
     } else if run.outbox.is_durable() && run.parts_short() == 0 {
+        // A repair makes no commit, which would delete these.
+        if may_tidy {
+            let unused = run.hosts.take_unused_folders();
+            unused.into_iter().for_each(|(machine, node)| run.outbox.push_now(Action::Discard(machine, node)));
+        }
         run.end(Outcome::Complete);
     } else if let Some(why) = run.lack_of_machines().filter(|_| run.outbox.is_durable()) {
         run.fail(why);
@@ -88,7 +93,7 @@ pub(crate) fn end_repair(run: &mut Run) {
 }
 
 /// Tells the new nodes where all are, and all where the new ones are.
-fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
+pub(crate) fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
     let peer = |node: NodeId| {
         let process = run.nodes[node].process.as_ref()?;
         Some(Peer { node, incarnation: process.instance.incarnation, address: process.address })

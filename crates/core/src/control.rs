@@ -280,10 +280,34 @@ pub struct Status {
     pub pace: Pace,
     /// The time that a save has lately taken from its tasks. Noise can make it negative, which evens out over the nodes.
     pub save_price_micros: Option<i64>,
+    /// The number of the save that it is writing to its own disk or its backups'.
+    pub writes_save: Option<u64>,
     /// Bytes held for replay. Near the budget, a save is due.
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.
     pub replay_broken: bool,
+}
+
+/// Why part of a save did not get onto a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFailure {
+    /// The node whose disk it is.
+    pub disk: NodeId,
+    /// The kind of cause.
+    pub obstacle: Obstacle,
+    /// The cause, for people.
+    pub error: String,
+}
+
+/// The causes of a [`DiskFailure`] that have different cures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// The disk has no room.
+    Full,
+    /// The writer can't reach the disk's node.
+    Unreachable,
+    /// Something that a restart of that node may mend.
+    Other,
 }
 
 /// From a node to the coordinator.
@@ -316,15 +340,10 @@ pub enum Report {
     Walked(WalkEnd),
     /// Its part of a save is synced on all of [`Ack::disks`].
     Saved(Ack),
-    /// Its part of a save could not be written.
-    SaveFailed {
-        /// The save's number.
-        save: u64,
-        /// The node whose disk failed.
-        disk: NodeId,
-        /// Why.
-        error: String,
-    },
+    /// Its part of the save with this number could not be written.
+    SaveFailed(u64, DiskFailure),
+    /// A copy of the committed save keeps failing, after [`Order::Backups`]. The node goes on trying.
+    CopyFailed(DiskFailure),
     /// The committed save is whole on all its disks, after [`Order::Backups`].
     Copied {
         /// The save.
@@ -357,6 +376,8 @@ pub enum Report {
     },
     /// The node can't go on, but a restart may help: a full or damaged disk, say. It exits.
     Broken(String),
+    /// Its host could not start it, since all its machine's ports for nodes are in use.
+    NoPort(String),
     /// The run can't succeed.
     Failed {
         /// What is wrong, where, and what to do.

@@ -67,6 +67,9 @@ impl Node {
         let log = NodeLog::new(&self.setup.logs, self.instance.node, self.setup.nodes);
         match self.start().await {
             Ok(started) => log.write_until(self.watch(started, orders, killed, &log)).await,
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                (self.sink)(Event::Report(self.instance, Report::NoPort(error.to_string())));
+            }
             Err(error) if is_disk_trouble(&error) || error.kind() == io::ErrorKind::ResourceBusy => {
                 (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
             }
@@ -259,6 +262,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
         Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
+        Report::CopyFailed(_) | Report::NoPort(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } => false,
     }
 }

@@ -78,7 +78,8 @@ impl Machine {
                 result => return result,
             }
         }
-        Err(io::Error::other(format!("ports {}-{} are all in use: widen --node-ports", ports.start(), ports.end())))
+        let why = format!("ports {}-{} are all in use: widen --node-ports", ports.start(), ports.end());
+        Err(io::Error::new(io::ErrorKind::AddrInUse, why))
     }
 
     fn listen_on(&self, port: u16) -> io::Result<TcpListener> {

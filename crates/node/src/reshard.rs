@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Report, RunLayout};
+use ledgerline_core::control::{DiskFailure, Obstacle, Report, RunLayout};
 use ledgerline_core::manifest::{Manifest, NewPart, Reshard, ReshardError};
 use ledgerline_core::walk::Walk;
 use ledgerline_store::{BorrowedLog, Borrowing, StoreError};
@@ -173,7 +173,7 @@ impl<K: Named> Node<K> {
         let resharding = self.resharding();
         resharding.is_wanted = false;
         let (save, error) = (resharding.number, "its part of the last save can't be read".into());
-        self.out.report(Report::SaveFailed { save, disk, error });
+        self.out.report(Report::SaveFailed(save, DiskFailure { disk, obstacle: Obstacle::Other, error }));
     }
 
     fn refuse_reshard(&mut self, why: impl std::fmt::Display) {

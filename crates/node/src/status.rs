@@ -118,7 +118,7 @@ impl<K: Named> Node<K> {
             self.program.sleeps && !matches!(self.program.wait, Some(Wait::Start | Wait::Go | Wait::Release));
         status.idle &= waits_for_peers && self.phase.computes();
         (status.probe, status.pace, status.save_price_micros) = (*probe, *pace, price.micros());
-        status.holds_at = self.hold.at;
+        (status.holds_at, status.writes_save) = (self.hold.at, self.saves.duties.in_hand());
         status.shifts = if self.phase.computes() { self.started().layout.shifts().len() as u32 } else { 0 };
         status.progress = gauges.progress.load(Relaxed).checked_sub(1);
         status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);

@@ -44,6 +44,8 @@ pub struct History {
     /// From the loss of the registry's true record until the next commit: the nodes with a folder that its leader has
     /// had to do without.
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
+    /// Whether, in that time, no machine within reach has had any part of what was called saved.
+    was_out_of_sight: bool,
     /// Whether the last node to miss its save needed a value that no other node could lend, before it met any of its tiles.
     pub names_are_lost: bool,
     /// Every version sent as an input, with its receiver.
@@ -77,24 +79,33 @@ impl History {
         self.manifests_of(save).map(|manifest| manifest.cut.tasks).sum()
     }
 
-    /// Whether faults have hit all disks of this manifest but the `unseen`. Those from before its save began can't
-    /// have touched it.
+    fn disks_of<'a>(&'a self, manifest: &'a Manifest) -> &'a [NodeId] {
+        self.copies.get(&(manifest.save.epoch, manifest.save.number, manifest.node)).unwrap_or(&manifest.disks)
+    }
+
+    /// Faults from before a save began can't have touched it.
+    fn is_hit(&self, disk: NodeId, save: SaveId) -> bool {
+        self.harmed.get(&disk).is_some_and(|&time| time >= self.announced[&(save.epoch, save.number)])
+    }
+
+    /// Whether faults have hit all disks of this manifest but the `unseen`.
     fn is_struck(&self, manifest: &Manifest, unseen: &BTreeSet<NodeId>) -> bool {
-        let SaveId { epoch, number } = manifest.save;
-        let is_hit =
-            |disk: &NodeId| self.harmed.get(disk).is_some_and(|&time| time >= self.announced[&(epoch, number)]);
-        let disks = self.copies.get(&(epoch, number, manifest.node)).unwrap_or(&manifest.disks);
-        disks.iter().all(|disk| is_hit(disk) || unseen.contains(disk))
+        self.disks_of(manifest).iter().all(|&disk| self.is_hit(disk, manifest.save) || unseen.contains(&disk))
     }
 
     /// The fewest tasks that the run may go on from. A registry that has lost its true record must still find what it
-    /// once called saved, unless an owner and all its backups have failed together.
+    /// once called saved, unless a fault has destroyed a copy of some part while the others were out of reach, or no
+    /// disk within reach had a trace of that save.
     fn floor(&self) -> u64 {
         let Some(unseen) = &self.unseen_without_record else {
             return self.last_committed.map_or(0, |(_, tasks)| tasks);
         };
+        let is_excused = |manifest: &Manifest| {
+            let is_damaged = self.disks_of(manifest).iter().any(|&disk| self.is_hit(disk, manifest.save));
+            self.is_struck(manifest, unseen) && (is_damaged || self.was_out_of_sight)
+        };
         let mut saved = self.manifests.values().filter(|manifest| self.stands_for_confirmed(manifest.save));
-        if saved.any(|manifest| self.is_struck(manifest, unseen)) { 0 } else { self.confirmed }
+        if saved.any(|manifest| is_excused(manifest)) { 0 } else { self.confirmed }
     }
 
     /// Whether this is the save that was last called saved, or a later commit, which has deleted it.
@@ -267,7 +278,7 @@ impl World {
             let tasks = self.history.tasks_of(save);
             self.check_nothing_redone(tasks);
             (self.history.last_committed, self.history.unseen_without_record) = (Some((save, tasks)), None);
-            self.history.destroyed_at_last_search = false;
+            (self.history.destroyed_at_last_search, self.history.was_out_of_sight) = (false, false);
             self.check_roll_backs();
             let announced = self.history.announced[&(save.epoch, save.number)];
             self.history.may_roll_back.take_if(|since| *since < announced);
@@ -388,9 +399,14 @@ impl World {
 
     /// The leader may now have to choose a save without the folders of the machines that it is not connected to.
     pub fn note_folders_out_of_reach(&mut self) {
-        let away = self.machines.iter().filter(|machine| !machine.connected);
-        if let Some(unseen) = &mut self.history.unseen_without_record {
-            unseen.extend(away.flat_map(|machine| machine.folders.keys()));
+        let Some(unseen) = &mut self.history.unseen_without_record else { return };
+        let (near, away): (Vec<_>, Vec<_>) = self.machines.iter().partition(|machine| machine.connected);
+        unseen.extend(away.iter().flat_map(|machine| machine.folders.keys()));
+        if self.history.confirmed > 0 && !self.history.was_out_of_sight && !away.is_empty() {
+            let folders = near.iter().flat_map(|machine| &machine.folders);
+            let mut acks =
+                folders.filter_map(|(&node, folder)| open(folder.fs.snapshot(), node)).flat_map(|it| it.acks());
+            self.history.was_out_of_sight = !acks.any(|ack| self.history.stands_for_confirmed(ack.save));
         }
     }
 
@@ -472,6 +488,9 @@ impl World {
             {
                 return self.tally.note("runs stopped with every copy destroyed");
             }
+            Outcome::Failed { cause: Cause::MissingTiles, .. } if self.may_have_lost_a_save() => {
+                return self.tally.note("runs stopped with their record in doubt and a save in pieces");
+            }
             Outcome::Failed { error, .. } if error.starts_with("gave up resharding") && self.has_too_few_machines() => {
                 return self.tally.note("reshards given up for want of machines");
             }
@@ -498,6 +517,20 @@ impl World {
                 self.violation("work was redone without a fault".into());
             }
         }
+    }
+
+    /// Whether the record is in doubt, and what faults have destroyed may have been a save that counted, for all that
+    /// the leader can know.
+    fn may_have_lost_a_save(&self) -> bool {
+        let Some(record) = self.registry.records.last().filter(|record| record.is_in_doubt()) else { return false };
+        let destroyed = self.machines.iter().filter(|machine| machine.away_until == Micros::MAX).count();
+        let (history, disks) = (&self.history, self.all_disks());
+        let is_lost = |manifest: &Arc<Manifest>| {
+            history.is_hit(manifest.node, manifest.save) && !hold(&disks, manifest.node, manifest.save)
+        };
+        let has_no_older = history.confirmed == 0 || destroyed > 0;
+        destroyed >= self.conditions.coordinator.machines.into()
+            || has_no_older && record.save().map_or(destroyed > 0, |save| history.manifests_of(save).any(is_lost))
     }
 
     fn has_too_few_machines(&self) -> bool {

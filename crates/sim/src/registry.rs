@@ -1,7 +1,7 @@
 //! The registry: a durable record, and a leader that drives the coordinator. Consensus itself is not simulated.
 
 use ledgerline_coordinator::{self as coordinator, Action, Config, Coordinator, Instance, MachineId, Record, Time};
-use ledgerline_core::control::{Order, Report, Start};
+use ledgerline_core::control::{Order, Report, Role, Start};
 
 use crate::conditions::SILENCE;
 use crate::dice::{MS, Micros};
@@ -43,7 +43,9 @@ impl World {
         let record = self.registry.records.last().cloned();
         // With a record, the leader need not wait for the agents before it decides anything.
         let patient = record.is_none() || self.dice.one_in(2);
-        self.registry.leader = Some(Coordinator::new(config, record, self.time()));
+        let mut leader = Coordinator::new(config, record, self.time());
+        (0..self.machines.len()).for_each(|index| leader.name_machine(index as u64, &format!("m{index}")));
+        self.registry.leader = Some(leader);
         for machine in 0..self.machines.len() {
             let delay = self.dice.delay(20 * MS);
             if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
@@ -172,7 +174,10 @@ impl World {
     }
 
     fn act(&mut self, action: Action) {
-        if let Action::Order(_, _, Order::Start(Start { save, .. })) = action {
+        // A process that only serves redoes no task, and may have been started just to name its tiles.
+        if let Action::Order(_, _, Order::Start(Start { save, ref role, .. })) = action
+            && *role != Role::Serve
+        {
             self.check_start(save);
         }
         match action {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use ledgerline_core::control::{DiskFailure, Obstacle};
 use ledgerline_core::{NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -23,14 +24,18 @@ pub enum StoreError {
     /// The connection to the disk's node broke, or could not be made.
     #[error("its node can't be reached")]
     Unreachable,
-    /// The disk failed, or is full.
+    /// The disk failed.
     #[error("{0}")]
     Disk(String),
+    /// The disk is full.
+    #[error("{0}")]
+    Full(String),
 }
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        Self::Disk(error.to_string())
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        if is_full { Self::Full(error.to_string()) } else { Self::Disk(error.to_string()) }
     }
 }
 
@@ -38,6 +43,16 @@ impl StoreError {
     /// Blames this on the disk of `node`.
     pub fn on(self, node: NodeId) -> (NodeId, Self) {
         (node, self)
+    }
+
+    /// What the coordinator is told, if this happened on `disk`.
+    pub fn failure_of(&self, disk: NodeId) -> DiskFailure {
+        let obstacle = match self {
+            Self::Full(_) => Obstacle::Full,
+            Self::Unreachable => Obstacle::Unreachable,
+            _ => Obstacle::Other,
+        };
+        DiskFailure { disk, obstacle, error: self.to_string() }
     }
 }
 

@@ -6,7 +6,6 @@ use ledgerline_core::NodeId;
 use ledgerline_results::Folder;
 use serde_json::json;
 
-use super::submit::warn_of_one_node;
 use super::{fetch, run_view, wait};
 use crate::connect::Connect;
 use crate::options::node_count;
@@ -33,7 +32,6 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let folder = args.then.out.as_deref().map(Folder::hold).transpose()?;
     let run = run_view(&mut client, Request::Resume(args.run, args.nodes)).await?;
-    warn_of_one_node(args.nodes);
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     if !args.then.waits() {

@@ -86,7 +86,6 @@ pub(super) async fn run(args: Args) -> Result<()> {
         signal = stop.heard() => bail!("stopped by {signal}: {}", doubt()),
     };
     drop(scratch);
-    warn_of_one_node(args.options.nodes);
     say(if args.json { json!({ "run": id, "token": token }).to_string() } else { id.to_string() })?;
     if !args.then.waits() {
         return Ok(());
@@ -178,12 +177,4 @@ async fn put_on_any(dialer: &Dialer, machines: &[SocketAddr], path: &Path, blob:
         }
     }
     bail!("no machine took {}: {why}", path.display())
-}
-
-pub(super) fn warn_of_one_node(nodes: Option<ledgerline_core::NodeId>) {
-    if nodes == Some(1) {
-        eprintln!(
-            "one node has no backup: the run stops if its machine is lost. Use --nodes 2 or more to survive that"
-        );
-    }
 }

@@ -73,7 +73,7 @@ fn a_run_is_submitted_fetched_and_removed_only_by_those_who_may() {
     cluster.ask("ana", "wait 9 --out out").says(2, &["no run 9"]).tiles.expect("a wrong number clears nothing");
 
     let tasks = scene.tasks(&endless());
-    cluster.ask("ben", &format!("submit --nodes 1 {tasks}")).says(0, &["no backup"]);
+    cluster.ask("ben", &format!("submit --nodes 1 {tasks}")).says(0, &[]);
     cluster.ask("ana", &format!("submit --nodes 7 {tasks}")).says(2, &["could never start"]);
     cluster.ask("machine", &format!("submit --nodes 1 {tasks}")).says(2, &["machine's credentials"]);
     cluster.ask("ben", "fetch 2 --out out").says(1, &["ledgerline wait 2"]);

@@ -15,6 +15,7 @@ mod resume;
 mod shared_inputs;
 mod shares;
 mod sizes;
+mod small_runs;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Order, Report, Role, RunLayout};
+use ledgerline_core::control::{Report, Role, RunLayout};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, full};
 
 /// The fewest machines that any of the layout's nodes and its backups are on.
 fn spread(stage: &Stage) -> usize {
@@ -191,32 +191,32 @@ fn a_machine_without_cores_gets_no_node_but_may_hold_a_stopped_runs_copy() {
 #[test]
 fn nodes_leave_two_full_disks_that_take_turns_to_fail() {
     let mut stage = Stage::new(3, 4, |config| config.stall_timeout = Duration::from_secs(30));
-    let full = [0, 1].map(|node| stage.nodes[&node].machine);
+    let filled = [0, 1].map(|node| stage.nodes[&node].machine);
     for turn in 0..20 {
         stage.work(1);
         stage.wait(2);
-        let on_full = |node: &u16| full.contains(&stage.nodes[node].machine);
+        let on_full = |node: &u16| filled.contains(&stage.nodes[node].machine);
         let Some(disk) = (0..3).cycle().skip(turn % 2).take(3).find(on_full) else {
             stage.acknowledge(1);
             break;
         };
-        stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk, error: "full".into() });
+        stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(disk)));
     }
     assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 3));
 }
 
 #[test]
-fn a_run_spreads_out_in_the_end_although_a_copy_on_its_one_machine_is_never_made() {
+fn a_run_spreads_out_although_its_one_machine_takes_no_copy() {
     let mut stage = on_a_cluster(2, 2, 2);
     stage.save(5);
     stage.slow_to_copy = true;
     stage.happen(Event::MachineLost(1));
     stage.happen(spare(7));
-    stage.work(9);
-    stage.wait(299);
-    assert_eq!(spread(&stage), 1);
-    stage.wait(2);
+    stage.copy(1);
+    for _ in 0..2 {
+        assert_eq!(spread(&stage), 1);
+        stage.wait(6);
+        stage.say(0, Report::CopyFailed(full(1)));
+    }
     assert_eq!(spread(&stage), 2);
-    let saves = stage.actions.iter().filter(|action| matches!(action, Action::Broadcast(_, Order::Save(_))));
-    assert_eq!(saves.count(), 2);
 }

@@ -8,7 +8,7 @@ use ledgerline_core::control::{Mark, Order, Report, RunLayout, Status, WalkEnd};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, SaveId};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, full};
 
 #[test]
 fn a_save_of_a_thousand_nodes_takes_a_handful_of_actions() {
@@ -329,12 +329,12 @@ fn a_disk_that_stays_full_loses_its_node_or_else_stops_the_run() {
         stage.work(1);
         while stage.incarnations() == [0, 0, 0] && stage.view().state != State::Failed {
             stage.wait(2);
-            stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk: 1, error: "full".into() });
+            stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(1)));
         }
         if machines == 3 {
             assert_eq!(stage.incarnations(), [0, 1, 0]);
         } else {
-            stage.assert_failed(1, &["node 1", "full", "Free some space"]);
+            stage.assert_failed(1, &["node 1", "no space left", "Free some space"]);
         }
     }
 }
@@ -345,7 +345,7 @@ fn two_failed_saves_far_apart_do_not_stop_the_run() {
     for _ in 0..2 {
         stage.work(1);
         stage.wait(2);
-        stage.say(0, Report::SaveFailed { save: stage.announced().unwrap().number, disk: 1, error: "full".into() });
+        stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(1)));
         // With nothing new to save, no save is tried.
         stage.work(0);
         stage.wait(60);
@@ -410,7 +410,7 @@ fn a_run_whose_saves_fit_no_machine_fails_before_it_has_tried_them_all() {
         stage.wait(1);
         stage.work(1);
         let save = stage.announced().unwrap().number;
-        stage.say(0, Report::SaveFailed { save, disk: 0, error: "no space left".into() });
+        stage.say(0, Report::SaveFailed(save, full(0)));
     }
     stage.assert_failed(1, &["no space left", "resume"]);
     assert!((1..20).contains(&stage.incarnations()[0]));

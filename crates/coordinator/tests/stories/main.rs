@@ -1,7 +1,9 @@
 //! Short stories about one coordinator and scripted nodes. The simulator tries the same code on real nodes' logic.
 
 mod copies;
+mod doubts;
 mod faults;
+mod machines;
 mod races;
 mod shares;
 mod stage;

@@ -9,7 +9,7 @@ use ledgerline_core::control::{Order, Report, RunLayout};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, SaveId};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, full};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -109,9 +109,7 @@ fn shares_stay_equal_unless_a_lasting_slowness_holds_up_a_run_that_has_far_to_go
 fn new_shares_that_cant_be_saved_are_given_up_and_the_run_goes_on() {
     let mut stage = under_way(|_| {});
     compute_and_save(&mut stage, 20, 0.01, one_slow, |stage| match stage.announced() {
-        Some(save) if !stage.layout().is_equal() => {
-            stage.say(0, Report::SaveFailed { save: save.number, disk: 0, error: "no space left".into() })
-        }
+        Some(save) if !stage.layout().is_equal() => stage.say(0, Report::SaveFailed(save.number, full(0))),
         _ => stage.acknowledge(stage.view().tasks_done / 12),
     });
     assert!(stage.actions.iter().any(|action| matches!(action, Action::Log(line) if line.contains("the old ones"))));

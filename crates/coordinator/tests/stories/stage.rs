@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Counters, Order, Report, Role, RunLayout, Start, Status};
+use ledgerline_core::control::{Counters, DiskFailure, Obstacle, Order, Report, Role, RunLayout, Start, Status};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, SaveId};
+
+pub fn full(disk: NodeId) -> DiskFailure {
+    DiskFailure { disk, obstacle: Obstacle::Full, error: "no space left".into() }
+}
 
 pub struct Node {
     pub machine: MachineId,
@@ -25,6 +29,10 @@ pub struct Stage {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The nodes that can't restore.
     pub doomed: Vec<NodeId>,
+    /// The saves that no node can restore.
+    pub rotten: Vec<SaveId>,
+    /// What these machines say in place of starting a node.
+    pub refusals: BTreeMap<MachineId, Report>,
     /// Whether they know the name of none of their tiles.
     pub nameless: bool,
     /// Whether copies of a save to new backups never get done.
@@ -56,6 +64,8 @@ impl Stage {
             record: None,
             nodes,
             doomed,
+            rotten: Vec::new(),
+            refusals: BTreeMap::new(),
             nameless,
             slow_to_copy,
             on_disks,
@@ -110,7 +120,9 @@ impl Stage {
             self.nodes.get_mut(&node).unwrap().start = Some(start.clone());
         }
         match order {
-            Order::Start(_) if self.doomed.contains(&node) => {
+            Order::Start(start)
+                if self.doomed.contains(&node) || start.save.is_some_and(|it| self.rotten.contains(&it)) =>
+            {
                 let tiles = if self.nameless { vec![] } else { vec![format!("depth-{node}")] };
                 self.note(node, Report::Missing { tiles, all_answered: true });
             }
@@ -138,6 +150,16 @@ impl Stage {
         }
     }
 
+    /// A node that was slow to copy the committed save has done so.
+    pub fn copy(&mut self, node: NodeId) {
+        let ticket = self.actions.iter().rev().find_map(|action| match action {
+            Action::Order(_, instance, Order::Backups { ticket, .. }) if instance.node == node => Some(*ticket),
+            _ => None,
+        });
+        let save = self.record.as_ref().and_then(Record::save);
+        self.say(node, Report::Copied { save: save.unwrap(), ticket: ticket.unwrap() });
+    }
+
     pub fn settle(&mut self) {
         while let actions @ [_, ..] = &self.run.poll(self.now)[..] {
             actions.iter().for_each(|action| self.perform(action));
@@ -149,6 +171,9 @@ impl Stage {
             Action::Persist(record) => {
                 self.record = Some(record);
                 self.run.handle(self.now, Event::Persisted);
+            }
+            Action::Spawn { machine, instance, .. } if self.refusals.contains_key(&machine) => {
+                self.run.handle(self.now, Event::Report(instance, self.refusals[&machine].clone()));
             }
             Action::Spawn { machine, instance, .. } => {
                 let process = Process {

@@ -69,7 +69,7 @@ fn a_replacement_restores_from_the_backup_and_makes_a_new_copy() {
     assert!(heir.tiles() == tiles);
 
     owner.save(2, &tiles[..1]);
-    assert_eq!(owner.report(), Report::SaveFailed { save: 2, disk: BACKUP, error: StoreError::Fenced.to_string() });
+    assert_eq!(owner.report(), Report::SaveFailed(2, StoreError::Fenced.failure_of(BACKUP)));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_copy_to_a_backup_that_is_replaced_fails_at_once() {
     owner.save(1, &[tile(1, 5)]);
     let _held_open = ignored.recv_timeout(PATIENCE).unwrap();
     owner.order(Order::Peers(vec![heir.peer]));
-    assert!(matches!(owner.report(), Report::SaveFailed { save: 1, disk: BACKUP, .. }));
+    assert!(matches!(owner.report(), Report::SaveFailed(1, failure) if failure.disk == BACKUP));
 }
 
 #[test]
@@ -190,7 +190,7 @@ fn a_tiles_file_that_is_cut_short_before_its_copy_is_blamed() {
     }
     fs::File::options().write(true).open(tiles_file(&owner)).unwrap().set_len(300_000).unwrap();
     owner.order(Order::Peers(vec![backup.peer]));
-    assert_eq!(owner.report(), Report::SaveFailed { save: 1, disk: OWNER, error: StoreError::Damaged.to_string() });
+    assert_eq!(owner.report(), Report::SaveFailed(1, StoreError::Damaged.failure_of(OWNER)));
 }
 
 #[test]

@@ -9,6 +9,9 @@ use ledgerline_core::manifest::{Ack, Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_store::{Caller, RestoreError, StoreError};
 
+/// How often a copy of the committed save may fail before the coordinator is told. A backup's restart takes a few tries.
+const QUIET_FAILURES: u32 = 3;
+
 /// One run of a [`ledgerline_store::Copying`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyJob {
@@ -126,9 +129,14 @@ impl Duties {
         Manifest { save, node: self.me.node, disks, cut, entries: Vec::new() }
     }
 
+    /// The number of the save that is being written or copied.
+    pub fn in_hand(&self) -> Option<u64> {
+        self.writing.as_ref().map(|writing| writing.save.number)
+    }
+
     /// Whether a save that was begun is still worth writing.
     pub fn is_writing(&self, number: u64) -> bool {
-        self.writing.as_ref().is_some_and(|writing| writing.save.number == number)
+        self.in_hand() == Some(number)
     }
 
     /// How writing a save to the own disk ended.
@@ -164,7 +172,11 @@ impl Duties {
             (Some(writing), _, Ok(())) => _ = writing.lacking.remove(&job.to),
             (Some(_), _, Err((disk, error))) => self.fail(disk, &error),
             (None, Some(owed), Ok(())) => _ = owed.remove(&job.to),
-            (None, Some(owed), Err(_)) => _ = owed.insert(job.to, job.failures + 1),
+            (None, Some(owed), Err((disk, error))) => {
+                owed.insert(job.to, job.failures + 1);
+                let keeps_failing = job.failures >= QUIET_FAILURES;
+                self.due.extend(keeps_failing.then(|| Duty::Report(Report::CopyFailed(error.failure_of(disk)))));
+            }
             (None, None, _) => {}
         }
     }
@@ -240,7 +252,7 @@ impl Duties {
 
     fn fail(&mut self, disk: NodeId, error: &StoreError) {
         if let Some(save) = self.stop_writing() {
-            self.due.push(Duty::Report(Report::SaveFailed { save: save.number, disk, error: error.to_string() }));
+            self.due.push(Duty::Report(Report::SaveFailed(save.number, error.failure_of(disk))));
         }
     }
 

@@ -118,6 +118,6 @@ fn damage_on_the_own_disk_fails_the_save_and_starts_a_repair() {
     let [_] = jobs(&mut duties);
     duties.begin(4, Default::default());
     duties.written(4, Err(StoreError::Damaged));
-    let failed = Report::SaveFailed { save: 4, disk: OWNER, error: StoreError::Damaged.to_string() };
+    let failed = Report::SaveFailed(4, StoreError::Damaged.failure_of(OWNER));
     assert_eq!(duties.poll(), [Duty::Repair(id(3), vec![1, 2]), Duty::Report(failed)]);
 }

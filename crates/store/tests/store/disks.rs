@@ -288,7 +288,7 @@ fn a_full_disk_fails_the_save_and_later_recovers() {
         pair.save(1, &[tile(9, 500)]).unwrap();
         let fs = if disk == OWNER { pair.owner.fs.clone() } else { pair.backup.fs.clone() };
         fs.set_full(true);
-        assert!(matches!(pair.save(2, &three()), Err((at, StoreError::Disk(_))) if at == disk));
+        assert!(matches!(pair.save(2, &three()), Err((at, StoreError::Disk(_) | StoreError::Full(_))) if at == disk));
         fs.set_full(false);
         pair.save(3, &three()).unwrap();
         assert_eq!(pair.backup.tiles(id(1)).unwrap(), [tile(9, 500)]);

@@ -1,0 +1,139 @@
+//! Disks that take no save, or no copy of the committed one: which node to move, and when to give up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{DiskFailure, Obstacle};
+
+use crate::relocation::move_some;
+use crate::run::{Change, Destination, Run};
+use crate::{MachineId, Time};
+
+/// For how many stall timeouts a run may try other machines. What fits none must not fill one after another.
+const MOVING_LIMITS: u32 = 4;
+
+/// Writes that keep failing.
+pub(crate) struct Trouble {
+    since: Time,
+    /// When they began to fail at each machine. Full disks take turns to be the first to fail.
+    machines: BTreeMap<Option<MachineId>, Time>,
+    /// For each machine, those that it has failed to reach or to be reached by.
+    cut_off_from: BTreeMap<Option<MachineId>, BTreeSet<Option<MachineId>>>,
+    /// The nodes that have reported a failure.
+    writers: BTreeSet<NodeId>,
+    /// Those that have been restarted in place.
+    restarted: BTreeSet<NodeId>,
+    pub failures: u32,
+    pub error: String,
+}
+
+pub(crate) fn give_up_new_shares(run: &mut Run) {
+    run.log("the new shares can't be saved, so the run goes on with the old ones".into());
+    run.note(Change::ReshardFailed);
+}
+
+fn describe(run: &Run, failure: &DiskFailure) -> String {
+    format!("saves can't be written to the disk of {}: {}", run.describe(failure.disk), failure.error)
+}
+
+fn limit(run: &Run) -> Duration {
+    run.config.stall_timeout.max(run.config.patience * 2)
+}
+
+impl Trouble {
+    pub fn new(run: &mut Run, failure: &DiskFailure) -> Self {
+        let error = describe(run, failure);
+        run.log(error.clone());
+        let (machines, cut_off_from, writers, restarted) = Default::default();
+        Self { since: run.now(), machines, cut_off_from, writers, restarted, failures: 0, error }
+    }
+
+    /// Leaves out a span in which no write could be tried.
+    pub fn skip(&mut self, span: Duration) {
+        self.machines.values_mut().chain([&mut self.since]).for_each(|since| *since += span);
+    }
+
+    pub fn note(&mut self, run: &Run, writer: NodeId, failure: &DiskFailure) {
+        let (from, to) = (run.machine_of(writer), run.machine_of(failure.disk));
+        self.writers.insert(writer);
+        self.machines.entry(to).or_insert(run.now());
+        if failure.obstacle == Obstacle::Unreachable {
+            self.machines.entry(from).or_insert(run.now());
+            self.cut_off_from.entry(from).or_default().insert(to);
+            self.cut_off_from.entry(to).or_default().insert(from);
+        }
+    }
+
+    /// Whether writes have failed at this node's machine for long enough to act.
+    fn is_overdue(&self, run: &Run, node: NodeId) -> bool {
+        self.machines.get(&run.machine_of(node)).is_some_and(|&since| run.now() >= since + run.config.patience)
+    }
+
+    fn may_move(&self, run: &Run, node: NodeId) -> bool {
+        run.now() < self.since + limit(run) * MOVING_LIMITS && run.has_elsewhere(node)
+    }
+
+    fn leave_machine_of(&mut self, run: &mut Run, node: NodeId) {
+        self.machines.insert(run.machine_of(node), run.now());
+        run.avoid_machine_of(node);
+    }
+
+    fn move_off_disk(&mut self, run: &mut Run, node: NodeId) {
+        run.log(format!("moving {}, whose disk takes no saves", run.describe(node)));
+        self.leave_machine_of(run, node);
+        run.restart(node, Destination::Elsewhere);
+    }
+
+    /// A round has failed. Moves or restarts the node at fault, and in the end stops a run that can't be kept safe.
+    pub fn save_failed(&mut self, run: &mut Run, writer: NodeId, failure: &DiskFailure) {
+        let (now, disk, is_cut_off) = (run.now(), failure.disk, failure.obstacle == Obstacle::Unreachable);
+        (self.error, self.failures) = (describe(run, failure), self.failures + 1);
+        // Either end of a broken link may be at fault. It is the one that is cut off from more machines.
+        let breaks = |node| self.cut_off_from.get(&run.machine_of(node)).map_or(0, BTreeSet::len);
+        let suspect = if is_cut_off && breaks(writer) > breaks(disk) { writer } else { disk };
+        let (is_overdue, deadline) = (self.is_overdue(run, suspect), self.since + limit(run));
+        if is_overdue && self.may_move(run, suspect) && is_cut_off {
+            run.log(format!("moving {} and any others there, which saves can't reach or leave", run.describe(suspect)));
+            self.leave_machine_of(run, suspect);
+            let there = run.nodes.ids().filter(|&node| run.machine_of(node) == run.machine_of(suspect));
+            let moves = Vec::from_iter([suspect].into_iter().chain(there).map(|node| (node, Destination::Elsewhere)));
+            move_some(run, moves);
+        } else if is_overdue && self.may_move(run, suspect) {
+            self.move_off_disk(run, disk);
+        } else if now >= self.since + run.config.patience
+            && run.is_resharding()
+            && run.record.saved_layout.nodes() == run.config.nodes
+        {
+            give_up_new_shares(run);
+        } else if now < deadline && run.is_resharding() && self.failures.is_multiple_of(4) {
+            // Its part of the old save may have been damaged since it was restored, and a restart repairs that.
+            run.restart(disk, Destination::Here);
+        } else if is_overdue && failure.obstacle == Obstacle::Other && self.restarted.insert(disk) {
+            // That makes a lost folder again, and whatever has rotted in its spill file.
+            run.log(format!("restarting {}, whose disk takes no saves", run.describe(disk)));
+            run.restart(disk, Destination::Here);
+        } else if now >= deadline {
+            run.fail(format!(
+                "{}. No save has succeeded for {} s. Free some space or mend the disk, then resume the run",
+                self.error,
+                (now - self.since).as_secs()
+            ));
+        }
+    }
+
+    /// A copy of the committed save has failed. Moves the backup, or else ends a repair.
+    pub fn copy_failed(&mut self, run: &mut Run, failure: &DiskFailure) {
+        let disk = failure.disk;
+        // The backup's own part may be only on the disk that it would leave.
+        let is_copying = run.nodes[disk].short_of_copies && !self.writers.contains(&disk);
+        if !self.is_overdue(run, disk) || is_copying {
+            return;
+        }
+        if self.may_move(run, disk) {
+            self.move_off_disk(run, disk);
+        } else if run.repairs {
+            run.fail(describe(run, failure));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A record that is lost or may be old. The run never goes back behind what may have been called saved.
+
+use ledgerline_coordinator::*;
+use ledgerline_core::control::{Order, Role, RunLayout};
+use ledgerline_core::manifest::Ack;
+use ledgerline_core::{NodeId, SaveId};
+
+use crate::stage::Stage;
+
+/// A node's part of a save of `nodes`, which the next node backs up.
+fn part(save: SaveId, nodes: NodeId, node: NodeId, tasks: u64) -> Ack {
+    let (disks, layout) = (vec![node, (node + 1) % nodes], Some(RunLayout::equal(nodes)));
+    Ack { save, node, disks, layout, prefix: tasks, walked: tasks, tasks, heard: vec![] }
+}
+
+fn whole(save: SaveId, tasks: u64) -> [Ack; 2] {
+    [0, 1].map(|node| part(save, 2, node, tasks))
+}
+
+fn with_folders(id: MachineId, folders: &[NodeId]) -> Event {
+    Event::MachineUp(Machine { id, name: format!("m{id}"), share: 1, folders: folders.into(), ..Machine::default() })
+}
+
+/// All processes end, and a new leader takes `record`. It knows of `members` machines, and hears from those in `up`.
+fn elect(stage: &mut Stage, record: Option<Record>, members: u64, up: &[(MachineId, &[NodeId])]) {
+    stage.nodes.clear();
+    stage.actions.clear();
+    stage.config.seed += 1;
+    stage.run = Coordinator::new(stage.config.clone(), record, stage.now);
+    (0..members).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
+    up.iter().for_each(|(id, folders)| stage.run.handle(stage.now, with_folders(*id, folders)));
+    stage.settle();
+}
+
+/// The saves from which a node has been started to compute.
+fn starts(stage: &Stage) -> Vec<Option<SaveId>> {
+    let start = |action: &Action| match action {
+        Action::Order(_, _, Order::Start(start)) if start.role == Role::Compute => Some(start.save),
+        _ => None,
+    };
+    let mut saves = Vec::from_iter(stage.actions.iter().filter_map(start));
+    saves.dedup();
+    saves
+}
+
+#[test]
+fn without_its_record_and_a_part_of_its_save_a_run_stops_with_names_each_time_until_the_part_is_back() {
+    let (mut stage, save) = (Stage::new(4, 4, |_| {}), SaveId { epoch: 1, number: 3 });
+    (stage.own_parts, stage.doomed) = ([1, 2, 3].map(|node| part(save, 4, node, 5)).into(), vec![0]);
+    elect(&mut stage, None, 4, &[(0, &[]), (1, &[]), (2, &[2]), (3, &[3])]);
+    stage.wait(20);
+    assert_eq!((stage.view().state, stage.view().missing_tiles), (State::Stalled, vec!["depth-0".into()]));
+    stage.wait(300);
+    stage.assert_failed(3, &["depth-0", "Bring back the missing folders"]);
+    assert_eq!(starts(&stage), []);
+
+    // That try has left a record, and an empty folder in place of each missing one.
+    let (all, record): ([(_, &[NodeId]); 4], _) = ([(0, &[0]), (1, &[1]), (2, &[2]), (3, &[3])], stage.record.clone());
+    elect(&mut stage, record, 4, &all);
+    stage.wait(320);
+    stage.assert_failed(3, &["depth-0"]);
+
+    stage.own_parts.push(part(save, 4, 0, 5));
+    stage.doomed.clear();
+    let record = stage.record.clone();
+    elect(&mut stage, record, 4, &all);
+    assert_eq!((starts(&stage), stage.view().tasks_saved), (vec![Some(save)], 20));
+}
+
+#[test]
+fn a_first_save_that_was_never_finished_holds_up_no_run() {
+    for has_record in [false, true] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.work(5);
+        stage.wait(1);
+        stage.own_parts = vec![part(stage.announced().unwrap(), 2, 0, 5)];
+        let record = stage.record.clone().filter(|_| has_record);
+        elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+        assert_eq!(starts(&stage), [None]);
+    }
+}
+
+#[test]
+fn without_its_record_a_run_takes_no_older_save_while_two_machines_could_hold_a_later_one() {
+    let (mut stage, [old, new]) = (Stage::new(2, 2, |_| {}), [1, 9].map(|number| SaveId { epoch: 1, number }));
+    stage.on_disks = whole(old, 5).into();
+    elect(&mut stage, None, 4, &[(0, &[0]), (1, &[1])]);
+    stage.wait(100);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+    assert!(stage.view().error.unwrap().contains("Bring back m2, m3"));
+    stage.on_disks.extend(whole(new, 8));
+    stage.happen(with_folders(2, &[0]));
+    assert_eq!(starts(&stage), [Some(new)]);
+}
+
+#[test]
+fn a_record_from_before_the_first_save_is_not_believed_while_an_owner_and_its_backup_are_away() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    let old = stage.record.clone();
+    stage.save(5);
+    elect(&mut stage, old, 4, &[(2, &[]), (3, &[])]);
+    stage.wait(100);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+    // The record has lost the names of those machines by now, and not its doubt.
+    let record = stage.record.clone();
+    elect(&mut stage, record, 4, &[(2, &[0]), (3, &[1])]);
+    stage.wait(320);
+    stage.assert_failed(3, &["m0, m1"]);
+}
+
+#[test]
+fn machines_that_a_run_never_used_hold_up_neither_its_start_nor_its_resumption() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    elect(&mut stage, None, 9, &[(0, &[]), (1, &[])]);
+    assert_eq!(starts(&stage), [None]);
+    stage.save(5);
+    let (save, record) = (stage.announced().unwrap(), stage.record.clone());
+    stage.on_disks = whole(save, 5).into();
+    elect(&mut stage, record, 9, &[(0, &[0]), (2, &[])]);
+    stage.wait(20);
+    assert_eq!((starts(&stage), stage.view().state), (vec![Some(save)], State::Running));
+}
+
+#[test]
+fn the_committed_save_is_still_used_if_a_later_one_that_the_search_took_has_rotted() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let committed = stage.announced().unwrap();
+    stage.work(8);
+    stage.wait(1);
+    let (found, record) = (stage.announced().unwrap(), stage.record.clone());
+    stage.on_disks = [whole(committed, 5), whole(found, 8)].concat();
+    stage.rotten = vec![found];
+    elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+    stage.wait(20);
+    assert_eq!(starts(&stage), [Some(found), Some(committed)]);
+    assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 10));
+}
+
+/// The simulator met this with `--focus disks`: the copies of the committed save add up again in the second search.
+#[test]
+fn a_search_returns_to_the_committed_save_that_it_had_given_up_for_a_later_one() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let committed = stage.announced().unwrap();
+    stage.work(8);
+    stage.wait(1);
+    let (found, record) = (stage.announced().unwrap(), stage.record.clone());
+    stage.on_disks = [whole(committed, 5), whole(found, 8)].concat();
+    stage.rotten = vec![committed, found];
+    elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+    assert_eq!(stage.view().state, State::Stalled);
+    stage.rotten = vec![found];
+    stage.wait(100);
+    assert_eq!((stage.view().state, starts(&stage).last()), (State::Running, Some(&Some(committed))));
+}
+
+#[test]
+fn nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let (old, record) = (stage.announced().unwrap(), stage.record.clone());
+    let new = SaveId { number: old.number + 7, ..old };
+    stage.on_disks = [whole(old, 5), whole(new, 8)].concat();
+    stage.actions.clear();
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, record, stage.now);
+    stage.run.handle(stage.now, with_folders(2, &[0, 1]));
+    stage.connect(2);
+    assert_eq!((starts(&stage), stage.view().tasks_saved), (vec![Some(new)], 16));
+}
