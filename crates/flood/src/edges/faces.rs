@@ -5,14 +5,12 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
 
 use super::nodata::Search;
 use super::notes::Reason;
-use super::{FLAT_SLOPE, fitted_slope, is_row, outward, place, ring, slope_error, stated};
+use super::{FLAT_SLOPE, fitted_slope, is_row, outward, place, ring, stated, sure_slope};
 use crate::kernel::{FILM_M, U, V};
 use crate::{GRAVITY, Model};
 
 /// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
 const SLOPE_CELLS: usize = 16;
-/// At the terrain's outlet, a bed must fall by this many standard errors of that fit for its own slope to count.
-const SURE_ERRORS: f64 = 3.0;
 /// Water that arrives more slowly than this is no current, and draws nothing after it.
 const STILL_M_S: f32 = 1e-3;
 /// The greatest Froude number of water that leaves with no current behind it. No step can then empty a corner's cell.
@@ -247,10 +245,9 @@ impl<'a> Judge<'a> {
         {
             return Ok(Face::Wall(Some(Reason::Hole)));
         }
-        let is_in_doubt = slope < SURE_ERRORS * slope_error(&beds, slope, self.model.cell_m()) - FLAT_SLOPE;
         let mut outlets = self.model.edges.outlets.iter().filter(|outlet| outlet.edge == side as usize);
-        let outlet = outlets.find(|outlet| is_in_doubt && outlet.places.contains(&place(side, cell)));
-        let slope = outlet.filter(|_| facing == side).map_or(slope, |outlet| outlet.slope);
+        let outlet = outlets.find(|outlet| facing == side && outlet.places.contains(&place(side, cell)));
+        let slope = outlet.map_or(slope, |outlet| outlet.slope(sure_slope(&beds, self.model.cell_m())));
         Ok(match given.map_or_else(|| self.reason_to_close(cell, side, slope), |_| None) {
             Some(reason) => Face::Wall(Some(reason)),
             None if slope > FLAT_SLOPE => Face::Open(Law::Outlet(slope as f32)),

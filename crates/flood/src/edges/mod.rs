@@ -11,6 +11,7 @@ pub mod notes;
 mod outline;
 mod profile;
 mod ring;
+mod valley;
 
 use std::ops::Range;
 
@@ -27,6 +28,8 @@ use outline::{Outlet, Outline};
 pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
 /// A bed that falls or rises by less than this is flat.
 const FLAT_SLOPE: f64 = 1e-5;
+/// At the terrain's outlet, a bed must fall by this many standard errors of its fit for its own slope to count.
+const SURE_ERRORS: f64 = 3.0;
 /// Places on the outline that differ by less than this are equally low.
 const LEVEL_M: f64 = 0.5;
 /// No river stands higher over its bed than this.
@@ -95,7 +98,7 @@ impl Edges {
             return Ok(edges);
         }
         let outline = Outline::of(scenario)?;
-        edges.outlets = outline.outlets();
+        edges.outlets = outline.outlets()?;
         if scenario.edges == ledgerline_flood_io::Edges::Free {
             let (walls, doubts) = mouths::walls(scenario)?;
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
@@ -191,6 +194,12 @@ fn fitted_slope(beds: &[f64], cell_m: f64) -> f64 {
     let offsets = || (0..beds.len()).map(|index| index as f64 - (beds.len() - 1) as f64 / 2.0);
     let moment: f64 = offsets().zip(beds).map(|(offset, bed)| offset * (bed - beds[0])).sum();
     if beds.len() < 2 { 0.0 } else { moment / offsets().map(|offset| offset * offset).sum::<f64>() / cell_m }
+}
+
+/// That slope, unless the beds rise outward or are too uneven to show it.
+fn sure_slope(beds: &[f64], cell_m: f64) -> Option<f64> {
+    let slope = fitted_slope(beds, cell_m);
+    (slope >= SURE_ERRORS * slope_error(beds, slope, cell_m) - FLAT_SLOPE).then_some(slope)
 }
 
 /// The standard error of that slope.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::mouths::{Doubt, NEAR_CELLS, Walls};
 use super::profile::{self, Foot, extents};
 use super::ring::Post;
+use super::valley::{self, Course};
 use super::{ALL, LEVEL_M, REACH_M, along, is_held, notes, opposite, place, stated};
 
 /// An outlet is lower than the opposite edge by more than this.
@@ -24,7 +25,20 @@ pub struct Outlet {
     /// Its places along that.
     pub places: Range<usize>,
     /// The fall to it from the lowest place on the opposite edge, over their distance.
-    pub slope: f64,
+    slope: f64,
+    /// Its valley's course, if that slants.
+    course: Option<Course>,
+}
+
+impl Outlet {
+    /// The slope on which uniform flow has the speed that leaves one of its faces, given the bed's own there if that is sure.
+    pub fn slope(&self, own: Option<f64>) -> f64 {
+        match self.course {
+            // A share `cos` of the river's speed crosses the edge, and its slope is that share of the fall.
+            Some(Course { fall, cos }) => fall.map_or(self.slope, |fall| fall * cos) * cos * cos,
+            None => own.unwrap_or(self.slope),
+        }
+    }
 }
 
 /// The terrain as it is seen from all four edges.
@@ -46,7 +60,7 @@ impl<'a> Outline<'a> {
     }
 
     /// The outline's lowest valleys, if the terrain as a whole falls towards them.
-    pub fn outlets(&self) -> Vec<Outlet> {
+    pub fn outlets(&self) -> Result<Vec<Outlet>> {
         let least_m = self.all().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
         let valley_m = VALLEY_M[usize::from(!self.scenario.inflows.is_empty())];
         let outlet = |edge: Edge| {
@@ -54,10 +68,13 @@ impl<'a> Outline<'a> {
             let apart = [foot.cell.row.abs_diff(across.cell.row), foot.cell.col.abs_diff(across.cell.col)];
             let length_m =
                 libm::hypot(apart[0] as f64, apart[1] as f64).max(1.0) * self.scenario.terrain.grid().cell_m();
-            (crest_m(foot) < least_m + LEVEL_M && crest_m(foot) < across.floor_m - FALL_M).then(|| Outlet {
-                edge: edge as usize,
-                places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + valley_m),
-                slope: (across.floor_m - foot.floor_m) / length_m,
+            (crest_m(foot) < least_m + LEVEL_M && crest_m(foot) < across.floor_m - FALL_M).then(|| {
+                Ok(Outlet {
+                    edge: edge as usize,
+                    places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + valley_m),
+                    slope: (across.floor_m - foot.floor_m) / length_m,
+                    course: valley::course(&self.scenario.terrain, edge, foot.cell)?,
+                })
             })
         };
         ALL.into_iter().filter_map(outlet).collect()

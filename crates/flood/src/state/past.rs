@@ -86,6 +86,7 @@ pub fn settle(
             resumed.regraded = regraded::Regraded::open(state, &model.scenario.terrain).map_err(bad_input)?;
         }
         if !resumed.is_of_this_scheme {
+            kept_edges = None;
             past.notes.push(format!(
                 "an earlier release solved the first {end_s} s with another scheme, so the results are not those of one \
                  run. The maxima and readings keep any errors of that time: CHANGELOG.md says which floods to run again"

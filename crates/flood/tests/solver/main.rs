@@ -17,6 +17,7 @@ mod rounding;
 mod same_bits;
 mod shipped_faults;
 mod showers;
+mod slants;
 mod soil;
 mod structures;
 mod time_steps;
