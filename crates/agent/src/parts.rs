@@ -1,12 +1,32 @@
 //! Taking a node's part of the results into the machine's store.
 
 use std::io;
+use std::path::Path;
 
 use ledgerline_blobs::{Blob, Offer, Store};
-use ledgerline_host::disk::blocking;
+use ledgerline_files::{create_durably, sync};
+use ledgerline_host::disk::{blocking, numbered};
 use ledgerline_registry::session::{Answer, Wanted};
 use ledgerline_registry::{Contents, Coverage};
 use ledgerline_results::Found;
+
+/// In a run's folder. Each receipt is the name of an empty file, which a power loss can't tear.
+const RECEIPTS: &str = "receipts";
+
+/// Notes in a run's folder that an early part is the run's, for a registry that may come to have forgotten it.
+pub async fn keep_receipt(run_dir: &Path, receipt: u64) -> io::Result<Answer> {
+    let dir = run_dir.join(RECEIPTS);
+    blocking(move || {
+        create_durably(&dir)?;
+        std::fs::File::create(dir.join(receipt.to_string()))?;
+        sync(&dir).map(|()| Answer::Held)
+    })
+    .await
+}
+
+pub fn receipts(run_dir: &Path) -> Vec<u64> {
+    numbered(&run_dir.join(RECEIPTS), "")
+}
 
 /// Syncs and checks a part.
 pub async fn adopt(store: &Store, offer: Offer, wanted: Wanted) -> io::Result<Answer> {

@@ -98,7 +98,11 @@ impl Runs {
         let runs = self.clone();
         let mut inventory: BTreeMap<RunId, Presence> = blocking(move || {
             let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
-            let presence = |run| Presence { folders: ledgerline_host::folders(&runs.dir(run)), ..Presence::default() };
+            let presence = |run| Presence {
+                folders: ledgerline_host::folders(&runs.dir(run)),
+                receipts: parts::receipts(&runs.dir(run)),
+                ..Presence::default()
+            };
             found.into_iter().map(|run| (run, presence(run))).collect()
         })
         .await;
@@ -292,6 +296,7 @@ impl Runs {
                 parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, wanted).await
             }
             Ask::Survey(blob) => parts::survey(store, blob).await,
+            Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)

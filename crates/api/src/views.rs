@@ -45,6 +45,8 @@ pub struct RunView {
     pub early_parts: usize,
     /// Whether it was complete, and no machine that is up has some of its results. Its outcome is then a failure.
     pub results_lost: bool,
+    /// Whether machines that are down may have all of those results.
+    pub results_may_return: bool,
     /// A message that names its input files that are out of reach, if there are any.
     pub inputs_lost: Option<String>,
     /// What the program of a complete run has reported as `notes`. A list of runs leaves these out.
@@ -124,7 +126,7 @@ pub enum Standing {
     Active,
     /// Its nodes, files and vote go to other machines. It stays a member.
     Draining,
-    /// It is draining, and leaves once it is empty or silent.
+    /// It is draining, and leaves once it is empty. One that was lost when it was told to leave is not waited for.
     Leaving,
     /// It has left. Its agent stops, and joins afresh if it is started again.
     Left,
@@ -135,8 +137,8 @@ pub enum Standing {
 pub struct ClusterView {
     /// The machines that have not left, by name.
     pub machines: Vec<MachineView>,
-    /// How many programs, inputs, and parts of saves and results have fewer copies than the machines that are up and
-    /// active could give them, or fewer than two.
+    /// How many programs, inputs, and parts of saves and results are not known to have as many copies as the active
+    /// machines could give them, or have fewer than two.
     pub short_of_copies: u64,
     /// The modelers who are shut out.
     pub revoked: Vec<String>,
@@ -166,6 +168,8 @@ pub struct MachineView {
     pub leader: bool,
     /// Whether no run, file or vote depends on it.
     pub empty: bool,
+    /// What depends on it, if it is draining or leaving.
+    pub needed_for: Option<String>,
     /// What it offers.
     pub size: Size,
     /// What runs have taken of that.

@@ -346,6 +346,55 @@ fn two_machines_that_are_not_an_owner_and_its_backup_take_no_part_with_them() {
     frames.complete(cluster.ask("ana", "wait 1 --out out"));
 }
 
+/// Runs two nodes on five machines to the end of step 30, and then moves them. Returns the machines that they have left.
+fn moved_at_half<'a>(scene: &'a Scene, options: &str) -> (StandIn<'a>, Frames<'a>, Vec<usize>) {
+    let cluster = StandIn::up(scene, "--machines 5 --cores 1");
+    let frames = Frames::new(scene, 1000, &["brake-30"]);
+    wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
+    cluster.json("ana", &format!("submit --nodes 2 --save-every 0.1 {options}./model"));
+    let first: Vec<_> = until_saved(&cluster, HALF)["nodes"].as_array().unwrap().iter().map(machine_of).collect();
+    let stayer = || {
+        until_saved(&cluster, HALF)["nodes"].as_array().unwrap().iter().position(|it| first.contains(&machine_of(it)))
+    };
+    while let Some(node) = stayer() {
+        cluster.ask("ana", &format!("move 1 {node}")).says(0, &[]);
+    }
+    wait_for("a count of 0", || (cluster.json("ana", "cluster status --json")["short_of_copies"] == 0).then_some(()));
+    (cluster, frames, first)
+}
+
+#[test]
+fn early_parts_follow_their_nodes_and_outlast_the_machines_that_those_have_left() {
+    let scene = Scene::new();
+    let (cluster, frames, first) = moved_at_half(&scene, "");
+    destroy(&cluster, &first);
+    frames.take("brake-30");
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
+#[test]
+fn a_run_waits_at_its_end_for_machines_that_have_its_saved_parts() {
+    let scene = Scene::new();
+    let (mut cluster, frames, first) = moved_at_half(&scene, "--stall-timeout 600 ");
+    cluster.kill(&first);
+    parts_in(&scene, "cluster")
+        .values()
+        .flatten()
+        .filter(|copy| !first.iter().any(|&it| copy.starts_with(&cluster.machines[it].dir)))
+        .for_each(remove);
+    // The agents learn of it by being asked.
+    wait_for("the loss to show", || {
+        frames.fetch(&cluster);
+        cluster.json("ana", "ps 1 --json")["inputs_lost"].as_str().map(drop)
+    });
+    frames.take("brake-30");
+    wait_for("the run to wait", || {
+        cluster.ask("ana", "logs 1").output.contains("exports that are out of reach").then_some(())
+    });
+    first.iter().for_each(|&machine| cluster.restart(machine));
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
 #[test]
 fn a_cluster_computes_a_lost_part_again_if_no_save_covers_it() {
     for machines_go in [true, false] {
@@ -369,31 +418,27 @@ fn a_cluster_computes_a_lost_part_again_if_no_save_covers_it() {
 
 #[test]
 fn a_part_that_is_lost_between_two_saves_is_computed_again_and_the_run_saves_on() {
-    // On a slow machine the next save may come before the loss is seen, so there are tries with longer intervals.
-    let is_between_saves = |interval| {
+    for harm in [remove as fn(&PathBuf), damage] {
         let scene = Scene::new();
-        let cluster = StandIn::up(&scene, "--machines 3");
+        let cluster = StandIn::up(&scene, "--machines 3 --silence 3000");
         let frames = Frames::new(&scene, 1000, &["brake-30", "brake-45"]);
-        cluster.json("ana", &format!("submit --nodes 3 --save-every {interval} ./model"));
-        let saves = until_saved(&cluster, HALF)["saves"].clone();
+        cluster.json("ana", "submit --nodes 1 --save-every 0.2 --stall-timeout 600 ./model");
+        // No save is made while the process that keeps the second copy is paused, but the node exports on.
+        let keeper = until_saved(&cluster, HALF)["nodes"][1]["pid"].as_u64().unwrap() as u32;
+        signal(keeper, libc::SIGSTOP);
         let saved = parts_in(&scene, "cluster");
         frames.take("brake-30");
         frames.fetch_until(&cluster, 45);
         let later = parts_in(&scene, "cluster").into_iter().filter(|(name, _)| !saved.contains_key(name));
-        later.for_each(|(_, copies)| copies.iter().for_each(remove));
-        frames.fetch(&cluster);
-        let run = look(&cluster, "a roll-back or a save", |run| run["roll_backs"] != 0 || run["saves"] != saves);
-        if run["saves"] != saves {
-            return false;
-        }
-        assert_eq!(until_saved(&cluster, 45)["error"], Value::Null);
+        later.for_each(|(_, copies)| copies.iter().for_each(harm));
+        signal(keeper, libc::SIGCONT);
+        let run = until_saved(&cluster, 45);
+        assert!(run["roll_backs"] != 0 && run["error"].is_null(), "{run}");
         frames.take("brake-45");
         assert!(
             frames.complete(cluster.ask("ana", "wait 1 --out out")).count("tasks_executed") < tasks_of(STEPS + HALF)
         );
-        true
-    };
-    assert!([10, 30, 90].into_iter().any(is_between_saves));
+    }
 }
 
 #[test]
@@ -409,8 +454,10 @@ fn a_cluster_says_so_if_a_saved_part_is_lost() {
     assert!(frames.partial(ended) < HALF);
     frames.take("brake-30");
     let words = "some early exports are lost: no machine has a copy";
-    assert!((HALF..STEPS).contains(&frames.partial(cluster.ask("ana", "wait 1 --out out").says(3, &[words]))));
-    assert_eq!(cluster.json("ana", "ps 1 --json")["roll_backs"], 0);
+    let ended = cluster.ask("ana", "wait 1 --out out").says(3, &["are not whole: frames/0", "no machine has a copy"]);
+    assert!((HALF..STEPS).contains(&frames.partial(ended)));
+    let run = cluster.json("ana", "ps 1 --json");
+    assert!(run["roll_backs"] == 0 && run["resumable"] == true, "{run}");
 
     // Only the fetch finds out about this one.
     let before = parts_in(&scene, "cluster");
@@ -431,22 +478,36 @@ fn stop_all(scene: &Scene, cluster: &mut StandIn, meanwhile: impl Fn(&Path, &Pat
     (0..3).for_each(|machine| cluster.restart(machine));
 }
 
-#[test]
-fn a_run_whose_saved_parts_an_old_registry_has_forgotten_is_never_complete() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::up(&scene, "--machines 3");
-    let frames = Frames::new(&scene, 1000, &["brake-30", "brake-33"]);
+/// Starts a run, and puts back a registry that names none of the parts of its steps 31 to 33.
+fn with_old_registry<'a>(scene: &'a Scene, meanwhile: impl Fn(&Path)) -> (StandIn<'a>, Frames<'a>) {
+    let mut cluster = StandIn::up(scene, "--machines 3");
+    let frames = Frames::new(scene, 1000, &["brake-30", "brake-33"]);
     cluster.json("ana", "submit --nodes 3 --save-every 0.1 ./model");
     until_saved(&cluster, HALF);
-    stop_all(&scene, &mut cluster, |registry, copy| {
+    stop_all(scene, &mut cluster, |registry, copy| {
         assert!(Command::new("cp").arg("-a").args([registry, copy]).status().unwrap().success());
     });
     frames.take("brake-30");
     until_saved(&cluster, 33);
-    stop_all(&scene, &mut cluster, |registry, copy| {
+    stop_all(scene, &mut cluster, |registry, copy| {
         fs::remove_dir_all(registry).and_then(|()| fs::rename(copy, registry)).unwrap();
+        meanwhile(&registry.with_file_name("runs/1"));
     });
     frames.take("brake-33");
+    (cluster, frames)
+}
+
+#[test]
+fn saved_parts_that_an_old_registry_has_forgotten_are_taken_back_from_the_disks() {
+    let scene = Scene::new();
+    let (cluster, frames) = with_old_registry(&scene, |_| {});
+    frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
+#[test]
+fn a_run_whose_saved_parts_neither_the_registry_nor_a_receipt_names_is_never_complete() {
+    let scene = Scene::new();
+    let (cluster, frames) = with_old_registry(&scene, |run| _ = fs::remove_dir_all(run.join("receipts")));
     let words = "frames/031.bin, frames/032.bin, frames/033.bin: the registry names no part";
     cluster.ask("ana", "wait 1").says(3, &[words, "put back, submit the run again"]);
     assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "failed");

@@ -2,29 +2,34 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::OptionFuture;
 use futures_util::future::try_join_all;
-use ledgerline_api::RunId;
+use ledgerline_api::{Line, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, MachineId};
 use ledgerline_registry::session::{Answer, Ask, Wanted};
-use ledgerline_registry::{Contents, Coverage, Run};
+use ledgerline_registry::{Contents, Coverage, Edit, Log, Run};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
-use super::files::{AT_ONCE, COPIES, Pinned, Uncopied};
+use super::copying::Uncopied;
+use super::files::{AT_ONCE, Pinned, required};
 use super::tally::{Gap, Tally};
 
 /// The pause before trying again to give a part its copies.
-const RETRY: Duration = Duration::from_millis(500);
+pub const RETRY: Duration = Duration::from_millis(500);
 
 pub enum Collected {
-    /// The parts, in the order of their nodes.
-    Whole(Vec<(Pinned, Contents)>),
+    /// The parts, in the order of their nodes, and the lost early parts that the results can do without. All others
+    /// have their copies at this moment.
+    Whole(Vec<(Pinned, Contents)>, BTreeSet<Blob>),
+    /// No machine takes a copy of an early part, for this reason.
+    Uncopied(String),
     /// This node's part must be made again, for this reason.
     Failed(Instance, String),
     Short(Gap),
@@ -37,6 +42,7 @@ pub struct Collection {
     patience: Duration,
     /// The parts that machines have taken in, in any attempt.
     adopted: Mutex<HashSet<Blob>>,
+    lacks_machines: AtomicBool,
     pub tally: Tally,
 }
 
@@ -48,6 +54,7 @@ impl Collection {
             copies: run.copies(),
             patience: run.spec.options.stall_timeout,
             adopted: Mutex::default(),
+            lacks_machines: AtomicBool::new(false),
             tally: Tally::default(),
         }
     }
@@ -74,15 +81,74 @@ impl Collection {
             let offer = || Ask::Offer(this.run, instance.node);
             this.copy(machine, &[next], offer, names, turns, offered).await.map_err(|error| (instance, error))
         };
-        let (mut whole, mut last) = (Vec::new(), Coverage::default());
-        match try_join_all(parts.into_iter().enumerate().map(collect)).await {
-            Ok(copied) => copied.into_iter().for_each(|(pinned, contents, coverage)| {
-                whole.push((pinned, contents));
-                last.add(coverage);
-            }),
+        let mut copied = match try_join_all(parts.iter().copied().enumerate().map(collect)).await {
+            Ok(copied) => copied,
             Err((instance, error)) => return Collected::Failed(instance, error),
+        };
+        let mut last = Coverage::default();
+        copied.iter().for_each(|(.., coverage)| last.add(coverage.clone()));
+        // The first parts may have lost their copies while the last got theirs, and the early ones long before.
+        let (leader, mut failing_since, mut has_said_so) = (&self.leader, None, false);
+        loop {
+            let mut is_overdue = || failing_since.get_or_insert_with(Instant::now).elapsed() > self.patience;
+            let (named, unsaved) = self.early_parts(&given_up);
+            leader.reread(unsaved, self.copies).await;
+            let gap = self.tally.gap(leader, &named, last.clone()).await;
+            if !gap.files.is_empty() {
+                let may_return = !gap.unread.iter().all(|&part| leader.live.lock().is_gone(part));
+                if !may_return || is_overdue() {
+                    return Collected::Short(gap);
+                } else if !std::mem::replace(&mut has_said_so, true) {
+                    self.log("it waits for machines with early exports that are out of reach".into());
+                }
+                sleep(RETRY).await;
+                continue;
+            }
+            let superfluous = BTreeSet::from_iter(gap.unread);
+            let all = Vec::from_iter(copied.iter().map(|(pinned, ..)| pinned.blob).chain(&named - &superfluous));
+            let failed = leader.recount(&all, self.copies).await;
+            if failed.is_empty() {
+                let whole = copied.into_iter().map(|(pinned, contents, _)| (pinned, contents));
+                return Collected::Whole(whole.collect(), superfluous);
+            }
+            for (blob, why) in failed {
+                match (copied.iter().position(|(pinned, ..)| pinned.blob == blob), why) {
+                    (Some(place), _) => match collect((place, parts[place])).await {
+                        Ok(again) => copied[place] = again,
+                        Err((instance, error)) => return Collected::Failed(instance, error),
+                    },
+                    (None, Uncopied::Short(why)) if self.has_machines() && is_overdue() => {
+                        return Collected::Uncopied(why);
+                    }
+                    (None, _) => {}
+                }
+            }
+            sleep(RETRY).await;
         }
-        self.tally.gap(&self.leader, self.run, &given_up, last).await.map_or(Collected::Whole(whole), Collected::Short)
+    }
+
+    /// The run's early parts but for those `given_up`, and those of them that could be computed again.
+    fn early_parts(&self, given_up: &BTreeSet<Blob>) -> (BTreeSet<Blob>, Vec<Blob>) {
+        let parts = |run: &Run| {
+            (&run.early_parts - &(given_up & &run.unsaved_parts), Vec::from_iter(&run.unsaved_parts - given_up))
+        };
+        self.leader.group.peek(|registry| registry.runs.get(&self.run).map(parts)).unwrap_or_default()
+    }
+
+    /// Whether enough machines work for the copies. If not, the run waits for one, and its log says so.
+    fn has_machines(&self) -> bool {
+        let has_enough =
+            self.leader.with(|live, registry| live.working(registry).count() >= required(registry, self.copies));
+        if !self.lacks_machines.swap(!has_enough, Ordering::Relaxed) && !has_enough {
+            self.log(format!("its results wait for {} machines that are up and take work", self.copies));
+        }
+        has_enough
+    }
+
+    fn log(&self, text: String) {
+        let (leader, run, mut log) = (self.leader.clone(), self.run, Log::default());
+        log.push(Line { at: SystemTime::now(), printed: false, text });
+        self.leader.spawn(async move { leader.commit(Edit::Log(run, log)).await });
     }
 
     /// Tells a waiting client which parts it can fetch while they are being copied, or that they no longer stand.
@@ -115,10 +181,11 @@ impl Collection {
                 answer = ask(Ask::Adopt(self.run, blob, wanted)).await?;
             }
             if let Some(Answer::Adopted(blob, contents, coverage)) = answer {
+                let _pinned = Pinned::new(leader, blob);
                 self.adopted.lock().insert(blob);
-                leader.live.lock().files.set(machine, blob, true);
+                leader.live.lock().files.confirmed(machine, blob);
                 let _turn = turns.acquire().await;
-                let has_company = leader.with(|live, registry| live.working(registry).count() >= COPIES);
+                let has_company = self.has_machines();
                 let next = leader.live.lock().addresses(next);
                 match leader.replicate(blob, self.copies, &next).await {
                     Ok(pinned) => return Ok((pinned, contents, coverage)),

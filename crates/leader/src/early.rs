@@ -1,23 +1,25 @@
 //! Keeping the early parts that a run's nodes hand in: each gets its copies and a place in the registry, and only then
 //! is its node told. A lost one is computed again, unless a save has its tasks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use ledgerline_api::{Reply, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Event, Instance, MachineId, Record};
 use ledgerline_core::SaveId;
 use ledgerline_core::control::{Order, Report};
 use ledgerline_host::Command;
-use ledgerline_registry::session::{Ask, Down, Wanted};
-use ledgerline_registry::{Edit, Run};
-use tokio::sync::{Semaphore, oneshot};
+use ledgerline_registry::session::{Ask, Down, Presence, Wanted};
+use ledgerline_registry::{Edit, Registry, Run};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use super::Leader;
 use super::collection::Collection;
 use super::files::{AT_ONCE, Pinned};
+use super::proof::machines_of_parts;
+use super::{Leader, Live};
 
 /// The parts of one run that are being copied. Dropping it gives them up.
 pub struct EarlyParts {
@@ -29,6 +31,8 @@ pub struct EarlyParts {
     pub tasks: JoinSet<u64>,
     numbers: HashSet<u64>,
     redo: Option<Redo>,
+    /// The machines of each node and its backups, when the record last changed.
+    sets: Vec<BTreeSet<MachineId>>,
 }
 
 /// Parts whose tasks are being run again, since some are lost. The registry names them until that is done, since a search of the disks
@@ -43,7 +47,16 @@ struct Redo {
 impl EarlyParts {
     pub fn new(leader: Arc<Leader>, run: RunId, collection: Arc<Collection>) -> Self {
         let turns = Semaphore::new(AT_ONCE).into();
-        Self { leader, run, collection, turns, tasks: JoinSet::new(), numbers: HashSet::new(), redo: None }
+        Self {
+            leader,
+            run,
+            collection,
+            turns,
+            tasks: JoinSet::new(),
+            numbers: HashSet::new(),
+            redo: None,
+            sets: Vec::new(),
+        }
     }
 
     /// If the event is a node's request to keep a part, sets about that.
@@ -97,6 +110,19 @@ impl EarlyParts {
         })
     }
 
+    /// Has the parts copied to where the record, which has just changed, puts the nodes and their backups.
+    pub fn follow_nodes(&mut self) {
+        self.leader.with(|live, registry| {
+            let run = registry.runs.get(&self.run).filter(|run| !run.early_parts.is_empty());
+            let sets = Vec::from_iter(
+                run.and_then(Run::record).into_iter().flat_map(|it| machines_of_parts(it, Record::backups)),
+            );
+            if std::mem::replace(&mut self.sets, sets) != self.sets {
+                live.files.touch();
+            }
+        });
+    }
+
     /// The parts whose tasks are being run again.
     pub fn given_up(&self) -> BTreeSet<Blob> {
         self.redo.as_ref().map(|redo| redo.parts.clone()).unwrap_or_default()
@@ -116,23 +142,70 @@ impl EarlyParts {
 
 /// Where the copies of an early part on `machine` belong: with the backups of a node there. Only the few sets of machines
 /// that would take a save with them can then take a part.
-pub(super) fn backups_of(run: &Run, machine: MachineId) -> Vec<MachineId> {
+fn backups_of(run: &Run, machine: MachineId) -> Vec<MachineId> {
     let Some(record) = run.record() else { return Vec::new() };
     let node = (0..record.processes()).find(|&node| record.machine(node) == Some(machine));
     node.iter().flat_map(|&node| record.backups(node)).filter_map(|&backup| record.machine(backup)).collect()
+}
+
+impl Live {
+    /// A run's early parts that lie with no node and its backups, as after a move, each with such a set of machines.
+    pub(super) fn parts_astray(&self, registry: &Registry, run: &Run) -> Vec<(Blob, Vec<MachineId>)> {
+        let Some(record) = run.record().filter(|_| !run.early_parts.is_empty()) else { return Vec::new() };
+        let is_whole = |set: &BTreeSet<_>| set.len() >= run.copies() && set.iter().all(|&it| self.works(registry, it));
+        let sets = Vec::from_iter(machines_of_parts(record, Record::backups).filter(is_whole));
+        let mut sets_with = HashMap::<_, Vec<_>>::new();
+        for set in &sets {
+            set.iter().for_each(|machine| sets_with.entry(machine).or_default().push(set));
+        }
+        let astray = |&part: &Blob| {
+            let holders = BTreeSet::from_iter(self.files.holders(part));
+            let near = holders.iter().filter_map(|machine| sets_with.get(machine)).flatten().copied();
+            let any = sets.get(usize::from(part.hash[0]) % sets.len().max(1));
+            let best = near.min_by_key(|set| set.difference(&holders).count()).or(any)?;
+            (!best.is_subset(&holders)).then(|| (part, best.iter().copied().collect()))
+        };
+        run.early_parts.iter().filter_map(astray).collect()
+    }
 }
 
 impl Leader {
     /// Puts a part in the registry, and says whether it is there. The part stays pinned until then, even if the caller
     /// gives up, or the registry could come to name a part that had been deleted as a leftover.
     async fn register_part(self: &Arc<Self>, run: RunId, pinned: Pinned) -> bool {
-        let (leader, (done, committed)) = (self.clone(), oneshot::channel());
-        self.spawn(async move {
-            leader.commit(Edit::EarlyPart(run, pinned.blob)).await;
+        let (leader, part) = (self.clone(), pinned.blob);
+        let register = async move {
+            leader.commit(Edit::EarlyPart(run, part)).await;
             drop(pinned);
-            let _ = done.send(());
+        };
+        if self.see_through(register).await.is_none() {
+            return false;
+        }
+        let (receipt, holders) = self.with(|live, registry| {
+            let holders = Vec::from_iter(live.files.holders(part).filter_map(|id| live.session(id).cloned()));
+            (registry.runs.get(&run).map(|run| run.spec.receipt(part)), holders)
         });
-        committed.await.is_ok()
+        join_all(holders.iter().filter_map(|holder| Some(holder.ask(Ask::KeepReceipt(run, receipt?))))).await;
+        true
+    }
+
+    /// Gives runs back the early parts for which a machine has receipts, and which an old registry does not name.
+    pub(super) fn take_back_parts(
+        self: &Arc<Self>,
+        registry: &Registry,
+        inventory: &HashMap<RunId, Presence>,
+        files: &[Blob],
+    ) {
+        for (&id, Presence { receipts, .. }) in inventory.iter().filter(|(_, it)| !it.receipts.is_empty()) {
+            let Some(run) = registry.runs.get(&id) else { continue };
+            let is_forgotten = |part: &Blob| {
+                !run.early_parts.contains(part) && receipts.binary_search(&run.spec.receipt(*part)).is_ok()
+            };
+            let (found, leader) = (BTreeSet::from_iter(files.iter().copied().filter(is_forgotten)), self.clone());
+            if !found.is_empty() {
+                self.spawn(async move { leader.commit(Edit::FoundParts(id, found)).await });
+            }
+        }
     }
 
     pub(super) fn early_parts(&self, id: RunId) -> Result<Reply, String> {

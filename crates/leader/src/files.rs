@@ -1,44 +1,46 @@
-//! Keeping as many copies of every file as the runs that need it ask for, and none of the others.
+//! Which machines hold each file, and which files are short of a copy.
 //!
 //! The registry says which files are needed, and the machines' disks say who holds them.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::StreamExt;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::MachineId;
 use ledgerline_core::stamp::scramble;
 use ledgerline_registry::Registry;
-use ledgerline_registry::session::{Ask, Down};
-use tokio::time::{Instant, sleep};
 
-use super::early::backups_of;
 use super::sessions::Session;
-use super::{Leader, Live, TICK};
-use crate::log;
+use super::{Leader, Live};
 
 /// The fewest copies that count as safe.
 pub const COPIES: usize = 2;
 /// How many files are copied at a time, for one purpose.
 pub const AT_ONCE: usize = 64;
 /// How many machines are tried for one file's copies, and how many are named as its sources.
-const TRIES: usize = 6;
-/// How often all files are looked over, even if nothing is known to have changed.
-const SWEEP: Duration = Duration::from_secs(15);
+pub const TRIES: usize = 6;
 
 #[derive(Default)]
 pub struct Files {
     holders: HashMap<Blob, BTreeSet<MachineId>>,
     held: HashMap<MachineId, HashSet<Blob>>,
+    /// What each machine has confirmed since its last list, which may have been made just before.
+    arrived: HashMap<MachineId, HashSet<Blob>>,
+    /// The machines that have been told to delete files since their last list.
+    pub deleting: HashSet<MachineId>,
     /// Files that must not be deleted, because a submission or a collection is about to commit them.
-    pinned: HashMap<Blob, u32>,
-    unneeded_since: HashMap<Blob, Instant>,
+    pins: HashMap<Blob, Pins>,
     disks: HashMap<MachineId, Disk>,
     /// Whether a needed file may have lost a copy.
     touched: bool,
+}
+
+#[derive(Default)]
+struct Pins {
+    count: u32,
+    /// How many copies are kept up. It is 0 until the file has had them.
+    copies: usize,
 }
 
 impl Files {
@@ -46,16 +48,43 @@ impl Files {
         self.touched = true;
     }
 
+    pub fn take_touched(&mut self) -> bool {
+        std::mem::take(&mut self.touched)
+    }
+
+    pub fn is_pinned(&self, blob: Blob) -> bool {
+        self.pins.contains_key(&blob)
+    }
+
+    /// The files that some machine holds.
+    pub fn all(&self) -> impl Iterator<Item = Blob> {
+        self.holders.keys().copied()
+    }
+
+    /// Takes note of all that a machine holds as its session begins. Nothing that it said before counts.
+    pub fn listed_anew(&mut self, machine: MachineId, blobs: Vec<Blob>) {
+        self.arrived.remove(&machine);
+        self.listed(machine, blobs);
+        self.touch();
+    }
+
     /// Takes note of all that a machine holds.
     pub fn listed(&mut self, machine: MachineId, blobs: Vec<Blob>) {
         let (before, now) = (self.held.remove(&machine).unwrap_or_default(), HashSet::from_iter(blobs));
+        let arrived = self.arrived.remove(&machine).unwrap_or_default();
+        self.deleting.remove(&machine);
         self.touched |= before.is_empty() || !before.is_subset(&now);
         self.held.insert(machine, HashSet::new());
         for &blob in before.difference(&now) {
-            // The list may have been made just before a pinned file arrived.
-            self.set(machine, blob, self.pinned.contains_key(&blob));
+            self.set(machine, blob, self.is_pinned(blob) && arrived.contains(&blob));
         }
         now.into_iter().for_each(|blob| self.set(machine, blob, true));
+    }
+
+    /// Takes note that a machine has just said that it holds `blob`.
+    pub fn confirmed(&mut self, machine: MachineId, blob: Blob) {
+        self.arrived.entry(machine).or_default().insert(blob);
+        self.set(machine, blob, true);
     }
 
     /// Takes note of a machine's free room. With more, it may take a copy, and with less it may have to shed some.
@@ -97,16 +126,30 @@ fn rank(blob: Blob, machine: MachineId) -> u64 {
     scramble(u64::from_le_bytes(*blob.hash.first_chunk().expect("a hash has 32 bytes")) ^ machine)
 }
 
-/// The files that runs need, with the most copies that any of those asks for.
-fn needed(registry: &Registry) -> HashMap<Blob, usize> {
-    let mut needed = HashMap::new();
-    for run in registry.runs.values() {
-        for blob in run.needs() {
-            let copies = needed.entry(blob).or_default();
-            *copies = run.copies().max(*copies);
-        }
-    }
-    needed
+/// How many of `wanted` copies the active machines could hold if all were up, and no fewer than is safe.
+pub fn attainable(registry: &Registry, wanted: usize) -> usize {
+    registry.members().filter(|&(id, _)| registry.is_active(id)).take(wanted).count().max(COPIES)
+}
+
+/// How many of `wanted` copies a commit needs. Machines that are down, full or drained lower nothing. It is fewer only
+/// in a cluster that has no more machines, which takes no new run that wants more.
+pub fn required(registry: &Registry, wanted: usize) -> usize {
+    registry.members().take(wanted).count().max(COPIES)
+}
+
+/// How many machines could hold a copy of a running run's save. Those are with its processes, which need cores.
+pub fn machines_with_cores(registry: &Registry) -> usize {
+    registry.members().filter(|(_, machine)| machine.profile.size.cores > 0).count()
+}
+
+/// Where a file is to have copies.
+pub enum Want {
+    /// On this many machines.
+    Anywhere(usize),
+    /// On this many machines, and on these if they can take it.
+    First(Vec<MachineId>, usize),
+    /// On these, though it has enough copies elsewhere.
+    On(Vec<MachineId>),
 }
 
 impl Live {
@@ -120,13 +163,6 @@ impl Live {
     /// The addresses of those of these machines that are up.
     pub fn addresses(&self, machines: &[MachineId]) -> Vec<SocketAddr> {
         machines.iter().filter_map(|&id| Some(self.session(id)?.profile.address)).collect()
-    }
-
-    /// Where a further copy of `blob` belongs, if it is an early part.
-    fn hints(&self, registry: &Registry, blob: Blob) -> Vec<SocketAddr> {
-        let run = registry.runs.values().find(|run| run.early_parts.contains(&blob));
-        let holder = self.files.holders(blob).find(|&id| self.session(id).is_some());
-        run.zip(holder).map(|(run, holder)| self.addresses(&backups_of(run, holder))).unwrap_or_default()
     }
 
     /// The best machines to hold `blob`: first those that do, or that `hints` names, and last those with no room.
@@ -149,62 +185,44 @@ impl Live {
     }
 
     pub fn copies(&self, registry: &Registry, blob: Blob) -> usize {
-        self.files.holders(blob).filter(|&id| self.session(id).is_some() && registry.is_active(id)).count()
+        self.files.holders(blob).filter(|&id| self.works(registry, id)).count()
     }
 
-    /// How many of `wanted` copies the machines that take work could hold, and no fewer than is safe.
-    pub fn attainable(&self, registry: &Registry, wanted: usize) -> usize {
-        self.working(registry).take(wanted).count().max(COPIES)
-    }
-
-    /// The files with fewer copies than they could have, and how many they are to have.
-    pub fn short_of_copies(&self, registry: &Registry) -> Vec<(Blob, usize)> {
-        let is_short = |&(blob, wanted): &_| self.copies(registry, blob) < self.attainable(registry, wanted);
-        needed(registry).into_iter().filter(is_short).collect()
-    }
-
-    /// Whether a file on this machine, which takes no work, is short of copies elsewhere.
-    pub fn is_needed_for_files(&self, registry: &Registry, machine: MachineId) -> bool {
-        let Some(held) = self.files.held.get(&machine) else { return false };
-        held.iter().any(|blob| self.files.pinned.contains_key(blob) && self.copies(registry, *blob) < COPIES)
-            || self.short_of_copies(registry).iter().any(|(blob, _)| held.contains(blob))
-    }
-
-    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed that it leads.
-    ///
-    /// Whatever is about to need a file pins it and then asks for it on the same sessions, so it finds the file either
-    /// kept or already gone.
-    pub fn delete_unneeded(&mut self, registry: &Registry, blobs: impl IntoIterator<Item = Blob>) {
-        let (needed, mut by_machine) = (needed(registry), HashMap::<MachineId, Vec<Blob>>::new());
-        for blob in blobs.into_iter().filter(|blob| !needed.contains_key(blob) && !self.files.pinned.contains_key(blob))
-        {
-            self.files.holders(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
-        }
-        for (id, blobs) in by_machine {
-            if let Some(session) = self.session(id).cloned() {
-                blobs.iter().for_each(|&blob| self.files.set(id, blob, false));
-                session.send(Down::Delete(blobs));
+    /// The files that must have copies, and how many.
+    pub fn needed(&self, registry: &Registry) -> HashMap<Blob, usize> {
+        let pinned = self.files.pins.iter().filter(|(_, pins)| pins.copies > 0);
+        let mut needed = HashMap::from_iter(pinned.map(|(&blob, pins)| (blob, pins.copies)));
+        for run in registry.runs.values() {
+            for blob in run.needs() {
+                let copies = needed.entry(blob).or_default();
+                *copies = run.copies().max(*copies);
             }
         }
+        needed
     }
 
-    /// The files that nothing has needed for `keep`, and then the oldest of those that nothing needs, until they take
-    /// less of each disk than it has free.
-    fn expired(&mut self, registry: &Registry, keep: Duration) -> Vec<Blob> {
-        let (needed, files) = (needed(registry), &mut self.files);
-        let unneeded = files.holders.keys().filter(|blob| !needed.contains_key(blob));
-        let since = |blob: &Blob| files.unneeded_since.get(blob).copied().unwrap_or_else(Instant::now);
-        files.unneeded_since = unneeded.map(|blob| (*blob, since(blob))).collect();
-        let mut newest_first = Vec::from_iter(files.unneeded_since.iter().map(|(&blob, &since)| (since, blob)));
-        newest_first.sort_unstable_by(|a, b| b.cmp(a));
-        let mut room: HashMap<_, _> = files.disks.iter().map(|(&id, disk)| (id, disk.free)).collect();
-        newest_first.retain(|&(since, blob)| {
-            let is_in_the_way = files.holders(blob).any(|id| room.get(&id).is_some_and(|&room| room < blob.bytes));
-            let goes = is_in_the_way || since.elapsed() >= keep;
-            files.holders(blob).filter(|_| !goes).for_each(|id| _ = room.entry(id).and_modify(|it| *it -= blob.bytes));
-            goes
-        });
-        newest_first.into_iter().map(|(_, blob)| blob).collect()
+    /// The files that lack a copy, and where they are to have them.
+    pub fn short_of_copies(&self, registry: &Registry) -> HashMap<Blob, Want> {
+        let mut short = HashMap::new();
+        for (blob, wanted) in self.needed(registry) {
+            if self.copies(registry, blob) < attainable(registry, wanted) {
+                short.insert(blob, Want::Anywhere(wanted));
+            }
+        }
+        for (part, machines) in registry.runs.values().flat_map(|run| self.parts_astray(registry, run)) {
+            let want = short.entry(part).or_insert_with(|| Want::On(machines.clone()));
+            if let Want::Anywhere(copies) = *want {
+                *want = Want::First(machines, copies);
+            }
+        }
+        short
+    }
+
+    /// Whether a file that this machine may hold is short of copies elsewhere. The machine takes no work.
+    pub fn is_needed_for_files(&self, registry: &Registry, machine: MachineId) -> bool {
+        let is_arriving = |&blob: &Blob| self.files.may_hold(machine, blob) && self.copies(registry, blob) < COPIES;
+        self.files.pins.keys().any(is_arriving)
+            || self.short_of_copies(registry).into_keys().any(|blob| self.files.may_hold(machine, blob))
     }
 }
 
@@ -214,91 +232,24 @@ pub struct Pinned {
     pub blob: Blob,
 }
 
+impl Pinned {
+    pub fn new(leader: &Arc<Leader>, blob: Blob) -> Self {
+        leader.live.lock().files.pins.entry(blob).or_default().count += 1;
+        Self { leader: leader.clone(), blob }
+    }
+
+    /// From here on the file's copies are counted and kept up, like those of a file that the registry names.
+    pub fn keep_up(&self, copies: usize) {
+        self.leader.live.lock().files.pins.entry(self.blob).and_modify(|pins| pins.copies = pins.copies.max(copies));
+    }
+}
+
 impl Drop for Pinned {
     fn drop(&mut self) {
-        let files = &mut self.leader.live.lock().files;
-        files.unneeded_since.remove(&self.blob);
-        if let Some(pins) = files.pinned.remove(&self.blob).filter(|&pins| pins > 1) {
-            files.pinned.insert(self.blob, pins - 1);
-        }
-    }
-}
-
-/// Why a file could not be given its copies.
-pub enum Uncopied {
-    /// No machine that is up has it whole.
-    Lacking,
-    /// Too few machines could take it, for this reason.
-    Short(String),
-}
-
-impl Leader {
-    /// Has `wanted` machines confirm that they hold `blob`, fetching it from its holders or from `hints` if need be.
-    /// Where only two can, that will do, and the third copy is made later.
-    pub(super) async fn replicate(
-        self: &Arc<Self>,
-        blob: Blob,
-        wanted: usize,
-        hints: &[SocketAddr],
-    ) -> Result<Pinned, Uncopied> {
-        let homes = self.with(|live, registry| {
-            *live.files.pinned.entry(blob).or_default() += 1;
-            live.homes(registry, blob, hints)
-        });
-        let pinned = Pinned { leader: self.clone(), blob };
-        let (mut copies, mut trouble) = (0, "fewer than two machines are up and take work".to_owned());
-        for home in &homes {
-            let sources = [&self.live.lock().sources(blob), hints].concat();
-            let Some(answer) = home.ask(Ask::Hold(blob, sources)).await else { continue };
-            self.live.lock().files.set(home.id, blob, answer.is_ok());
-            match answer {
-                Ok(_) if copies + 1 == wanted => return Ok(pinned),
-                Ok(_) => copies += 1,
-                Err(error) => {
-                    if homes.len() >= COPIES {
-                        trouble = format!("{}: {error}", home.profile.name);
-                    }
-                    let holders: Vec<_> = self.live.lock().files.holders(blob).take(TRIES).collect();
-                    holders.into_iter().for_each(|holder| self.doubt(holder));
-                }
-            }
-        }
-        // A machine that has yet to dial this leader, or to be given up, may still take a copy.
-        if copies >= COPIES {
-            let is_settled = self.live.lock().is_settled();
-            return if is_settled { Ok(pinned) } else { Err(Uncopied::Short("a machine has yet to answer".into())) };
-        }
-        Err(if copies == 0 && homes.len() >= COPIES { Uncopied::Lacking } else { Uncopied::Short(trouble) })
-    }
-
-    pub(super) async fn tend_files(self: &Arc<Self>) {
-        let mut swept = Instant::now();
-        loop {
-            sleep(TICK).await;
-            let due = swept.elapsed() >= SWEEP.min(self.policy.keep_files);
-            let found = self.with(|live, registry| {
-                // A machine that has yet to dial this leader still holds its files.
-                (live.is_settled() && (std::mem::take(&mut live.files.touched) || due)).then(|| {
-                    let mut short = live.short_of_copies(registry);
-                    short.retain(|&(blob, _)| !live.sources(blob).is_empty());
-                    (short, live.expired(registry, self.policy.keep_files))
-                })
-            });
-            let Some((short, expired)) = found else { continue };
-            swept = Instant::now();
-            if !expired.is_empty() {
-                self.confirm().await;
-                self.with(|live, registry| live.delete_unneeded(registry, expired));
-            }
-            let copies = futures_util::stream::iter(short).map(|(blob, wanted)| async move {
-                let hints = self.with(|live, registry| live.hints(registry, blob));
-                self.replicate(blob, wanted, &hints).await.is_ok()
-            });
-            let copied: Vec<bool> = copies.buffer_unordered(AT_ONCE).collect().await;
-            if !copied.is_empty() {
-                let done = copied.iter().filter(|&&ok| ok).count();
-                log(format_args!("{done} of {} files that were short of a copy have two or more again", copied.len()));
-            }
+        let live = &mut *self.leader.live.lock();
+        live.spared.used(self.blob);
+        if let Some(pins) = live.files.pins.remove(&self.blob).filter(|pins| pins.count > 1) {
+            live.files.pins.insert(self.blob, Pins { count: pins.count - 1, ..pins });
         }
     }
 }

@@ -5,11 +5,15 @@
 //! steps down, and the next leader, here or elsewhere, starts afresh.
 
 mod collection;
+mod copying;
+mod deletion;
 mod early;
 mod files;
+mod gate;
 mod losses;
 mod machines;
 mod names;
+mod proof;
 mod reach;
 mod repair;
 mod requests;
@@ -20,9 +24,11 @@ mod sessions;
 mod sizes;
 mod submit;
 mod tally;
+mod token;
+mod voters;
 
 use std::cell::OnceCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,8 +44,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::deletion::Spared;
 use self::files::Files;
 use self::machines::Member;
+use self::proof::Proof;
 use self::reach::Doubt;
 use self::repair::Repairs;
 use self::runner::Active;
@@ -84,6 +92,8 @@ pub struct Leader {
     over: CancellationToken,
     /// Taken before the registry is looked at, never while it is.
     live: Mutex<Live>,
+    /// Held from the check of a change of standing until its commit, so that two can't both pass the check.
+    changing_standing: tokio::sync::Mutex<()>,
     /// Tells the queue that a run or some room may have turned up.
     requeue: Notify,
     /// Changes whenever a run or a repair ends, or a run is delivered.
@@ -100,8 +110,8 @@ struct Live {
     used: OnceCell<Room>,
     files: Files,
     repairs: Repairs,
-    /// The machines whose agents have started anew, and have yet to send their inventories.
-    restarted: HashSet<MachineId>,
+    proofs: HashMap<RunId, Proof>,
+    spared: Spared,
     queue: Queue,
     load: Load,
 }
@@ -120,6 +130,7 @@ impl Leader {
             began: Instant::now(),
             over: CancellationToken::new(),
             live: Mutex::new(Live { members, ..Live::default() }),
+            changing_standing: Default::default(),
             requeue: Notify::new(),
             endings: watch::Sender::new(()),
         });
@@ -135,7 +146,7 @@ impl Leader {
         let deserted = tokio::select! {
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_queue(), self.tend_files()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_queue(), self.tend_files()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");
@@ -170,6 +181,11 @@ impl Leader {
     fn with<T>(&self, look: impl FnOnce(&mut Live, &Registry) -> T) -> T {
         let mut live = self.live.lock();
         self.group.peek(|registry| look(&mut live, registry))
+    }
+
+    /// Does `work` to its end, even if the caller gives up. `None` means that this leader has stepped down.
+    async fn see_through<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Option<T> {
+        tokio::spawn(self.over.clone().run_until_cancelled_owned(work)).await.ok().flatten()
     }
 
     /// Runs `work` in the background, for as long as this leader leads.

@@ -8,6 +8,7 @@ use ledgerline_coordinator::{Cause, MachineId, Outcome, State};
 use ledgerline_registry::{Ending, Registry, Run};
 
 use super::Live;
+use super::files::attainable;
 use super::tally::Gap;
 
 /// How many names a message gives.
@@ -31,6 +32,11 @@ impl Live {
         }
         let possible = self.members.iter().filter(|(id, _)| self.files.may_hold(**id, blob));
         possible.map(|(&id, member)| member.is_lost().then_some(id)).collect()
+    }
+
+    /// Whether no machine holds `blob`, not even one that is down.
+    pub fn is_gone(&self, blob: Blob) -> bool {
+        self.out_of_reach(blob).is_some_and(|down| down.is_empty())
     }
 
     fn missing<T>(&self, files: impl Iterator<Item = (T, Blob)>) -> Option<Missing<T>> {
@@ -60,10 +66,11 @@ impl Live {
     }
 
     fn show_lost_results(&self, registry: &Registry, run: &Run, ending: &Ending, shown: &mut RunView) {
-        let wanted = self.attainable(registry, run.copies());
+        let wanted = attainable(registry, run.copies());
         let parts = run.needs();
         shown.view.short_of_copies = parts.iter().filter(|&&part| self.copies(registry, part) < wanted).count() as u32;
         let Some(missing) = self.missing(parts.into_iter().enumerate()) else { return };
+        shown.results_may_return = !run.needs().into_iter().any(|part| self.is_gone(part));
         let contents = || missing.files.iter().filter_map(|&node| ending.contents.get(node));
         let mut names = Vec::from_iter(contents().flat_map(|part| part.names.iter().cloned()));
         names.sort_unstable();

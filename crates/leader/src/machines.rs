@@ -1,4 +1,4 @@
-//! Which machines are up, which are lost, which have a vote, and when one may leave.
+//! Which machines are up, which are lost, and when one may leave.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +6,13 @@ use std::time::Duration;
 use ledgerline_api::{ClusterView, Load, MachineView, Standing};
 use ledgerline_coordinator::MachineId;
 use ledgerline_raft::{Member as Voter, Status};
-use ledgerline_registry::session::Down;
 use ledgerline_registry::{Edit, Registry};
 use tokio::time::sleep;
 
 use super::runner::Input;
 use super::sessions::Session;
 use super::{Leader, Live, Policy, TICK};
-use crate::{log, voters_among};
+use crate::log;
 
 /// The time-out doubles at most this often.
 const DOUBLINGS: u32 = 3;
@@ -37,6 +36,8 @@ pub struct Member {
     quiet: Duration,
     /// For how long it has been lost.
     lost: Option<Duration>,
+    /// Whether it was lost already when the admin told it to leave, which says that it is gone for good.
+    is_given_up: bool,
     false_alarms: u32,
     calm: Duration,
     /// For how much longer it must be on time to count as punctual.
@@ -56,7 +57,7 @@ impl Member {
         log(format_args!("{} is up", session.profile.name));
         (self.quiet, self.probation) = (Duration::ZERO, self.probation.max(PUNCTUAL_AT_FIRST));
         self.hang_up();
-        self.session = Some(session);
+        (self.session, self.is_given_up) = (Some(session), false);
     }
 
     pub fn hang_up(&mut self) {
@@ -65,6 +66,16 @@ impl Member {
 
     pub fn is_lost(&self) -> bool {
         self.lost.is_some()
+    }
+
+    /// For how long it has been lost.
+    pub fn lost_for(&self) -> Option<Duration> {
+        self.lost
+    }
+
+    /// Whether it has ever been in session with this leader.
+    pub fn has_been_heard(&self) -> bool {
+        self.boot.is_some()
     }
 
     fn heard(&mut self) {
@@ -112,6 +123,11 @@ impl Live {
         self.sessions().filter(|session| registry.is_active(session.id))
     }
 
+    /// Whether this machine is one of them.
+    pub fn works(&self, registry: &Registry, machine: MachineId) -> bool {
+        registry.is_active(machine) && self.session(machine).is_some()
+    }
+
     /// Whether every machine is either up or known to be lost.
     pub fn is_settled(&self) -> bool {
         self.members.values().all(|member| member.session.is_some() || member.is_lost())
@@ -127,12 +143,19 @@ impl Live {
         others.clone().filter(|(_, member)| member.quiet <= ON_TIME).count() * 2 > others.count()
     }
 
-    /// Whether no run, file or vote depends on this machine.
-    fn is_empty(&self, registry: &Registry, voters: &[Voter], machine: MachineId) -> bool {
-        voters.iter().all(|voter| voter.id != machine)
-            && self.runs.values().all(|run| !run.uses(machine))
-            && !self.is_needed_for_saves(registry, machine)
-            && !self.is_needed_for_files(registry, machine)
+    /// What depends on this machine, which takes no work. If nothing does, it may be destroyed.
+    fn needed_for(&self, registry: &Registry, voters: &[Voter], machine: MachineId) -> Option<String> {
+        if !self.is_settled() {
+            Some("the copies of a machine that has yet to answer".into())
+        } else if voters.iter().any(|voter| voter.id == machine) {
+            Some("its vote in the registry".into())
+        } else if let Some(run) = self.save_that_needs(registry, machine) {
+            Some(format!("the save of run {run}, which is short of a copy"))
+        } else if let Some((run, _)) = self.runs.iter().find(|(_, run)| run.uses(machine)) {
+            Some(format!("the nodes of run {run}"))
+        } else {
+            self.is_needed_for_files(registry, machine).then(|| "files that are short of a copy".into())
+        }
     }
 }
 
@@ -180,53 +203,23 @@ impl Leader {
         }
     }
 
-    /// Keeps the votes on machines that are up, tells all agents where they are, and lets leaving machines go.
-    pub(super) async fn tend_voters(&self) {
-        let mut announced = Vec::new();
+    /// Lets leaving machines go.
+    pub(super) async fn tend_leavers(&self) {
         loop {
-            let (mut voters, mut wanted) =
-                (self.voters(), self.with(|live, registry| self.wanted_voters(live, registry)));
-            voters.sort_unstable();
-            wanted.sort_unstable();
-            if voters != announced {
-                let addresses: Vec<_> = voters.iter().map(|voter| voter.address).collect();
-                self.live.lock().sessions().for_each(|session| session.send(Down::Voters(addresses.clone())));
-                announced.clone_from(&voters);
-            }
-            if wanted != voters && !wanted.is_empty() {
-                let addresses: Vec<_> = wanted.iter().map(|voter| voter.address).collect();
-                match self.group.set_voters(wanted).await {
-                    Ok(()) => log(format_args!("the registry's voters are now {addresses:?}")),
-                    Err(error) => log(format_args!("could not make {addresses:?} the registry's voters: {error}")),
-                }
-            }
             self.release_leavers().await;
             sleep(TICK).await;
         }
-    }
-
-    fn wanted_voters(&self, live: &Live, registry: &Registry) -> Vec<Voter> {
-        let voters = self.voters();
-        let candidate = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
-            let (votes, active) = (voters.iter().any(|voter| voter.id == id), machine.standing == Standing::Active);
-            let claim = Claim::of(live.members.get(&id), votes, self.policy.replace_voter).filter(|_| active)?;
-            Some((claim, id != self.id, Voter { id, address: machine.profile.address }))
-        };
-        // Until this machine has enrolled, the registry doesn't know all of its voters.
-        if !registry.machines.contains_key(&self.id) {
-            return voters;
-        }
-        choose_voters(registry.members().filter_map(candidate).collect(), self.policy.voters)
     }
 
     async fn release_leavers(&self) {
         let voters = self.voters();
         let leavers: Vec<MachineId> = self.with(|live, registry| {
             let leaving = registry.members().filter(|(_, machine)| machine.standing == Standing::Leaving);
-            let is_gone = |id| live.members.get(&id).is_none_or(Member::is_lost) && voters.iter().all(|it| it.id != id);
+            let is_gone =
+                |id| live.members.get(&id).is_none_or(|it| it.is_given_up) && voters.iter().all(|it| it.id != id);
             leaving
                 .map(|(id, _)| id)
-                .filter(|&id| is_gone(id) || live.is_settled() && live.is_empty(registry, &voters, id))
+                .filter(|&id| is_gone(id) || live.needed_for(registry, &voters, id).is_none())
                 .collect()
         });
         for id in leavers {
@@ -234,7 +227,7 @@ impl Leader {
             let live = &mut *self.live.lock();
             // The agent dials again, and is dismissed.
             live.members.remove(&id).iter_mut().for_each(Member::hang_up);
-            live.files.listed(id, Vec::new());
+            live.files.listed_anew(id, Vec::new());
             live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
         }
     }
@@ -242,8 +235,12 @@ impl Leader {
     /// Drains a machine, or takes it back into use.
     pub(super) async fn stand(&self, id: MachineId, standing: Standing) {
         let was_active = self.group.peek(|registry| registry.is_active(id));
+        let was_lost = self.live.lock().members.get(&id).is_some_and(Member::is_lost);
         self.commit(Edit::Stand(id, standing)).await;
         let live = &mut *self.live.lock();
+        live.members
+            .entry(id)
+            .and_modify(|it| it.is_given_up = standing == Standing::Leaving && was_lost && it.is_lost());
         if standing != Standing::Active {
             live.runs.values().for_each(|run| run.tell(Input::Draining(id)));
         } else if !was_active {
@@ -256,30 +253,34 @@ impl Leader {
     pub(super) fn cluster_view(&self) -> ClusterView {
         let Status { voters, absent, .. } = self.group.status().borrow().clone();
         self.with(|live, registry| {
-            let settled = live.is_settled();
-            let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| MachineView {
-                name: machine.profile.name.clone(),
-                address: machine.profile.address,
-                release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
-                standing: machine.standing,
-                up: live.session(id).is_some(),
-                // A machine that is back on an empty or old disk has no vote until it has caught up.
-                voter: voters.iter().any(|voter| voter.id == id)
-                    && !(absent.contains(&id) && live.session(id).is_some()),
-                leader: id == self.id,
-                empty: machine.standing != Standing::Active && settled && live.is_empty(registry, &voters, id),
-                size: machine.profile.size,
-                used: live.used_of(id),
-                disk_free: live.files.disk(id).map(|disk| disk.free),
-                silence_seconds: live.members.get(&id).map_or(0.0, |it| it.limit(self.policy.silence).as_secs_f64()),
+            let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
+                let is_idle = machine.standing != Standing::Active;
+                let needed_for = is_idle.then(|| live.needed_for(registry, &voters, id)).flatten();
+                MachineView {
+                    name: machine.profile.name.clone(),
+                    address: machine.profile.address,
+                    release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
+                    standing: machine.standing,
+                    up: live.session(id).is_some(),
+                    // A machine that is back on an empty or old disk has no vote until it has caught up.
+                    voter: voters.iter().any(|voter| voter.id == id)
+                        && !(absent.contains(&id) && live.session(id).is_some()),
+                    leader: id == self.id,
+                    empty: is_idle && needed_for.is_none(),
+                    needed_for,
+                    size: machine.profile.size,
+                    used: live.used_of(id),
+                    disk_free: live.files.disk(id).map(|disk| disk.free),
+                    silence_seconds: live
+                        .members
+                        .get(&id)
+                        .map_or(0.0, |it| it.limit(self.policy.silence).as_secs_f64()),
+                }
             };
             let mut machines: Vec<_> = registry.members().map(view).collect();
             machines.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
             let load = Load { seconds: self.began.elapsed().as_secs_f64(), ..live.load };
-            let parts_short = |(&id, run)| match live.under_way(id) {
-                Some(active) => u64::from(active.view.short_of_copies),
-                None => live.kept_parts_short(registry, id, run).into(),
-            };
+            let parts_short = |(&id, run)| u64::from(live.parts_short(registry, id, run));
             let saves_short: u64 = registry.runs.iter().map(parts_short).sum();
             ClusterView {
                 machines,
@@ -292,60 +293,9 @@ impl Leader {
     }
 }
 
-/// A machine's claim to a vote, best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
-    Sitting,
-    New,
-    /// It has a vote, and has been lost for long.
-    Gone,
-}
-
-impl Claim {
-    /// A machine enrols before it connects, and has no `member` in between.
-    fn of(member: Option<&Member>, votes: bool, replace_after: Duration) -> Option<Self> {
-        match votes {
-            true if member.and_then(|it| it.lost).is_some_and(|lost| lost >= replace_after) => Some(Self::Gone),
-            true => Some(Self::Sitting),
-            false => member?.session.as_ref().map(|_| Self::New),
-        }
-    }
-}
-
-/// Chooses the largest odd number of voters that the machines which are not gone allow, up to `most`. With fewer than
-/// three such machines they all vote, so that two hold the registry, and a gone one keeps its vote in case it returns.
-fn choose_voters<T: Ord>(mut candidates: Vec<(Claim, bool, T)>, most: usize) -> Vec<T> {
-    candidates.sort_unstable();
-    let present = candidates.iter().filter(|(claim, ..)| *claim != Claim::Gone).count();
-    candidates.into_iter().take(voters_among(present.max(3), most)).map(|(.., voter)| voter).collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use super::Claim::{Gone, New, Sitting};
     use super::*;
-
-    #[test]
-    fn a_founder_keeps_its_vote_between_enrolling_and_connecting() {
-        let (minute, lost) = (Duration::from_secs(60), |time| Member { lost: Some(time), ..Member::default() });
-        assert_eq!(Claim::of(None, true, minute), Some(Sitting));
-        assert_eq!(Claim::of(None, false, minute), None);
-        assert_eq!(Claim::of(Some(&lost(minute / 2)), true, minute), Some(Sitting));
-        assert_eq!(Claim::of(Some(&lost(minute)), true, minute), Some(Gone));
-    }
-
-    #[test]
-    fn votes_go_to_an_odd_number_of_machines_that_are_up() {
-        let choose = |claims: &[Claim], most| {
-            choose_voters(claims.iter().zip(0..).map(|(&it, id)| (it, true, id)).collect(), most)
-        };
-        assert_eq!(choose(&[New, Sitting], 5), [1, 0]);
-        assert_eq!(choose(&[New, New, New, Sitting], 5), [3, 0, 1]);
-        assert_eq!(choose(&[Sitting; 5], 3), [0, 1, 2]);
-        assert_eq!(choose(&[Gone, Sitting, Sitting, New], 5), [1, 2, 3]);
-        assert_eq!(choose(&[Gone, Sitting, Sitting], 5), [1, 2, 0]);
-        assert_eq!(choose(&[Gone, Sitting, Sitting, Sitting, Sitting], 5), [1, 2, 3]);
-    }
 
     #[test]
     fn only_a_punctual_machine_that_alone_falls_silent_is_given_up_early() {

@@ -7,12 +7,13 @@ use futures_util::future::join_all;
 use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
 use ledgerline_coordinator::{MachineId, Outcome, View};
 use ledgerline_core::{Incarnation, NodeId};
-use ledgerline_registry::session::{Answer, Ask, Down, Keep};
+use ledgerline_registry::session::{Answer, Ask, Down};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
 use ledgerline_wire::credentials::Role;
 
+use super::files::COPIES;
 use super::runner::Input;
-use super::{Leader, Live};
+use super::{Leader, Live, deletion};
 
 /// How long an answer to [`Request::Wait`] is held back.
 const WAIT: Duration = Duration::from_secs(1);
@@ -24,12 +25,14 @@ impl Leader {
     /// The reply to a client's request, or `None` if this leader steps down first.
     pub async fn answer(self: Arc<Self>, role: &Role, request: Request) -> Option<Reply> {
         self.live.lock().load.requests += 1;
-        let answer = async {
+        let (leader, role, is_submission) = (self.clone(), role.clone(), matches!(request, Request::Submit(_)));
+        let answer = async move {
             // A leader that has been cut off must not answer from a registry that has moved on.
-            self.confirm().await;
-            self.dispatch(role, request).await.unwrap_or_else(Reply::Refused)
+            leader.confirm().await;
+            leader.dispatch(&role, request).await.unwrap_or_else(Reply::Refused)
         };
-        self.over.run_until_cancelled(answer).await
+        // What follows a commit must be done even if the client hangs up. Only a submission can take long before it.
+        if is_submission { self.over.run_until_cancelled(answer).await } else { self.see_through(answer).await }
     }
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
@@ -75,7 +78,10 @@ impl Leader {
     ) -> Result<T, String> {
         self.with(|live, registry| match registry.runs.get(&id) {
             Some(run) => look(live, registry, run),
-            None if (1..=registry.last_run).contains(&id) => Err(format!("run {id} has been removed")),
+            None if registry.is_removed(id) => Err(format!("run {id} has been removed")),
+            None if (1..=registry.last_run).contains(&id) => Err(format!(
+                "the registry has lost run {id}. What machines have of it stays until the admin gives `ledgerline rm {id}`"
+            )),
             None => Err(format!("there is no run {id}: `ledgerline ps` lists the runs")),
         })
     }
@@ -93,7 +99,7 @@ impl Leader {
                 let held = !put_on.is_empty();
                 let homes = live.homes(registry, blob, &[]).into_iter().map(|home| home.profile.address);
                 put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
-                Location { held, gone: live.out_of_reach(blob).is_some_and(|down| down.is_empty()), put_on }
+                Location { held, gone: live.is_gone(blob), put_on }
             };
             Ok(Reply::Located(blobs.iter().map(locate).collect()))
         })
@@ -179,20 +185,34 @@ impl Leader {
     }
 
     async fn remove(&self, role: &Role, id: RunId) -> Verdict {
-        if self.group.peek(|registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id)) {
+        let not_ended = || format!("run {id} has not ended: cancel it first, or wait for it");
+        let is_unknown =
+            |registry: &Registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id);
+        let (edit, blobs) = if self.group.peek(|registry| registry.is_removed(id)) {
             return Ok(Reply::Done);
-        }
-        let blobs: Vec<_> = self.with_run(id, |_, _, run| {
-            may_change(role, id, run)?;
-            run.ending().ok_or_else(|| format!("run {id} has not ended: cancel it first, or wait for it"))?;
-            Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
-        })?;
-        self.commit(Edit::Remove(id)).await;
+        } else if *role == Role::Admin && self.group.peek(is_unknown) {
+            (Edit::RemoveUnknown(id), Vec::new())
+        } else {
+            let blobs = self.with_run(id, |_, _, run| {
+                may_change(role, id, run)?;
+                run.ending().ok_or_else(not_ended)?;
+                Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
+            });
+            match blobs {
+                Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
+                blobs => (Edit::Remove(id), blobs?),
+            }
+        };
+        self.commit(edit).await;
         self.with(|live, registry| {
-            live.sessions().for_each(|session| session.send(Down::Close(id, Keep::Nothing)));
+            // A resumption may have been committed first.
+            if !registry.is_removed(id) {
+                return Err(not_ended());
+            }
+            deletion::close(live.sessions(), registry, id);
             live.delete_unneeded(registry, blobs);
-        });
-        Ok(Reply::Done)
+            Ok(Reply::Done)
+        })
     }
 
     fn move_node(&self, role: &Role, id: RunId, node: NodeId, incarnation: Incarnation) -> Verdict {
@@ -219,7 +239,7 @@ impl Leader {
         if *role != Role::Admin {
             return Err(format!("only the admin may drain or remove a machine, and these credentials are for {role}"));
         }
-        let id = machine_id(name);
+        let (id, _alone) = (machine_id(name), self.changing_standing.lock().await);
         let (now, others) = self.with(|live, registry| {
             (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
         });
@@ -229,17 +249,25 @@ impl Leader {
                 "{name} holds the last copy of saves of run {run}, which can't be moved: resume or rm it"
             ));
         }
+        // A machine that is down holds no copy either way.
+        let wider_run = self.with(|live, registry| {
+            let is_wider = |run: &Run| run.ending().is_none() && run.copies() > others && live.works(registry, id);
+            registry.runs.iter().find(|(_, run)| is_wider(run)).map(|(&id, run)| (id, run.copies()))
+        });
         match (now, standing) {
             (None, _) => Err(format!("there is no machine {name:?}: `ledgerline cluster status` lists them")),
             (_, Standing::Left) => Err("a machine must be leaving before it has left".into()),
             (Some(Standing::Left), Standing::Leaving) => Ok(Reply::Done),
             (Some(Standing::Left), _) => Err(format!("{name} has left: start its agent to bring it back")),
-            (Some(Standing::Active), Standing::Draining | Standing::Leaving) if others < super::files::COPIES => {
-                Ok(Reply::Later(format!(
-                    "without {name}, fewer than two machines would hold the cluster's data: add one first"
-                )))
-            }
+            (Some(Standing::Active), Standing::Draining | Standing::Leaving) if others < COPIES => Ok(Reply::Later(
+                format!("without {name}, fewer than two machines would hold the cluster's data: add one first"),
+            )),
             _ => {
+                if let Some((run, copies)) = wider_run.filter(|_| standing != Standing::Active) {
+                    return Ok(Reply::Later(format!(
+                        "without {name}, run {run} could not have its {copies} copies: add a machine, or let it end"
+                    )));
+                }
                 self.stand(id, standing).await;
                 Ok(Reply::Done)
             }
@@ -256,8 +284,8 @@ impl Live {
             view.tasks_saved = view.tasks_saved.max(record.tasks_saved());
             view.counters.tasks_done = view.counters.tasks_done.max(view.tasks_saved);
             view.tasks_done = view.tasks_done.max(view.tasks_saved);
-            view.short_of_copies = self.kept_parts_short(registry, id, run);
         }
+        view.short_of_copies = self.parts_short(registry, id, run);
         if !whole {
             (view.nodes, view.missing_tiles, view.readout.map) = Default::default();
         }
@@ -277,6 +305,7 @@ impl Live {
             is_delivered: self.delivered(id, run).is_some(),
             early_parts: run.early_parts.len(),
             results_lost: false,
+            results_may_return: false,
             inputs_lost: None,
             notes: ending.filter(|_| whole).and_then(|it| Some(it.contents.first()?.notes.clone())).unwrap_or_default(),
             view,

@@ -8,7 +8,7 @@ use ledgerline_api::{Line, Reply, RunId, RunView};
 use ledgerline_coordinator::{Outcome, Record};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
-use ledgerline_queue::{Allotment, Demand};
+use ledgerline_queue::Allotment;
 use ledgerline_registry::{Edit, Registry, Run, Spec};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
@@ -66,13 +66,14 @@ impl Live {
         nodes: Option<NodeId>,
     ) -> Result<(RunOptions, Settings), String> {
         let given = nodes.map(|nodes| run.spec.with_nodes(nodes));
-        let Spec { options, settings, .. } = given.as_ref().unwrap_or(&run.spec);
+        let spec @ Spec { options, settings, .. } = given.as_ref().unwrap_or(&run.spec);
         let size = (options.clone(), settings.clone());
         if options.fit_to.is_some() {
             return Ok(self.refit(registry, id, run).unwrap_or(size));
         }
         options.check()?;
-        sizes::check_fits(registry, &Demand { nodes: options.nodes.into(), ..schedule::demand(id, run) }, "--nodes")?;
+        let size = sizes::with_less_memory(registry, id, run, spec).unwrap_or(size);
+        sizes::check_fits(registry, &sizes::resized(schedule::demand(id, run), &size), "--nodes")?;
         Ok(size)
     }
 }

@@ -1,6 +1,6 @@
 //! Driving one run's coordinator. Each run has its own task, so one that is slow or broken holds up no other.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::mem::replace;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -25,9 +25,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::collection::{Collected, Collection};
 use super::early::EarlyParts;
-use super::files::Pinned;
+use super::files::{COPIES, Pinned, attainable, machines_with_cores};
+use super::gate::Gate;
 use super::sessions::Session;
-use super::{Leader, TICK, resume, schedule};
+use super::{Leader, Live, TICK, resume, schedule};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
@@ -95,6 +96,9 @@ pub fn launch(
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
     let repairs = !run.is_under_way();
+    // A repair commits no save, so it makes the copies that the active machines can hold.
+    let machines = if repairs { attainable(registry, run.copies()) } else { machines_with_cores(registry).max(COPIES) };
+    config.machines = machines.min(run.copies()) as u8;
     let mut coordinator = match record.cloned() {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
@@ -110,6 +114,7 @@ pub fn launch(
         leader: leader.clone(),
         id,
         early: EarlyParts::new(leader.clone(), id, collection.clone()),
+        gate: Gate::new(leader.clone(), id),
         collection,
         spec,
         coordinator,
@@ -125,6 +130,7 @@ pub fn launch(
         has_met_gap: false,
         logging: None,
         parts: Vec::new(),
+        superfluous: BTreeSet::new(),
         log: Log::default(),
         once,
     };
@@ -170,7 +176,10 @@ struct Runner {
     logging: Option<BoxFuture<'static, ()>>,
     collection: Arc<Collection>,
     early: EarlyParts,
+    gate: Gate,
     parts: Vec<(Pinned, Contents)>,
+    /// The lost early parts that the collected results can do without.
+    superfluous: BTreeSet<Blob>,
     /// The lines that have yet to be committed.
     log: Log,
     once: Once,
@@ -184,6 +193,7 @@ impl Runner {
         let (mut batch, mut ticks) = (Vec::new(), 0_u32);
         loop {
             let deadline = self.coordinator.deadline().filter(|_| self.awaited.is_empty());
+            self.gate.begin_check(|| self.early.given_up());
             tokio::select! {
                 count = inputs.recv_many(&mut batch, usize::MAX) => {
                     (count > 0).then_some(())?;
@@ -196,7 +206,9 @@ impl Runner {
                 Some(()) = OptionFuture::from(self.persisting.as_mut()) => {
                     self.persisting = None;
                     self.handle(Event::Persisted);
+                    self.early.follow_nodes();
                 }
+                Some(acks) = self.gate.passed() => acks.into_iter().for_each(|ack| self.handle(ack)),
                 Some(collected) = OptionFuture::from(self.collecting.as_mut()) => {
                     self.collecting = None;
                     let collected = collected.expect("a collection neither panics nor is aborted while it is awaited");
@@ -241,7 +253,7 @@ impl Runner {
                     match event.for_coordinator(machine) {
                         Ok(event) => {
                             self.early.note(machine, &event);
-                            self.handle(event);
+                            self.gate.pass(event).into_iter().for_each(|event| self.handle(event));
                         }
                         Err((source, line)) => self.printed(source, &line),
                     }
@@ -260,7 +272,7 @@ impl Runner {
         }
     }
 
-    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output }: Presence) {
+    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output, .. }: Presence) {
         let (id, name) = (session.id, session.profile.name.clone());
         if !processes.is_empty() {
             self.with_processes.insert(id);
@@ -366,6 +378,7 @@ impl Runner {
         if goes_back {
             // A collection that is under way would complete the run without them.
             self.collecting = None;
+            self.gate.clear();
             self.handle(Event::ExportsLost);
         }
         goes_back
@@ -376,9 +389,13 @@ impl Runner {
         match collected {
             Collected::Failed(instance, error) => self.handle(Event::CollectFailed(instance, error)),
             _ if self.redo_lost_exports() => {}
-            Collected::Whole(parts) => {
-                self.parts = parts;
+            Collected::Whole(parts, superfluous) => {
+                (self.parts, self.superfluous) = (parts, superfluous);
                 self.handle(Event::Collected);
+            }
+            Collected::Uncopied(why) => {
+                let error = format!("an early export is short of a copy: {why}. Free some space, then resume the run");
+                return Some(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() });
             }
             Collected::Short(gap) if gap.unread.is_empty() && !replace(&mut self.has_met_gap, true) => {
                 self.handle(Event::ExportsLost);
@@ -403,9 +420,12 @@ impl Runner {
                 placed.entry(machine).and_modify(|here| *here = nodes.max(*here)).or_insert(nodes);
             }
         }
-        self.leader.live.lock().update(self.id, |active| {
-            active.view = view;
-            placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
+        self.leader.with(|live, _| {
+            self.note_copies(live, &view);
+            live.update(self.id, |active| {
+                active.view = view;
+                placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
+            });
         });
         if each_second {
             self.measure_room();
@@ -414,6 +434,10 @@ impl Runner {
             let lines = self.take_log();
             self.logging = Some(self.commit(Edit::Log(self.id, lines)));
         }
+    }
+
+    fn note_copies(&self, live: &mut Live, view: &View) {
+        live.note_copies(self.id, view, |machine| Some(self.sessions.get(&machine)?.profile.boot));
     }
 
     /// The lines to commit. Output must not use up the registry's reserve, which `cancel` and `rm` depend on.
@@ -425,6 +449,9 @@ impl Runner {
     }
 
     async fn end(mut self, outcome: Outcome) {
+        // After a crash, the view may be what crashed.
+        let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
+        self.note_copies(&mut self.leader.live.lock(), &view);
         if self.repairs {
             return self.leader.repair_ended(self.id, &outcome);
         }
@@ -432,8 +459,9 @@ impl Runner {
         if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
             self.leader.commit(redone).await;
         }
-        // After a crash, the view may be what crashed.
-        let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
+        if outcome == Outcome::Complete && !self.superfluous.is_empty() {
+            self.leader.commit(Edit::Superfluous(self.id, std::mem::take(&mut self.superfluous))).await;
+        }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
         let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };
         let log = self.take_log();

@@ -9,12 +9,12 @@ use ledgerline_api::RunId;
 use ledgerline_api::options::{LONGEST, Size};
 use ledgerline_coordinator::{MachineId, Record, View};
 use ledgerline_queue::{Allotment, Demand, Pace, Room, Situation};
-use ledgerline_registry::session::{Down, Keep};
+use ledgerline_registry::session::Down;
 use ledgerline_registry::{Edit, Registry, Run, Stage};
 use tokio::time::Instant;
 
-use super::files::COPIES;
-use super::{Leader, Live, resume, runner, sizes};
+use super::files::{COPIES, machines_with_cores};
+use super::{Leader, Live, deletion, resume, runner, sizes};
 
 /// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
 const RECONSIDER: Duration = Duration::from_secs(1);
@@ -40,8 +40,13 @@ fn pace(view: &View) -> Option<Pace> {
 impl Live {
     pub(super) fn capacity(&self, registry: &Registry) -> Room {
         let room: Room = self.working(registry).map(|session| (session.id, session.profile.size)).collect();
-        // A run that starts on a lone machine would be lost with it.
-        if room.len() < COPIES { Room::new() } else { room }
+        // A run that starts on a lone machine would be lost with it, or stay there when the others are back.
+        let offered = machines_with_cores(registry).min(COPIES);
+        if room.len() < COPIES || room.values().filter(|size| size.cores > 0).count() < offered {
+            Room::new()
+        } else {
+            room
+        }
     }
 
     /// The handle of a run that has a coordinator, other than for a repair.
@@ -53,8 +58,7 @@ impl Live {
     pub(super) fn close(&mut self, registry: &Registry, run: RunId) {
         self.runs.remove(&run);
         self.used.take();
-        let keep = registry.runs.get(&run).map_or(Keep::Nothing, Run::closing);
-        self.sessions().for_each(|session| session.send(Down::Close(run, keep)));
+        deletion::close(self.sessions(), registry, run);
     }
 
     /// The runs that take up room.
@@ -180,10 +184,8 @@ impl Leader {
         record: Option<&Record>,
     ) {
         let active = runner::launch(self, registry, id, allotment, record);
-        live.sessions().for_each(|session| match record {
-            Some(_) => session.send(Down::Recall(id)),
-            None => active.introduce(session, Default::default(), registry),
-        });
+        // A run with no record may have folders too, if the registry is an old one.
+        live.sessions().for_each(|session| session.send(Down::Recall(id)));
         let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
         let folders = record.iter().flat_map(|it| (0..it.processes()).flat_map(|node| it.machine(node)));
         let machines = BTreeSet::from_iter(allotment.keys().copied().chain(folders));

@@ -9,8 +9,8 @@ use std::time::Duration;
 use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
-use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Keep, Presence, Up, Verdict};
-use ledgerline_registry::{Edit, Profile, Registry, Run, machine_id};
+use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Presence, Up, Verdict};
+use ledgerline_registry::{Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::{Link, within};
 use parking_lot::Mutex;
 use tokio::io::ReadHalf;
@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::runner::Input;
-use super::{Leader, Live};
+use super::{Leader, Live, deletion};
 use crate::log;
 
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
@@ -55,7 +55,7 @@ impl Leader {
         self.over.run_until_cancelled(self.converse(link)).await.unwrap_or(Ok(()))
     }
 
-    async fn converse(&self, mut link: Link) -> io::Result<()> {
+    async fn converse(self: &Arc<Self>, mut link: Link) -> io::Result<()> {
         let hello: Hello = within(HELLO_LIMIT, link.recv(REQUEST_BYTES)).await?;
         let verdict = self.admit(&hello).await?;
         link.send(&verdict).await?;
@@ -96,13 +96,12 @@ impl Leader {
         }
         self.check_reach(id, &hello.profile).await?;
         if enrolled.is_none_or(|it| it.profile != hello.profile) {
-            self.live.lock().restarted.insert(id);
             self.commit(Edit::Enrol(hello.profile.clone())).await;
         }
         Ok(Verdict::Welcome { cluster })
     }
 
-    async fn listen(&self, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {
+    async fn listen(self: &Arc<Self>, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {
         loop {
             let batch: Vec<Up> = session::hear(&mut from).await?;
             if let Some(Up::Inventory(inventory, _)) = batch.first() {
@@ -133,7 +132,7 @@ impl Leader {
                         }
                     }
                     Up::Room(disk) => live.files.measured(session.id, disk),
-                    Up::Fetched(blob) => live.files.set(session.id, blob, true),
+                    Up::Fetched(blob) => live.files.confirmed(session.id, blob),
                     Up::Files(files) => live.files.listed(session.id, files),
                     Up::Answer(number, answer) => {
                         if let Some(asker) = session.unanswered.lock().remove(&number) {
@@ -156,7 +155,7 @@ impl Leader {
 
     /// Takes a machine into use, and has it drop what it keeps for runs that are over.
     fn enter(
-        &self,
+        self: &Arc<Self>,
         live: &mut Live,
         registry: &Registry,
         session: &Arc<Session>,
@@ -164,17 +163,17 @@ impl Leader {
         files: Vec<Blob>,
     ) {
         live.members.entry(session.id).or_default().connect(session.clone());
-        live.files.listed(session.id, files);
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
-        live.repairs.check_folders(registry, session.id, live.restarted.remove(&session.id), &inventory);
+        live.spare_unclaimed(registry, session, inventory.keys().copied().collect(), &files);
+        self.take_back_parts(registry, &inventory, &files);
+        live.files.listed_anew(session.id, files);
+        live.note_folders(registry, session, &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);
         }
-        for run in inventory.into_keys() {
-            session.send(Down::Close(run, registry.runs.get(&run).map_or(Keep::Nothing, Run::closing)));
-        }
+        inventory.into_keys().for_each(|run| deletion::close([session], registry, run));
         self.requeue.notify_one();
     }
 }

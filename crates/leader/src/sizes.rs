@@ -10,7 +10,7 @@ use ledgerline_api::sizing::{JobSize, Shape, memory_per_core};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::{Claim, Demand, Room, Shares};
-use ledgerline_registry::{Edit, Registry, Run, Stage};
+use ledgerline_registry::{Edit, Registry, Run, Spec, Stage};
 
 use super::files::COPIES;
 use super::{Live, schedule};
@@ -30,6 +30,18 @@ pub fn check_fits(registry: &Registry, demand: &Demand, options: &str) -> Result
             Err(format!("the run could never start. {}: lower {options}", compare(demand, "the cluster has", &room)))
         }
     }
+}
+
+/// The size of `spec` with the memory that the cluster would give its nodes today, if the cluster chose their memory,
+/// and they fit its machines only so.
+pub fn with_less_memory(registry: &Registry, id: RunId, run: &Run, spec: &Spec) -> Option<(RunOptions, Settings)> {
+    let room = enrolled(registry);
+    let fits = |size: &_| resized(schedule::demand(id, run), size).place(&room).is_some();
+    if spec.options.memory.is_some() || fits(&(spec.options.clone(), spec.settings.clone())) {
+        return None;
+    }
+    let shape = Shape { nodes: spec.options.nodes, workers: spec.settings.workers };
+    Some(shaped(spec.options.clone(), shape, memory_per_core(&Vec::from_iter(room.values().copied())))).filter(fits)
 }
 
 /// What a run needs, beside the `room` that `there_are`.
@@ -130,7 +142,9 @@ impl Live {
 
     /// A size for the machines that are up, if the cluster chose the run's size and has shrunk too far for it since.
     pub(super) fn refit(&self, registry: &Registry, id: RunId, run: &Run) -> Option<(RunOptions, Settings)> {
-        run.spec.options.fit_to?;
+        if run.spec.options.fit_to.is_none() {
+            return with_less_memory(registry, id, run, &run.spec);
+        }
         let (capacity, demand) = (self.capacity(registry), schedule::demand(id, run));
         if capacity.is_empty() || !self.is_settled() || demand.place(&capacity).is_some() {
             return None;

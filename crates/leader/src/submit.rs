@@ -6,12 +6,13 @@ use std::time::SystemTime;
 use bytesize::ByteSize;
 use futures_util::StreamExt;
 use ledgerline_api::options::random;
-use ledgerline_api::package::{Arg, Package};
 use ledgerline_api::{Reply, Submission};
-use ledgerline_blobs::Blob;
-use ledgerline_registry::{Edit, Fingerprint, Log, Registry, Run, Spec, Stage};
+use ledgerline_coordinator::SaveEvery;
+use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 
-use super::files::{AT_ONCE, COPIES, Uncopied};
+use super::copying::Uncopied;
+use super::files::{AT_ONCE, COPIES, machines_with_cores};
+use super::token::Job;
 use super::{Leader, Live, schedule, sizes};
 
 const TEXT_BYTES: usize = 200;
@@ -22,16 +23,15 @@ impl Leader {
     /// Confirms a submission once its files have their copies and a majority of the registry has it.
     pub(super) async fn submit(self: &Arc<Self>, owner: &str, submission: Submission) -> Result<Reply, String> {
         check(&submission)?;
-        let (token, fingerprint) = (submission.token.clone(), fingerprint(&submission));
-        let package = submission.package.clone();
-        let is_alike =
-            |id| self.group.peek(|it| it.runs.get(&id).is_none_or(|run| runs_alike(&run.spec.package, &package)));
-        let confirmed = || match self.group.peek(|registry| registry.submitted(owner, &token)) {
-            Some((run, same)) if same == fingerprint && is_alike(run) => Some(Ok(Reply::Submitted(run))),
-            Some((run, _)) => {
-                Some(Err(format!("the token {token:?} already stands for run {run}, which is another job")))
-            }
-            None => None,
+        let (token, job) = (submission.token.clone(), Job::of(&submission));
+        let confirmed = || {
+            self.group.peek(|registry| {
+                let (run, fingerprint) = registry.submitted(owner, &token)?;
+                Some(match job.is(fingerprint, registry.runs.get(&run).map(|run| &*run.spec)) {
+                    true => Ok(Reply::Submitted(run)),
+                    false => Err(format!("the token {token:?} already stands for run {run}, which is another job")),
+                })
+            })
         };
         if let Some(reply) = confirmed() {
             return reply;
@@ -55,26 +55,38 @@ impl Leader {
         } else if let Some(file) = misfit(0, |disk| disk.free) {
             return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
         }
-        let copy = |blob: Blob| {
-            let (hints, copies) = (&hints, run.copies());
-            async move { (blob, self.replicate(blob, copies, hints).await) }
-        };
-        let copies: Vec<_> =
-            futures_util::stream::iter(run.needs()).map(copy).buffer_unordered(AT_ONCE).collect().await;
+        let (blobs, copies, hints) = (run.needs(), run.copies(), &hints);
+        self.live.lock().spared.expect(&blobs);
+        let copy = |blob| async move { self.replicate(blob, copies, hints).await.map_err(|why| (blob, why)) };
+        let copied: Vec<_> =
+            futures_util::stream::iter(blobs.clone()).map(copy).buffer_unordered(AT_ONCE).collect().await;
+        let (mut pinned, mut failed) = (Vec::new(), Vec::new());
+        copied.into_iter().for_each(|it| it.map_or_else(|why| failed.push(why), |it| pinned.push(it)));
+        if failed.is_empty() {
+            // The first files may have lost their copies while the last got theirs.
+            failed = self.recount(&blobs, copies).await;
+        }
         let mut lacking = Vec::new();
-        for (blob, copied) in &copies {
-            match copied {
-                Ok(_) => {}
-                Err(Uncopied::Lacking) => lacking.push(*blob),
-                Err(Uncopied::Short(why)) => return Ok(Reply::Later(format!("a file is short of a copy: {why}"))),
+        for (blob, why) in failed {
+            match why {
+                Uncopied::Lacking => lacking.push(blob),
+                Uncopied::Short(why) => return Ok(Reply::Later(format!("a file is short of a copy: {why}"))),
             }
         }
         if !lacking.is_empty() {
             return Ok(Reply::Lacking(lacking));
         }
-        self.commit(Edit::Submit(token.clone(), fingerprint, run.into())).await;
-        self.requeue.notify_one();
-        confirmed().expect("a committed submission has its token")
+        let (leader, edit) = (self.clone(), Edit::Submit(token.clone(), job.fingerprint(), run.into()));
+        self.see_through(async move {
+            leader.commit(edit).await;
+            drop(pinned);
+            let live = &mut *leader.live.lock();
+            live.spared.arrived(&blobs);
+            live.files.touch();
+            leader.requeue.notify_one();
+        })
+        .await;
+        confirmed().unwrap_or_else(|| Ok(Reply::Later("the leader is changing".into())))
     }
 }
 
@@ -90,26 +102,17 @@ fn check(submission: &Submission) -> Result<(), String> {
     submission.options.check().and_then(|()| submission.package.check())
 }
 
-/// Leaves out the files' paths, since a compiled task list has a new one each time.
-fn fingerprint(Submission { options, package, .. }: &Submission) -> Fingerprint {
-    let files: Vec<Blob> = package.files.iter().map(|file| file.blob).collect();
-    let job: (_, _, &[Arg]) = (options.nodes, files, &package.args);
-    blake3::hash(&postcard::to_stdvec(&job).expect("these types always serialise")).into()
-}
-
-/// Whether the same files get the same variables and the same Python. Another release may send other variables.
-///
-/// The fingerprint leaves these out, since it outlives its run and must tell nothing of a secret.
-fn runs_alike(a: &Package, b: &Package) -> bool {
-    a.python == b.python && (a.env == b.env || a.provenance.release != b.provenance.release)
-}
-
 /// Settles what the submission leaves open, and refuses a run that could never start.
 fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) -> Result<Run, String> {
     let Submission { name, options, package, .. } = submission;
     let queued = registry.runs.values().filter(|run| run.owner == owner && matches!(run.stage, Stage::Queued));
     if queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
+    }
+    let (copies, saves) = (usize::from(options.copies), options.save_every != SaveEvery::Never);
+    let machines = if saves { machines_with_cores(registry) } else { registry.members().count() };
+    if copies > machines.max(COPIES) {
+        return Err(format!("--copies {copies} needs as many machines with cores, and the cluster has {machines}"));
     }
     let (options, settings) = live.settle(registry, 0, owner, options);
     let spec = Arc::new(Spec { options, settings, package, secret: random() });

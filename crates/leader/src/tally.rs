@@ -6,10 +6,9 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
-use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
+use ledgerline_registry::Coverage;
 use ledgerline_registry::session::{Answer, Ask};
-use ledgerline_registry::{Coverage, Run};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -20,10 +19,11 @@ use super::{Leader, TICK};
 #[derive(Default)]
 pub struct Tally(Mutex<(BTreeSet<Blob>, Coverage)>);
 
-/// Early exports that are not whole.
+/// What a run's early parts lack.
 pub struct Gap {
+    /// The early exports that are not whole.
     pub files: Vec<String>,
-    /// The parts that the registry names, and no machine could read.
+    /// The parts that the registry names, and no machine that is up can give.
     pub unread: Vec<Blob>,
 }
 
@@ -35,23 +35,22 @@ impl Tally {
         all.add(coverage);
     }
 
-    /// What the run's early parts, but for those `given_up`, lack of the files that its final parts, `last`, describe.
+    /// What the early parts that are `named` and within reach lack of the files that the final parts, `last`, describe.
     /// Only parts from before this leader or before a loss are read for that.
-    pub async fn gap(&self, leader: &Leader, run: RunId, given_up: &BTreeSet<Blob>, last: Coverage) -> Option<Gap> {
+    pub async fn gap(&self, leader: &Leader, named: &BTreeSet<Blob>, last: Coverage) -> Gap {
+        let is_in_reach = |&part: &Blob| leader.live.lock().out_of_reach(part).is_none();
+        let (in_reach, lost): (BTreeSet<_>, _) = named.iter().copied().partition(is_in_reach);
         let uncounted = {
-            let counting = |run: &Run| &run.early_parts - &(given_up & &run.unsaved_parts);
-            let named = leader.group.peek(|registry| registry.runs.get(&run).map(counting));
-            let (named, tally) = (named.unwrap_or_default(), &mut *self.0.lock());
-            if !tally.0.is_subset(&named) {
+            let tally = &mut *self.0.lock();
+            if !tally.0.is_subset(&in_reach) {
                 *tally = Default::default();
             }
             tally.1.add(last);
-            &named - &tally.0
+            &in_reach - &tally.0
         };
         let survey = |part| async move { leader.survey(part).await.map(|it| self.count(part, it)).ok_or(part).err() };
         let unread: Vec<_> = stream::iter(uncounted).map(survey).buffer_unordered(AT_ONCE).collect().await;
-        let files = self.0.lock().1.short_files();
-        (!files.is_empty()).then(|| Gap { files, unread: unread.into_iter().flatten().collect() })
+        Gap { files: self.0.lock().1.short_files(), unread: unread.into_iter().flatten().chain(lost).collect() }
     }
 }
 

@@ -67,7 +67,7 @@ impl State {
     fn read<M: Machine>(loaded: &Loaded, machine: u64) -> io::Result<Self> {
         let (owner, id, former_id, log) = if loaded.bytes.is_empty() {
             (machine, 0, None, Log::default())
-        } else if loaded.format < file::FORMAT {
+        } else if loaded.format < file::FIRST_NAMED_FORMAT {
             (machine, machine, None, Log::parse_old::<M>(&loaded.bytes)?)
         } else {
             let ((owner, id, former_id), rest) = postcard::take_from_bytes(&loaded.bytes).map_err(io::Error::other)?;

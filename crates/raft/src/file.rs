@@ -21,7 +21,9 @@ const FILE: &str = "raft.log";
 pub(crate) const DAMAGED: &str = "raft.damaged";
 const FRAMING: Framing = Framing { magic: b"LLrf", length_bytes: 8 };
 /// The version of the file and of all that is in it. It opens the first frame, under that frame's checksum.
-pub(crate) const FORMAT: u8 = 3;
+pub(crate) const FORMAT: u8 = 4;
+/// The first that stores the state by field name, so that it is read as it is.
+pub(crate) const FIRST_NAMED_FORMAT: u8 = 3;
 /// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.
 const OLDEST_FORMAT: u8 = 1;
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// What some parts hold of the files that a run exports early, and what they say of those files' sizes.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Coverage {
     /// Each file's pieces. They may repeat, since a task that runs again writes the same one.
     pub pieces: BTreeMap<String, Vec<Range<u64>>>,

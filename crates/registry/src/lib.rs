@@ -49,6 +49,12 @@ pub struct Registry {
     starts: u64,
     /// Who is shut out.
     pub revoked: Revoked,
+    /// The numbers of runs that this registry never had, and that the admin has removed from the disks.
+    #[serde(default)]
+    removed_unknown: BTreeSet<RunId>,
+    /// The parts of removed runs' results, until every machine has been seen without them.
+    #[serde(default)]
+    pub removed_parts: BTreeSet<Blob>,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -125,7 +131,7 @@ pub enum Edit {
     End(RunId, Box<Ending>, Log),
     /// Puts a failed or cancelled run back in the queue, with this many nodes and a line for its log.
     Resume(RunId, NodeId, Line),
-    /// Forgets a run that has ended.
+    /// Forgets a run that has ended, and has the machines delete what they keep of it.
     Remove(RunId),
     /// Whether this modeler is shut out.
     Revoke(String, bool),
@@ -137,12 +143,41 @@ pub enum Edit {
     EarlyPart(RunId, Blob),
     /// Forgets early parts whose tasks have run again.
     Redone(RunId, BTreeSet<Blob>),
+    /// Forgets early parts that are lost, and whose bytes the run's other parts all have.
+    Superfluous(RunId, BTreeSet<Blob>),
+    /// Adds early parts that a machine has kept for a run, and that an old registry does not name.
+    FoundParts(RunId, BTreeSet<Blob>),
+    /// Has the machines delete what they keep of a run whose number was skipped.
+    RemoveUnknown(RunId),
+    /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
+    Swept(BTreeSet<Blob>),
 }
 
 impl Registry {
     /// The run that this owner has submitted under this token.
     pub fn submitted(&self, owner: &str, token: &str) -> Option<(RunId, Fingerprint)> {
         self.tokens.get(&(owner.into(), token.into())).copied()
+    }
+
+    /// The runs whose removal has been committed. That a number is not among [`Registry::runs`] proves nothing, since
+    /// this registry may be older than the run.
+    pub fn removed_runs(&self) -> impl Iterator<Item = RunId> {
+        let submitted = self.tokens.values().map(|&(id, _)| id);
+        submitted.filter(|id| !self.runs.contains_key(id)).chain(self.removed_unknown.iter().copied())
+    }
+
+    /// Whether the run is one of the [`Registry::removed_runs`].
+    pub fn is_removed(&self, run: RunId) -> bool {
+        !self.runs.contains_key(&run) && self.removed_runs().any(|id| id == run)
+    }
+
+    /// What a machine is to keep of a run that no coordinator drives.
+    pub fn keep(&self, id: RunId) -> Keep {
+        match self.runs.get(&id) {
+            Some(run) => run.closing(),
+            None if self.is_removed(id) => Keep::Nothing,
+            None => Keep::Saves,
+        }
     }
 
     /// The machines that have not left.
@@ -214,8 +249,22 @@ impl Registry {
                 run.log.push(line);
             }
             Edit::Remove(id) => {
-                self.runs.get(&id)?.ending()?;
+                let run = self.runs.get(&id)?;
+                self.removed_parts.extend(run.ending()?.parts.iter().chain(&run.early_parts));
                 self.runs.remove(&id);
+            }
+            Edit::RemoveUnknown(id) if id <= self.last_run && !self.runs.contains_key(&id) => {
+                self.removed_unknown.insert(id);
+            }
+            Edit::RemoveUnknown(_) => {}
+            Edit::Swept(parts) => self.removed_parts.retain(|part| !parts.contains(part)),
+            Edit::FoundParts(id, parts) => {
+                let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
+                (&parts - &run.early_parts).into_iter().for_each(|part| early::EarlyParts::of(run).add(part));
+            }
+            Edit::Superfluous(id, parts) => {
+                let run = self.runs.get_mut(&id)?;
+                (run.early_parts, run.unsaved_parts) = (&run.early_parts - &parts, &run.unsaved_parts - &parts);
             }
             Edit::EarlyPart(id, part) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;

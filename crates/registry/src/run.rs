@@ -36,6 +36,12 @@ impl Spec {
         Size { cores: self.settings.workers, memory: self.settings.memory }
     }
 
+    /// What a machine notes down to say that this early part is this run's, and no other's of the same number.
+    pub fn receipt(&self, part: Blob) -> u64 {
+        let hash = blake3::keyed_hash(&self.secret, &part.hash);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     /// The same run with another number of nodes, each as large as before.
     pub fn with_nodes(&self, nodes: NodeId) -> Self {
         let options = RunOptions { nodes, fit_to: None, ..self.options.clone() };
@@ -169,7 +175,7 @@ impl Run {
     }
 
     /// What a machine is to do with the run while no coordinator drives it.
-    pub fn closing(&self) -> Keep {
+    pub(crate) fn closing(&self) -> Keep {
         if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs }
     }
 

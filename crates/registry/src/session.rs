@@ -65,6 +65,8 @@ pub struct Presence {
     pub processes: Vec<(Process, LatestReports)>,
     /// The latest lines of the program's output, if node 0 runs here.
     pub output: Vec<(Instance, Vec<u8>)>,
+    /// In an inventory, the [receipts](Spec::receipt) for early parts that are kept here, sorted.
+    pub receipts: Vec<u64>,
 }
 
 /// From an agent.
@@ -144,6 +146,8 @@ pub enum Ask {
     Adopt(RunId, Blob, Wanted),
     /// Check this early part that the machine holds, and say what is in it.
     Survey(Blob),
+    /// Keep this [receipt](Spec::receipt) with the run's saves, synced.
+    KeepReceipt(RunId, u64),
     /// The end of this node's log.
     Log(RunId, NodeId),
 }

@@ -1,7 +1,7 @@
 //! `ledgerline fetch`: leaves a run's results, or else its report and the files that are ready, in an output folder.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use ledgerline_api::client::Client;
@@ -9,7 +9,7 @@ use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Report, Start};
 
-use super::download::Download;
+use super::download::{Download, RETRY};
 use super::{early, run_view};
 use crate::connect::Connect;
 use crate::exit;
@@ -54,6 +54,19 @@ pub(super) fn begin(folder: Folder, run: &RunView) -> Result<Folder> {
     Ok(folder)
 }
 
+/// The run, once machines that have its results are back, or `patience` has run out.
+async fn once_in_reach(client: &mut Client, mut run: RunView, patience: Duration) -> Result<RunView> {
+    let deadline = Instant::now() + patience;
+    if run.results_may_return {
+        eprintln!("waiting for the machines that hold run {}'s results", run.id);
+    }
+    while run.results_may_return && Instant::now() < deadline {
+        tokio::time::sleep(RETRY).await;
+        run = run_view(client, Request::Run(run.id)).await?;
+    }
+    Ok(run)
+}
+
 /// Leaves an ended run's results or its report in the download's folder, if there is one, and gives its outcome as the command's.
 pub(super) async fn conclude(
     client: &mut Client,
@@ -62,6 +75,7 @@ pub(super) async fn conclude(
     patience: Duration,
     json: bool,
 ) -> Result<()> {
+    let run = &once_in_reach(client, run.clone(), patience).await?;
     let (outcome, mut report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
     let mut ready = String::new();
     if let Some(download) = download.as_ref().filter(|_| *outcome != Outcome::Complete && run.early_parts > 0) {

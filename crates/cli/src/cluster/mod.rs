@@ -18,6 +18,9 @@ use crate::text::{count, say, table};
 /// How often a command that waits for the cluster looks at it again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
 
+/// How long a drain waits before it says what for.
+const QUIET_FOR: Duration = Duration::from_secs(5);
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a stand-in cluster of real agents on this machine, and keep it up until interrupted.
@@ -77,13 +80,19 @@ async fn look(client: &mut Client) -> Result<ClusterView> {
 async fn stand(Target { machine: name, connect }: Target, standing: Standing, done: &str) -> Result<()> {
     let mut client = connect.client()?;
     call(&mut client, &Request::Stand(name.clone(), standing)).await?;
+    let (began, mut told) = (tokio::time::Instant::now(), None);
     loop {
         let view = look(&mut client).await?;
         match view.machines.iter().find(|machine| machine.name == name) {
             Some(machine) if machine.standing != standing => {
                 anyhow::bail!("someone else has made {name} {}", state(machine));
             }
-            Some(machine) if standing == Standing::Leaving || standing == Standing::Draining && !machine.empty => {}
+            Some(machine) if standing == Standing::Leaving || standing == Standing::Draining && !machine.empty => {
+                if began.elapsed() > QUIET_FOR && machine.needed_for != told {
+                    told.clone_from(&machine.needed_for);
+                    told.iter().for_each(|what| eprintln!("{name} is still needed for {what}"));
+                }
+            }
             _ => break,
         }
         tokio::time::sleep(POLL).await;

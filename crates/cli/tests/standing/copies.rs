@@ -10,24 +10,24 @@ use crate::stand_in::StandIn;
 use crate::support::{List, Run, Scene, is_alive, wait_for};
 
 /// The machines that are alive and hold `file`.
-fn holders(cluster: &StandIn, file: &str) -> Vec<usize> {
+pub fn holders(cluster: &StandIn, file: &str) -> Vec<usize> {
     let holds = |&machine: &usize| cluster.machines[machine].dir.join("files/v1").join(file).exists();
     (0..cluster.machines.len()).filter(|&machine| is_alive(cluster.machines[machine].pid)).filter(holds).collect()
 }
 
 /// The parts of results that any machine holds, by name.
-fn parts(cluster: &StandIn) -> BTreeSet<String> {
+pub fn parts(cluster: &StandIn) -> BTreeSet<String> {
     let files = cluster.machines.iter().flat_map(|it| fs::read_dir(it.dir.join("files/v1"))).flatten().flatten();
     let is_part = |file: &fs::DirEntry| fs::read(file.path()).is_ok_and(|bytes| bytes.starts_with(b"LLPART"));
     files.filter(is_part).map(|file| file.file_name().into_string().unwrap()).collect()
 }
 
-fn name_of(file: &Path) -> String {
+pub fn name_of(file: &Path) -> String {
     Blob::of_file(file).unwrap().to_string()
 }
 
 /// Kills machines and takes their files, but leaves them the registry.
-fn destroy(cluster: &StandIn, machines: &[usize]) {
+pub fn destroy(cluster: &StandIn, machines: &[usize]) {
     cluster.kill(machines);
     machines.iter().for_each(|&machine| fs::remove_dir_all(cluster.machines[machine].dir.join("files")).unwrap());
 }
@@ -112,14 +112,18 @@ fn results_that_no_machine_has_are_lost_by_name_until_one_returns() {
         let run = wait_for("the loss to show", || Some(cluster.json("ana", "ps 1 --json")).filter(is_told));
         assert_eq!(run["missing_tiles"], serde_json::json!(["t0", "t1", "t2", "t3"]));
         cluster.ask("ana", "ps").says(0, &["lost", "node 0", "\"t3\"", words]);
-        for command in ["wait 1", "fetch 1 --out out"] {
+        for command in ["wait 1 --patience 5", "fetch 1 --out out --patience 5"] {
             assert!(cluster.ask("ana", command).says(3, &["node 0", "\"t3\"", words]).tiles.is_none());
         }
     };
     cluster.kill(&both);
     says(&cluster, &format!("Bring back {names}"));
 
+    let mut patient = Run::start(&scene, cluster.command("ana", "fetch 1 --out later"));
+    wait_for("the fetch to wait", || patient.output().contains("waiting for the machines").then_some(()));
     cluster.restart(both[0]);
+    patient.wait().says(0, &[]);
+    assert!(scene.path("later/tiles.jsonl").exists());
     wait_for("the results to return", || (cluster.json("ana", "ps 1 --json")["state"] == "complete").then_some(()));
     wait_for("a second copy", || (cluster.json("ana", "ps 1 --json")["short_of_copies"] == 0).then_some(()));
     cluster.restart(both[1]);

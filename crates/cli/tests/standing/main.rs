@@ -2,6 +2,7 @@
 
 mod commands;
 mod copies;
+mod deletion;
 mod deploying;
 mod faults;
 mod founding;
@@ -10,6 +11,9 @@ mod hosting;
 mod machines;
 mod network;
 mod privacy;
+mod proof;
+mod recount;
+mod refit;
 mod repair;
 mod resume;
 mod shared_inputs;
@@ -19,4 +23,6 @@ mod small_runs;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod tokens;
 mod upgrade;
+mod votes;

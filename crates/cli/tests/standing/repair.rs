@@ -10,7 +10,7 @@ use crate::stand_in::StandIn;
 use crate::support::{List, Scene, Status, wait_for};
 
 /// Starts five voters, and cancels a run there. Returns the machine of each of its nodes.
-fn cancel_on_five<'a>(scene: &'a Scene, options: &str) -> (StandIn<'a>, List, Vec<usize>) {
+pub fn cancel_on_five<'a>(scene: &'a Scene, options: &str) -> (StandIn<'a>, List, Vec<usize>) {
     let cluster = StandIn::up(scene, "--machines 5 --voters 5 --cores 1");
     wait_for("five voters", || (cluster.count_machines("voter") == 5).then_some(()));
     let (list, status) = start(scene, &cluster, options);
@@ -20,7 +20,7 @@ fn cancel_on_five<'a>(scene: &'a Scene, options: &str) -> (StandIn<'a>, List, Ve
     (cluster, list, holders)
 }
 
-fn destroy(cluster: &StandIn, machine: usize) {
+pub fn destroy(cluster: &StandIn, machine: usize) {
     cluster.kill(&[machine]);
     fs::remove_dir_all(cluster.machines[machine].dir.join("runs")).unwrap();
 }
@@ -32,13 +32,13 @@ fn copy_saves(from: &Path, to: &Path) {
 }
 
 /// Waits until a leader has logged `words`.
-fn until_logged(cluster: &StandIn, words: &str) {
+pub fn until_logged(cluster: &StandIn, words: &str) {
     let logs = || cluster.machines.iter().map(|it| fs::read_to_string(it.dir.with_extension("log")).unwrap());
     wait_for(words, || logs().any(|log| log.contains(words)).then_some(()));
 }
 
 /// Waits until `up` machines are up, and the cluster says that run 1's save has all its copies.
-fn until_safe(cluster: &StandIn, up: usize) -> Status {
+pub fn until_safe(cluster: &StandIn, up: usize) -> Status {
     wait_for("the machines", || (cluster.count_machines("up") == up).then_some(()));
     until(cluster, 1, |now| now.short_of_copies == 0)
 }

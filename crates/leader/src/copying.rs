@@ -1,0 +1,170 @@
+//! Giving files their copies, counting them again before a commit, and keeping them up.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
+use ledgerline_blobs::Blob;
+use ledgerline_registry::session::Ask;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::files::{AT_ONCE, COPIES, Pinned, TRIES, Want, required};
+use super::sessions::Session;
+use super::{Leader, TICK};
+use crate::log;
+
+/// How often all files are looked over, even if nothing is known to have changed.
+const SWEEP: Duration = Duration::from_secs(15);
+
+/// Why a file could not be given its copies.
+pub enum Uncopied {
+    /// No machine that is up has it whole.
+    Lacking,
+    /// Too few machines could take it, for this reason.
+    Short(String),
+}
+
+impl Leader {
+    /// Has the [`required`] machines confirm that they hold `blob` whole, fetching it from its holders or from `hints` if need
+    /// be. A machine that holds it already reads it through.
+    pub(super) async fn replicate(
+        self: &Arc<Self>,
+        blob: Blob,
+        wanted: usize,
+        hints: &[SocketAddr],
+    ) -> Result<Pinned, Uncopied> {
+        let pinned = Pinned::new(self, blob);
+        let (homes, copies) =
+            self.with(|live, registry| (live.homes(registry, blob, hints), required(registry, wanted)));
+        self.hold(blob, &homes, copies, hints).await?;
+        pinned.keep_up(wanted);
+        Ok(pinned)
+    }
+
+    /// Asks `homes` in turn, until `wanted` of them hold `blob`.
+    async fn hold(
+        self: &Arc<Self>,
+        blob: Blob,
+        homes: &[Arc<Session>],
+        wanted: usize,
+        hints: &[SocketAddr],
+    ) -> Result<(), Uncopied> {
+        let (mut copies, mut trouble) = (0, format!("fewer than {wanted} machines are up and take work"));
+        for home in homes {
+            let sources = [&self.live.lock().sources(blob), hints].concat();
+            match home.ask(Ask::Hold(blob, sources)).await {
+                Some(Ok(_)) => {
+                    self.live.lock().files.confirmed(home.id, blob);
+                    copies += 1;
+                    if copies == wanted {
+                        return Ok(());
+                    }
+                }
+                Some(Err(error)) => {
+                    self.live.lock().files.set(home.id, blob, false);
+                    if homes.len() >= wanted {
+                        trouble = format!("{}: {error}", home.profile.name);
+                    }
+                    let holders: Vec<_> = self.live.lock().files.holders(blob).take(TRIES).collect();
+                    holders.into_iter().for_each(|holder| self.doubt(holder));
+                }
+                None => {}
+            }
+        }
+        Err(if copies == 0 && homes.len() >= wanted { Uncopied::Lacking } else { Uncopied::Short(trouble) })
+    }
+
+    /// Counts the copies of files that have had them, and makes those that have gone since. It returns the files that
+    /// can't get them. If there are none, all have their copies at the moment that it returns, so call it right
+    /// before the commit that relies on them.
+    pub(super) async fn recount(self: &Arc<Self>, blobs: &[Blob], wanted: usize) -> Vec<(Blob, Uncopied)> {
+        loop {
+            let short: Vec<_> = self.with(|live, registry| {
+                let wanted = required(registry, wanted);
+                blobs.iter().copied().filter(|&blob| live.copies(registry, blob) < wanted).collect()
+            });
+            if short.is_empty() {
+                return Vec::new();
+            }
+            let failed = self.reread(short, wanted).await;
+            if !failed.is_empty() {
+                return failed;
+            }
+        }
+    }
+
+    /// [Replicates](Self::replicate) files that are needed already, and returns those for which that fails.
+    pub(super) async fn reread(self: &Arc<Self>, blobs: Vec<Blob>, wanted: usize) -> Vec<(Blob, Uncopied)> {
+        let failure = |blob| async move { Some((blob, self.replicate(blob, wanted, &[]).await.err()?)) };
+        stream::iter(blobs).map(failure).buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
+    /// Makes as many of a needed file's copies as the machines that are up allow, and says whether that worked.
+    async fn mend(self: &Arc<Self>, blob: Blob, want: Want) -> bool {
+        let _pinned = Pinned::new(self, blob);
+        let (homes, wanted) = self.with(|live, registry| match &want {
+            Want::Anywhere(copies) => (live.homes(registry, blob, &[]), *copies),
+            Want::First(machines, copies) => (live.homes(registry, blob, &live.addresses(machines)), *copies),
+            Want::On(machines) => (machines.iter().flat_map(|&id| live.session(id).cloned()).collect(), machines.len()),
+        });
+        let is_done = self.hold(blob, &homes, wanted.min(homes.len()).max(COPIES), &[]).await.is_ok();
+        if is_done && matches!(want, Want::First(..)) {
+            self.live.lock().files.touch();
+        }
+        is_done
+    }
+
+    /// The files that are short of a copy which the machines that are up could make, the most urgent last.
+    fn to_mend(&self) -> Vec<(Blob, Want)> {
+        self.with(|live, registry| {
+            let machines = live.working(registry).count();
+            let mut short = Vec::from_iter(live.short_of_copies(registry));
+            short.retain(|&(blob, _)| !live.sources(blob).is_empty() && live.copies(registry, blob) < machines);
+            short.sort_by_cached_key(|&(blob, _)| std::cmp::Reverse(live.copies(registry, blob)));
+            short
+        })
+    }
+
+    /// Keeps up the copies of needed files, and deletes the others in time. A slow copy holds up no other.
+    pub(super) async fn tend_files(self: &Arc<Self>) {
+        let mut ticker = tokio::time::interval(TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut waiting, mut busy, mut copies) = (Vec::new(), HashSet::new(), FuturesUnordered::new());
+        let (mut swept, mut done, mut tried) = (Instant::now(), 0, 0);
+        // The files that a sweep has passed over as they were being copied, perhaps to a machine that is lost since.
+        let mut passed_over = HashSet::new();
+        loop {
+            tokio::select! {
+                Some((blob, is_done)) = copies.next() => {
+                    busy.remove(&blob);
+                    (done, tried) = (done + usize::from(is_done), tried + 1);
+                    if passed_over.remove(&blob) {
+                        self.live.lock().files.touch();
+                    }
+                }
+                _ = ticker.tick() => {
+                    let is_due = swept.elapsed() >= SWEEP.min(self.policy.keep_files);
+                    // A machine that has yet to dial this leader still holds its files.
+                    if self.with(|live, _| live.is_settled() && (live.files.take_touched() || is_due)) {
+                        (swept, waiting) = (Instant::now(), self.to_mend());
+                        passed_over.extend(waiting.extract_if(.., |(blob, _)| busy.contains(blob)).map(|(blob, _)| blob));
+                        self.sweep_files();
+                    }
+                }
+            }
+            while busy.len() < AT_ONCE
+                && let Some((blob, want)) = waiting.pop()
+            {
+                busy.insert(blob);
+                copies.push(async move { (blob, self.mend(blob, want).await) });
+            }
+            if busy.is_empty() && tried > 0 {
+                log(format_args!("{done} of {tried} files that were short of a copy have two or more again"));
+                (done, tried) = (0, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! All that the leader has machines delete.
+//!
+//! A run's saves and results go only on the evidence of a commit: its completion or its removal. That the registry does
+//! not know a run is no such evidence, since the registry may be an old one.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::RunId;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::MachineId;
+use ledgerline_registry::session::Down;
+use ledgerline_registry::{Edit, Registry};
+use tokio::time::Instant;
+
+use super::sessions::Session;
+use super::{Leader, Live};
+use crate::log;
+
+/// How long a client has to put a submission's files on the machines, whatever `--keep-files` says.
+const UPLOAD_LIMIT: Duration = Duration::from_secs(3600);
+
+/// The files that no run needs, and why they are still kept.
+#[derive(Default)]
+pub struct Spared {
+    unneeded_since: HashMap<Blob, Instant>,
+    /// The files of submissions that have yet to be confirmed, and until when they are waited for.
+    expected: HashMap<Blob, Instant>,
+    /// For a machine that has had runs which the registry does not know: those, and the files that may be their results.
+    unclaimed: HashMap<MachineId, (Vec<RunId>, HashSet<Blob>)>,
+}
+
+impl Spared {
+    /// The time for which a file is kept starts anew.
+    pub fn used(&mut self, blob: Blob) {
+        self.unneeded_since.remove(&blob);
+    }
+
+    pub fn expect(&mut self, blobs: &[Blob]) {
+        self.expected.extend(blobs.iter().map(|&blob| (blob, Instant::now() + UPLOAD_LIMIT)));
+    }
+
+    pub fn arrived(&mut self, blobs: &[Blob]) {
+        blobs.iter().for_each(|blob| _ = self.expected.remove(blob));
+    }
+}
+
+/// Has machines stop a run's nodes, and delete what the committed registry says is of no more use.
+pub fn close<'a>(sessions: impl IntoIterator<Item = &'a Arc<Session>>, registry: &Registry, run: RunId) {
+    let keep = registry.keep(run);
+    sessions.into_iter().for_each(|session| session.send(Down::Close(run, keep)));
+}
+
+impl Live {
+    /// Keeps the `files` of a machine that has had `runs`, if the registry knows nothing of some of those.
+    pub fn spare_unclaimed(&mut self, registry: &Registry, session: &Session, mut runs: Vec<RunId>, files: &[Blob]) {
+        runs.retain(|&run| !registry.runs.contains_key(&run) && !registry.is_removed(run));
+        self.spared.unclaimed.remove(&session.id);
+        if !runs.is_empty() {
+            runs.sort_unstable();
+            let name = &session.profile.name;
+            log(format_args!("{name} keeps the runs {runs:?}, which the registry has lost. The admin can `rm` them"));
+            let needed = self.needed(registry);
+            let files = files.iter().copied().filter(|blob| !needed.contains_key(blob));
+            self.spared.unclaimed.insert(session.id, (runs, files.collect()));
+        }
+    }
+
+    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed that it leads.
+    ///
+    /// Whatever is about to need a file pins it and then asks for it on the same sessions, so it finds the file either
+    /// kept or already gone.
+    pub fn delete_unneeded(&mut self, registry: &Registry, blobs: impl IntoIterator<Item = Blob>) {
+        let (needed, mut by_machine) = (self.needed(registry), HashMap::<MachineId, Vec<Blob>>::new());
+        for blob in blobs.into_iter().filter(|&blob| !needed.contains_key(&blob) && !self.files.is_pinned(blob)) {
+            self.files.holders(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
+        }
+        for (id, blobs) in by_machine {
+            if let Some(session) = self.session(id).cloned() {
+                blobs.iter().for_each(|&blob| self.files.set(id, blob, false));
+                self.files.deleting.insert(id);
+                session.send(Down::Delete(blobs));
+            }
+        }
+    }
+
+    /// The files that nothing has needed for `keep`, and then the oldest of those that nothing needs, until they take
+    /// less of each disk than it has free.
+    fn expired(&mut self, registry: &Registry, keep: Duration) -> Vec<Blob> {
+        let (needed, files, spared) = (self.needed(registry), &self.files, &mut self.spared);
+        spared.expected.retain(|_, until| Instant::now() < *until);
+        spared.unclaimed.retain(|_, (runs, _)| runs.iter().any(|&run| !registry.is_removed(run)));
+        let is_unclaimed = |blob: &Blob| spared.unclaimed.values().any(|(_, files)| files.contains(blob));
+        let unneeded = files.all().filter(|blob| !needed.contains_key(blob) && !is_unclaimed(blob));
+        let since = |blob: Blob| spared.unneeded_since.get(&blob).copied().unwrap_or_else(Instant::now);
+        spared.unneeded_since = unneeded.map(|blob| (blob, since(blob))).collect();
+        let mut newest_first = Vec::from_iter(spared.unneeded_since.iter().map(|(&blob, &since)| (since, blob)));
+        newest_first.sort_unstable_by(|a, b| b.cmp(a));
+        let mut room: HashMap<_, _> = self.members.keys().flat_map(|&id| Some((id, files.disk(id)?.free))).collect();
+        newest_first.retain(|&(since, blob)| {
+            let is_in_the_way = files.holders(blob).any(|id| room.get(&id).is_some_and(|&room| room < blob.bytes));
+            let goes = is_in_the_way || since.elapsed() >= keep && !spared.expected.contains_key(&blob);
+            files.holders(blob).filter(|_| !goes).for_each(|id| _ = room.entry(id).and_modify(|it| *it -= blob.bytes));
+            goes
+        });
+        newest_first.into_iter().map(|(_, blob)| blob).collect()
+    }
+
+    /// The parts of removed runs that need not be looked for any more.
+    fn swept(&self, registry: &Registry) -> BTreeSet<Blob> {
+        let needed = self.needed(registry);
+        let has_told = |id| self.session(id).is_some() && !self.files.deleting.contains(&id);
+        let all_have_told = registry.members().all(|(id, _)| has_told(id));
+        let is_gone = |part| all_have_told && self.files.holders(part).next().is_none();
+        registry.removed_parts.iter().copied().filter(|&part| needed.contains_key(&part) || is_gone(part)).collect()
+    }
+}
+
+impl Leader {
+    /// Deletes the cached files whose time is up, and what machines still have of removed runs' results.
+    pub(super) fn sweep_files(self: &Arc<Self>) {
+        let (goes, swept) = self.with(|live, registry| {
+            let mut goes = live.expired(registry, self.policy.keep_files);
+            goes.extend(registry.removed_parts.iter().filter(|&&part| !live.sources(part).is_empty()));
+            (goes, live.swept(registry))
+        });
+        let leader = self.clone();
+        self.spawn(async move {
+            if !goes.is_empty() {
+                leader.confirm().await;
+                leader.with(|live, registry| live.delete_unneeded(registry, goes));
+            }
+            if !swept.is_empty() {
+                leader.commit(Edit::Swept(swept)).await;
+            }
+        });
+    }
+}
