@@ -233,7 +233,7 @@ async fn fetch_passes_over_a_damaged_copy_and_a_lost_leader_and_never_gives_dama
 
     let (blob, holders) = &parts[0];
     holders.iter().for_each(|holder| damage(*blob, holder));
-    assert!(cluster.ask("ana", "fetch 1 --out out").says(3, &["node 0", "are lost"]).tiles.is_none());
+    assert!(cluster.ask("ana", "fetch 1 --out out --patience 10").says(3, &["node 0", "are lost"]).tiles.is_none());
 }
 
 fn submission(files: Vec<Input>, folder: &str) -> Request {
