@@ -1,4 +1,4 @@
-"""Holds a record against each promise. It sees only what clients sent and got, and when.
+"""Holds a record against each promise. It sees what clients sent and got and when, and a few looks at the disks.
 
 A command that got no answer may or may not have taken effect, then or later. One command is known to come before
 another only if it ended before the other began.
@@ -14,9 +14,6 @@ from .jobs import Build
 from .lists import Json
 from .oracle import result_in, right_results
 
-# The seconds that a run may take to spread out again after a shortage of machines.
-TO_SPREAD = 3
-
 
 class Run:
     """All that the record holds about one confirmed run."""
@@ -29,7 +26,6 @@ class Run:
         lists = [event for event in events if event["op"] == "list" and event["code"] == 0]
         # A launcher knows of its own run only.
         self.lists = [event for event in lists if event.get("run", self.id) == self.id]
-        self.shortages = [event for event in events if event["op"] == "census" and event["usable"] < 3]
         # Each sight of the run, with the command that had it.
         self.sights = [(event, event["reply"]) for event in self.ops("ps", "fetch") if event["reply"]]
         self.sights += [(event, run) for event in self.lists for run in event["reply"] if run["run"] == self.id]
@@ -111,19 +107,28 @@ def each_printed_line_is_shown_once_and_in_order(run: Run) -> Iterator[str]:
 
 
 def copies_are_on_different_machines(run: Run) -> Iterator[str]:
-    """A run that says that it has all its copies must have them as far apart as its nodes and the machines allow."""
+    """A run that says that it has all its copies must have each on a machine of its own."""
     options = run.job["options"]
-    for event, view in run.sights:
+    for _, view in run.sights:
         nodes = view.get("nodes") or []
         if view["state"] == "running" and view["tasks_saved"] and not view["short_of_copies"]:
-            wanted = min(options.get("copies", 2), len(nodes), options.get("machines", len(nodes)))
-            # Only a third copy is excused, and only by the cluster's own count of its machines around that time.
-            if any(event["began"] - TO_SPREAD < count["ended"] < event["ended"] + TO_SPREAD for count in run.shortages):
-                wanted = min(wanted, 2)
+            # Only `run` has fewer machines by the user's choice, and then no more than it has nodes.
+            wanted = options.get("copies", 2)
+            if "machines" in options:
+                wanted = min(wanted, options["machines"], len(nodes))
             for node in nodes:
                 machines = {nodes[holder]["machine"] for holder in [node["node"], *node["backups"]]}
                 if len(machines) < wanted:
                     yield f"the {wanted} copies of node {node['node']}'s save are on {sorted(machines)}"
+
+
+def at_a_count_of_0_a_stopped_runs_save_is_on_the_disks(run: Run) -> Iterator[str]:
+    """Until the run is removed, each part of one save is on as many disks as it has copies."""
+    wanted = run.job["options"].get("copies", 2)
+    for event in run.ops("disks"):
+        parts = [str(node) for node in range(event["node_count"])]
+        if not any(all(len(save.get(part, [])) >= wanted for part in parts) for save in event["saves"].values()):
+            yield f"its {len(parts)} parts should have {wanted} copies each, and the disks have {event['saves']}"
 
 
 def a_fetch_exits_with_the_runs_code(run: Run) -> Iterator[str]:
@@ -205,6 +210,7 @@ PROMISES: list[Callable[[Run], Iterator[str]]] = [
     results_are_bit_identical_with_right_stamps,
     each_printed_line_is_shown_once_and_in_order,
     copies_are_on_different_machines,
+    at_a_count_of_0_a_stopped_runs_save_is_on_the_disks,
     a_fetch_exits_with_the_runs_code,
     only_a_complete_run_leaves_a_result,
     stalls_and_losses_name_the_tiles,

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import modelers
+from . import disks, modelers
 from .client import Client
 from .stand_in import MODELERS, StandIn, send, wait_for
 
@@ -80,6 +80,7 @@ class Nemesis:
 
         self.cluster.until_whole()
         wait_for("two copies of every save", safe)
+        disks.look(self.cluster)
 
     def wipe(self, machine: int, _: int) -> None:
         self.until_all_has_two_copies()
@@ -138,6 +139,8 @@ def round_of(
 
 def clear_up(cluster: StandIn) -> None:
     """Removes every run, and records the processes and the runs' files that outlast that."""
+    cluster.until_whole()
+    disks.look(cluster)
     for run in cluster.client("ana").list_runs()["reply"]:
         cluster.client(run["owner"]).about("rm", run["run"])
 

@@ -4,7 +4,6 @@ A wave takes at most one disk that is in use, and only if everything had two cop
 """
 
 import contextlib
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -28,21 +27,9 @@ class Storm(Nemesis):
         self.leader = 0
 
     def rage(self, is_over: Callable[[], bool]) -> None:
-        census = self.pool.submit(self.count_machines, over := threading.Event())
-        try:
-            while not is_over():
-                self.wave()
-                time.sleep(self.dice.uniform(0.5, 4))
-        finally:
-            over.set()
-        census.result()
-
-    def count_machines(self, over: threading.Event) -> None:
-        """Records how many machines take work, since a wave can leave too few for three copies."""
-        while not over.wait(0.2):
-            if status := self.cluster.status():
-                usable = sum(machine["up"] and machine["standing"] == "active" for machine in status["machines"])
-                self.cluster.record.add({"op": "census", "code": 0, "usable": usable, "ended": time.monotonic()})
+        while not is_over():
+            self.wave()
+            time.sleep(self.dice.uniform(0.5, 4))
 
     def linger(self) -> None:
         """A fault stays until its wave is over."""

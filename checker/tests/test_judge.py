@@ -11,7 +11,7 @@ import pytest
 from .. import jobs, judge, launches, modelers, nemesis, network, record, storm
 from ..jobs import KINDS, LONG_KINDS, ROOT, Build
 from ..lists import Json
-from ..stand_in import StandIn
+from ..stand_in import StandIn, wait_for
 
 
 @pytest.mark.usefixtures("net")
@@ -61,7 +61,12 @@ def put_on_one_machine(view: Json) -> None:
     view.update(state="running", tasks_saved=1, short_of_copies=0, nodes=nodes)
 
 
-LIST, FLOOD, CRASH, REMOVED, PACED, SPILL = range(1, 7)
+def lose_a_copy(event: Json) -> None:
+    for save in event["saves"].values():
+        save["0"] = save["0"][:1]
+
+
+LIST, FLOOD, CRASH, REMOVED, PACED, SPILL, STOPPED = range(1, 8)
 DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] = [
     (judge.a_submission_is_one_run, lambda e: last_list(e).append(last_list(e)[0] | {"run": 99})),
     (judge.a_submission_is_one_run, lambda e: e.append(e[0] | {"reply": {"run": 99}})),
@@ -85,6 +90,8 @@ DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] =
     (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).extend(printed(e))),
     (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).reverse()),
     (judge.copies_are_on_different_machines, lambda e: put_on_one_machine(pick(e, "ps", LIST)["reply"])),
+    (judge.at_a_count_of_0_a_stopped_runs_save_is_on_the_disks, lambda e: pick(e, "disks", STOPPED)["saves"].clear()),
+    (judge.at_a_count_of_0_a_stopped_runs_save_is_on_the_disks, lambda e: lose_a_copy(pick(e, "disks", STOPPED))),
     (judge.a_fetch_exits_with_the_runs_code, lambda e: pick(e, "fetch", CRASH).update(code=2)),
     (
         judge.results_are_lost_only_while_their_machines_are_down,
@@ -118,6 +125,12 @@ def honest_record(cluster: StandIn) -> list[Json]:
     # The nodes own more than they ever held in memory, so the list does spill.
     report = ana.fetch(SPILL)["folder"]["report"]
     assert report["tiles"] * jobs.SPILL_TILE / report["nodes"] > report["peak_memory_bytes"]
+    brake = cluster.folder / "watched" / "brake"
+    brake.mkdir(parents=True)
+    ring = {"kind": "ring", "rounds": 1000, "free": 10, "watched": str(brake.parent)}
+    ana.submit(f"s-{STOPPED}", ring | {"options": {"nodes": 3, "save-every": 0.3}})
+    wait_for("a save", lambda: ana.about("ps", STOPPED)["reply"]["tasks_saved"])
+    ana.about("cancel", STOPPED)
     cluster.client("ben").about("rm", LIST)
     ana.about("rm", REMOVED)
     modelers.close(ana, "s")
