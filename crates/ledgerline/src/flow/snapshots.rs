@@ -3,6 +3,7 @@
 
 use anyhow::ensure;
 use foldhash::HashMap;
+use ledgerline_core::Name;
 use ledgerline_core::walk::Walk;
 
 use crate::raw::{Access, Kernel, Mode, Rows, Shape, TileId, View};
@@ -13,8 +14,8 @@ pub(crate) struct Snapshots {
     /// The version that each exported tile had at its first export, and that file's place in `files`.
     exported: HashMap<TileId, (u64, usize)>,
     files: Vec<String>,
-    /// The copies made so far, while a snapshot is being taken.
-    copies: Option<HashMap<TileId, TileId>>,
+    /// The versions that have been copied so far, while a snapshot is being taken.
+    copies: Option<HashMap<Name, TileId>>,
 }
 
 impl Snapshots {
@@ -72,10 +73,10 @@ impl Flow {
 
     fn copy_of(&mut self, tile: TileId, file: &str) -> Result<TileId> {
         const NAME: &str = "snapshot";
-        if let Some(&copy) = self.snapshots.copies.as_ref().and_then(|copies| copies.get(&tile)) {
+        let (group, fingerprint, version) = (self.group_raw(tile)?, NAME.fold(0), self.walk.current(tile));
+        if let Some(&copy) = self.snapshots.copies.as_ref().and_then(|copies| copies.get(&version)) {
             return Ok(copy);
         }
-        let (group, fingerprint) = (self.group_raw(tile)?, NAME.fold(0));
         let shape = Shape { bytes: self.walk.bytes(tile), group, fingerprint };
         let copy = self.declare_raw(shape, || (format!("{file}: tile {tile}"), None))?;
         let accesses = [Access { tile, mode: Mode::Read }, Access { tile: copy, mode: Mode::Fill }];
@@ -86,7 +87,7 @@ impl Flow {
                 Ok(())
             })
         })?;
-        self.snapshots.copies.get_or_insert_default().insert(tile, copy);
+        self.snapshots.copies.get_or_insert_default().insert(version, copy);
         Ok(copy)
     }
 }
