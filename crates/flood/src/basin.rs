@@ -254,7 +254,7 @@ impl Basin {
         let name = |part: &str| self.model.own(&format!("{part} {},{}", block.row, block.col));
 
         let model = Arc::clone(&self.model);
-        self.water.add(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
+        self.water.add_with_halos(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
         let model = Arc::clone(&self.model);
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));

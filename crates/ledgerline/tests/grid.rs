@@ -94,3 +94,30 @@ fn a_layers_halo_holds_its_neighbours_within_its_reach_and_zeros_beyond() {
     }
     assert_eq!(grid.read(flow).unwrap()[40 * 39 + 38], value(0, 40, 38));
 }
+
+#[test]
+fn every_sweep_sees_the_cells_of_the_blocks_that_have_been_added() {
+    let layout = Layout::new(2, 6).block(1, 2);
+    let spread = |u: ledgerline::grid::Around<'_, u64>| u[(0, -1)] + u[(0, 0)] + u[(0, 1)] + u[(-1, 0)] + u[(1, 1)];
+    for at_once in [1, 2, 6] {
+        let flow = &mut Flow::sequential(None);
+        let mut grid = Grid::<u64>::empty(flow, "cells", layout);
+        // The plain loop's cells, with a border of zeros. Those of a block that has not been added are `None`.
+        let mut plain = [[None; 8]; 4];
+        for blocks in Vec::from_iter(layout.blocks()).chunks(at_once) {
+            for &block in blocks {
+                let value = 10_u64.pow(block.index as u32);
+                grid.add(flow, block, 0, move |cells: &mut [u64]| cells[block.at(0, 0, 0)..][..2].fill(value));
+                plain[block.row + 1][block.col + 1..][..2].fill(Some(value));
+            }
+            grid.stencil(flow, "spread", spread);
+            let old = plain.map(|row| row.map(Option::unwrap_or_default));
+            for (row, col) in (1..3).flat_map(|row| (1..7).map(move |col| (row, col))) {
+                let sum = old[row][col - 1..][..3].iter().sum::<u64>() + old[row - 1][col] + old[row + 1][col + 1];
+                plain[row][col] = plain[row][col].map(|_| sum);
+            }
+        }
+        let right = Vec::from_iter(plain.into_iter().flatten().flatten());
+        assert_eq!(grid.read(flow).unwrap(), right, "{at_once} at once");
+    }
+}

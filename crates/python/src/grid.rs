@@ -121,7 +121,7 @@ fn build<T: Pod>(flow: &mut Flow, spec: &GridSpec, dtype: &Dtype) -> Result<Box<
     let groups = spec.layout.groups(spec.placement, flow.shares())?;
     for (block, group) in spec.layout.blocks().zip(groups) {
         let (recipe, dtype) = (spec.recipe.clone(), dtype.clone());
-        grid.add(flow, block, group, move |items: &mut [T]| {
+        grid.add_with_halos(flow, block, group, move |items: &mut [T]| {
             let Cells { bytes, dtype, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &dtype);
             lend(|loan| {
                 let array = loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))?;

@@ -43,7 +43,7 @@ pub struct Grid<T> {
     members: Vec<Member<T>>,
     /// For each block, its place in `members`.
     places: Vec<Option<usize>>,
-    /// How many of `members` took part in the last sweep. The others have written no rims yet.
+    /// How many of `members` took part in the last sweep. The others are not linked to their neighbours yet.
     swept: usize,
     sweeps: usize,
 }
@@ -54,6 +54,8 @@ struct Member<T> {
     block: Block,
     group: Group,
     tile: Tile<T>,
+    /// Whether its rims are written before its first sweep, because no recipe has filled the halos.
+    is_introduced: bool,
     /// What it writes in even and in odd sweeps.
     own: [Rims<T>; 2],
     /// What its neighbours write in even and in odd sweeps.
@@ -86,7 +88,7 @@ impl<T: Pod> Grid<T> {
         let groups = layout.groups(&Placement::blocks(), flow.shares()).expect("this placement suits every grid");
         for (block, group) in layout.blocks().zip(groups) {
             let (value, halo) = (value.clone(), block.halo as isize);
-            grid.add(flow, block, group, move |cells: &mut [T]| {
+            grid.add_with_halos(flow, block, group, move |cells: &mut [T]| {
                 for (line, cells) in cells.chunks_mut(block.stride).enumerate() {
                     let row = (block.row + line / block.layers) as isize - halo;
                     for (cell, col) in cells[..block.cols + 2 * block.halo].iter_mut().zip(block.col as isize - halo..)
@@ -123,8 +125,8 @@ impl<T: Pod> Grid<T> {
         Self { reach: Some(reach.into()), ..self }
     }
 
-    /// Declares a block, which takes part in every later sweep. `recipe` fills its tile, halo included. The part of a
-    /// halo that no block has been added for is left as the recipe or the last kernel left it.
+    /// Declares a block, which takes part in every later sweep. `recipe` fills its tile. The part of a halo that no
+    /// block has been added for is left as the recipe or the last kernel left it.
     pub fn add<R: Outcome>(
         &mut self,
         flow: &mut Flow,
@@ -132,7 +134,30 @@ impl<T: Pod> Grid<T> {
         group: impl Into<Group>,
         recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
     ) {
-        let (name, group) = (format!("{} {},{}", self.name, block.row, block.col), group.into());
+        self.declare(flow, block, group.into(), recipe, true);
+    }
+
+    /// Like [`Grid::add`], with one task less, if every recipe of the grid gives its halo the neighbours' first values.
+    /// In the block's first sweep, its neighbours then keep that part of their halos.
+    pub fn add_with_halos<R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        block: Block,
+        group: impl Into<Group>,
+        recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
+    ) {
+        self.declare(flow, block, group.into(), recipe, false);
+    }
+
+    fn declare<R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        block: Block,
+        group: Group,
+        recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
+        is_introduced: bool,
+    ) {
+        let name = format!("{} {},{}", self.name, block.row, block.col);
         if self.places[block.index].is_some() {
             return flow.refuse(anyhow!("block `{name}` is added twice; add each block once"));
         }
@@ -146,7 +171,7 @@ impl<T: Pod> Grid<T> {
             })
         });
         self.places[block.index] = Some(self.members.len());
-        self.members.push(Member { block, group, tile, own, theirs: [[None; 8]; 2] });
+        self.members.push(Member { block, group, tile, is_introduced, own, theirs: [[None; 8]; 2] });
     }
 
     /// How it is cut.
@@ -192,17 +217,17 @@ impl<T: Pod> Grid<T> {
         kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
     ) {
         let turn = self.sweeps % 2;
-        // A block that is new needs its older neighbours' rims at once, and they need its rims one sweep later.
         let new = self.swept..self.members.len();
-        new.clone().for_each(|place| self.link(place, |neighbour| neighbour < new.start));
+        for member in self.members[new.clone()].iter().filter(|member| member.is_introduced) {
+            let accesses = member.accesses(turn, None::<Read<T>>, 1 - turn);
+            self.task(flow, "rims", (), member.block, accesses, |(), _, _, _| ());
+        }
+        self.link_new(|place, member| place < new.start || member.is_introduced);
         for member in &self.members {
             let accesses = member.accesses(1 - turn, with(&member.block), turn);
             self.task(flow, name, arg.clone(), member.block, accesses, kernel.clone());
         }
-        for place in new {
-            self.link(place, |_| true);
-            self.neighbours(place).into_iter().flatten().for_each(|neighbour| self.link(neighbour, |_| true));
-        }
+        self.link_new(|_, _| true);
         (self.swept, self.sweeps) = (self.members.len(), self.sweeps + 1);
     }
 
@@ -316,12 +341,17 @@ impl<T: Pod> Grid<T> {
         std::array::from_fn(|direction| self.places[self.layout.neighbour(block, direction)?.index])
     }
 
-    /// Lets a member read the rims of those neighbours that are `ready`.
-    fn link(&mut self, place: usize, ready: impl Fn(usize) -> bool) {
-        for (direction, neighbour) in self.neighbours(place).into_iter().enumerate() {
-            if let Some(neighbour) = neighbour.filter(|&neighbour| ready(neighbour)) {
-                for turn in 0..2 {
-                    self.members[place].theirs[turn][direction] = self.members[neighbour].own[turn][7 - direction];
+    /// Lets the new members and their neighbours read each other's rims, as far as those have been written.
+    fn link_new(&mut self, has_rims: impl Fn(usize, &Member<T>) -> bool) {
+        for place in self.swept..self.members.len() {
+            for (direction, neighbour) in self.neighbours(place).into_iter().enumerate() {
+                let Some(neighbour) = neighbour else { continue };
+                for (reader, writer, side) in [(place, neighbour, direction), (neighbour, place, 7 - direction)] {
+                    if has_rims(writer, &self.members[writer]) {
+                        for turn in 0..2 {
+                            self.members[reader].theirs[turn][side] = self.members[writer].own[turn][7 - side];
+                        }
+                    }
                 }
             }
         }
