@@ -65,7 +65,7 @@ impl RawReduction {
         self.combine_as(flow, kernel, None)
     }
 
-    fn combine_as(self, flow: &mut Flow, kernel: &Kernel, closure: Option<TypeId>) -> Result<TileId> {
+    fn combine_as(self, flow: &mut Flow, kernel: &Kernel, closure: Option<Closure>) -> Result<TileId> {
         let (name, fingerprint) = (kernel.name, kernel.name.fold(0));
         let root = self.joins().last().map_or(self.first, |(root, _)| root);
         let total = flow.total_of(root, (name, flow.calls.current.map(|code| code.id), closure))?;
@@ -80,10 +80,29 @@ impl RawReduction {
 }
 
 /// What tells one way to combine parts from another: a name, and the function in another language or in Rust.
-type Way = (&'static str, Option<usize>, Option<TypeId>);
+type Way = (&'static str, Option<usize>, Option<Closure>);
 
-/// For the root of each reduction's tree, the tile in which each way of combining puts its total.
-pub(crate) type Totals = HashMap<TileId, HashMap<Way, TileId>>;
+/// A closure's type, and its [turn](Totals::turn) if it captures anything.
+type Closure = (TypeId, usize);
+
+/// The totals of a flow's reductions.
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// For the root of each reduction's tree, the tile in which each way of combining puts its total.
+    tiles: HashMap<TileId, HashMap<Way, TileId>>,
+    /// By first part and fold, the newest version among the parts at its last call, and that call's turn.
+    turns: HashMap<(TileId, &'static str, TypeId), (u64, usize)>,
+}
+
+impl Totals {
+    /// How often this fold has already combined these very values. Captures can't be compared, but nobody folds the
+    /// same values twice in the same way, so each turn counts as another way.
+    fn turn(&mut self, fold: (TileId, &'static str, TypeId), newest: u64) -> usize {
+        let next =
+            |(seen, turn): &mut (u64, usize)| (*seen, *turn) = (newest, if *seen == newest { *turn + 1 } else { 0 });
+        self.turns.entry(fold).and_modify(next).or_insert((newest, 0)).1
+    }
+}
 
 /// The kernel for [`RawReduction::combine`] that starts from the first tile and calls `fold(total, next)` for the rest.
 pub fn folding<T: Pod, R: Outcome>(
@@ -142,6 +161,9 @@ impl<T: Pod> Reduction<T> {
 
     /// Adds tasks that combine the parts' current values, in order, by `fold(total, next)`. Each `fold` has a tile
     /// for its total, the same one each time. The parts are left as they are.
+    ///
+    /// Folds are told apart by their names and their code. If one that captures values is called again before a part
+    /// is written, that call has another total. In any other case, give different captures different names.
     pub fn combine(
         &self,
         flow: &mut Flow,
@@ -149,10 +171,15 @@ impl<T: Pod> Reduction<T> {
         fold: impl Fn(&mut [T], &[T]) + Send + Sync + 'static,
     ) -> Tile<T> {
         let closure = fold.type_id();
-        self.run(flow, &folding(name, fold), Some(closure))
+        let turn = |flow: &mut Flow| {
+            let newest = self.parts().map(|part| flow.walk.current(part.id()).version).max().unwrap_or(0);
+            Ok(flow.totals.turn((self.raw.first, name, closure), newest))
+        };
+        let turn = if size_of_val(&fold) == 0 { None } else { flow.attempt(turn) };
+        self.run(flow, &folding(name, fold), Some((closure, turn.unwrap_or(0))))
     }
 
-    fn run(&self, flow: &mut Flow, kernel: &Kernel, closure: Option<TypeId>) -> Tile<T> {
+    fn run(&self, flow: &mut Flow, kernel: &Kernel, closure: Option<Closure>) -> Tile<T> {
         Tile::from_raw(
             flow.attempt(|flow| self.raw.combine_as(flow, kernel, closure)).unwrap_or(self.raw.first),
             self.len,
@@ -210,14 +237,14 @@ impl Flow {
 
     /// The first way to be used has the tree's root for its total. Each other one gets a tile beside that.
     fn total_of(&mut self, root: TileId, way: Way) -> Result<TileId> {
-        let ways = self.totals.entry(root).or_insert_with(|| HashMap::from_iter([(way, root)]));
+        let ways = self.totals.tiles.entry(root).or_insert_with(|| HashMap::from_iter([(way, root)]));
         if let Some(&total) = ways.get(&way) {
             return Ok(total);
         }
         let (name, group) = (way.0, self.group_raw(root)?);
         let shape = Shape { bytes: self.walk.bytes(root), group, fingerprint: name.fold(2) };
         let total = self.declare_raw(shape, || (format!("{name} beside tile {root}"), None))?;
-        self.totals.entry(root).or_default().insert(way, total);
+        self.totals.tiles.entry(root).or_default().insert(way, total);
         Ok(total)
     }
 }
