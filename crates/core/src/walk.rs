@@ -270,6 +270,8 @@ pub struct Walk {
     saved_hash: u64,
     /// Whether that hash leaves out the placement.
     saved_in_any_layout: bool,
+    /// In a reshard, the further positions and hashes to meet, last first.
+    saved_later: Vec<(Position, u64)>,
     /// The restored cut's pending positions that the walk has yet to reach, last first.
     saved_pending: Vec<Position>,
 }
@@ -326,6 +328,7 @@ impl Walk {
             saved_walked: restored.map_or(0, |cut| cut.walked),
             saved_hash: restored.map_or(0, |cut| cut.walk_hash),
             saved_in_any_layout: false,
+            saved_later: Vec::new(),
             saved_pending: restored.map_or_else(Vec::new, |cut| cut.pending.iter().rev().copied().collect()),
         }
     }
@@ -344,10 +347,12 @@ impl Walk {
         }
     }
 
-    /// The same walk for a reshard. It takes no kernels up to `position`, where it must meet [`Cut::list_hash`].
+    /// The same walk for a reshard. At each of the `cuts`' positions, which ascend, it must meet their [`Cut::list_hash`].
     #[must_use]
-    pub fn expecting(self, position: Position, list_hash: u64) -> Self {
-        Self { saved_walked: position, saved_hash: list_hash, saved_in_any_layout: true, ..self }
+    pub fn expecting(self, cuts: &[(Position, u64)]) -> Self {
+        let mut saved_later = Vec::from_iter(cuts.iter().rev().copied());
+        let (saved_walked, saved_hash) = saved_later.pop().unwrap_or_default();
+        Self { saved_walked, saved_hash, saved_later, saved_in_any_layout: true, ..self }
     }
 
     /// The run's nodes, and their shares at this position.
@@ -521,19 +526,25 @@ impl Walk {
         }
         let next_shift = self.schedule.shifts().nth(self.shifts_passed).filter(|&at| at > position);
         self.next_stop = stop_after(position).min(next_shift.unwrap_or(Position::MAX));
+        let differs_from_save = position == self.saved_walked && !self.is_as_saved(hash);
+        if position == self.saved_walked
+            && let Some(next) = self.saved_later.pop()
+        {
+            (self.saved_walked, self.saved_hash) = next;
+        }
         if self.saved_walked > position {
             self.next_stop = self.next_stop.min(self.saved_walked);
         }
+        Stop { mark: (next_mark(position - 1) == position).then_some(hash), differs_from_save }
+    }
+
+    fn is_as_saved(&self, hash: u64) -> bool {
         // Release 0.1.0 saved no hash of the data.
         let (data, values) = (self.data_hash, self.values_hash);
-        let is_as_saved = if self.saved_in_any_layout {
+        if self.saved_in_any_layout {
             self.lacking().contains(&(self.saved_hash ^ self.list_hash ^ data ^ values))
         } else {
             self.lacking().contains(&(self.saved_hash ^ hash)) || self.saved_hash ^ hash == values ^ data
-        };
-        Stop {
-            mark: (next_mark(position - 1) == position).then_some(hash),
-            differs_from_save: position == self.saved_walked && !is_as_saved,
         }
     }
 

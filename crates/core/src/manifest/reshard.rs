@@ -46,11 +46,12 @@ pub struct Reshard {
     /// The part with the longest log of reads, and how much of that log the walk has passed.
     longest_log: Arc<Manifest>,
     read_bytes: usize,
-    /// A position past every saved task, and the list's hash there.
-    check: (Position, u64),
+    /// Where each part was cut, ascending, and the list's hash there. A save can commit before the nodes have compared
+    /// their walks that far, so any one of them may have made other calls.
+    checks: Vec<(Position, u64)>,
     layout: RunLayout,
     part: NewPart,
-    /// Whether the walk has passed all that is saved. It may still have to go on to the check.
+    /// Whether the walk has passed all that is saved. It may still have to go on to the last check.
     is_cut: bool,
 }
 
@@ -64,7 +65,13 @@ impl Reshard {
             saved.insert(entry.name, (node, entry));
         }
         let last_of = |part: &Manifest| part.versions().map(|entry| entry.name.version).max().unwrap_or(0);
-        let furthest = parts.iter().max_by_key(|part| last_of(part)).expect("a save has tasks");
+        let checks = parts.iter().map(|part| Some((part.cut.walked, part.cut.list_hash?)));
+        let mut checks = checks.collect::<Option<Vec<_>>>().ok_or(ReshardError::Unchecked)?;
+        checks.sort_unstable();
+        checks.dedup();
+        if checks.array_windows().any(|[a, b]| a.0 == b.0) {
+            return Err(ReshardError::OtherList);
+        }
         let longest_log = parts.iter().max_by_key(|part| part.log_bytes());
         let mut part = NewPart::default();
         for (what, variable) in parts.iter().flat_map(|part| part.cut.variables.iter()) {
@@ -72,11 +79,11 @@ impl Reshard {
         }
         Ok(Self {
             newest,
-            last_task: last_of(furthest),
+            last_task: parts.iter().map(|part| last_of(part)).max().expect("a save has tasks"),
             saved,
             longest_log: longest_log.filter(|_| rules.on(Rule::LongestLog)).unwrap_or(&parts[0]).clone(),
             read_bytes: 0,
-            check: (furthest.cut.walked, furthest.cut.list_hash.ok_or(ReshardError::Unchecked)?),
+            checks,
             layout,
             part,
             is_cut: false,
@@ -90,7 +97,7 @@ impl Reshard {
 
     /// The walk whose findings it takes.
     pub fn walk(&self, me: NodeId) -> Walk {
-        Walk::new(me, self.layout.nodes(), None).in_layout(&self.layout).expecting(self.check.0, self.check.1)
+        Walk::new(me, self.layout.nodes(), None).in_layout(&self.layout).expecting(&self.checks)
     }
 
     /// Takes in, and empties, what the walk has found. Returns the part once the walk has gone far enough.
@@ -112,12 +119,13 @@ impl Reshard {
         }
         batch.clear();
         let Reached { position, list_hash, lacking, tasks, ended, .. } = batch.reached;
-        let is_as_saved = list_hash.is_some_and(|hash| lacking.contains(&(hash ^ self.check.1)));
+        let &(furthest, saved_hash) = self.checks.last().expect("a save has parts");
+        let is_as_saved = list_hash.is_some_and(|hash| lacking.contains(&(hash ^ saved_hash)));
         if !self.is_cut && tasks >= self.last_task && self.read_bytes >= self.longest_log.log_bytes() {
             self.cut_at(batch.reached);
         }
-        // A walk that differs at the check fails there, unless it waits at that very position for a read.
-        let is_checked = ended || position > self.check.0 || (position == self.check.0 && is_as_saved);
+        // A walk that differs at a check fails there, unless it waits at that very position for a read.
+        let is_checked = ended || position > furthest || (position == furthest && is_as_saved);
         match (self.is_cut && is_checked, ended || self.is_past_log()) {
             (true, _) => Ok(Some(std::mem::take(&mut self.part))),
             (false, true) => Err(ReshardError::OtherList),
