@@ -156,8 +156,8 @@ uint64_t ll_group(struct ll_flow *flow, ll_tile tile);
 // is next written. Results don't change. Every node must make the same moves, so never work one out from a clock.
 void ll_place(struct ll_flow *flow, uint64_t group, size_t node);
 
-// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved. The tile starts as zeros, and
-// then as what `recipe` writes, unless that is null.
+// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved or is an array's. The tile
+// starts as zeros, and then as what `recipe` writes, unless that is null.
 // The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 ll_tile ll_declare(struct ll_flow *flow,
                    const char *name,

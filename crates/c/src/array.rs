@@ -3,8 +3,8 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, Result, bail};
-use ledgerline::raw::{Foreign, Kernel, RawArray, status};
-use ledgerline::{Arg, Block, Flow, Group, Placement, Tiling};
+use ledgerline::raw::{Foreign, Kernel, RawArray, digest_of, status};
+use ledgerline::{Arg, Block, Flow, Placement, Tiling};
 
 use crate::convert::{Argument, attempt, items, text};
 use crate::{LL_NO_TILE, ll_flow, ll_tile};
@@ -77,13 +77,13 @@ pub struct ll_placement {
     pub groups: *const u64,
 }
 
-unsafe fn placement_of(given: Option<&ll_placement>, tiles: usize) -> Result<Placement> {
+unsafe fn placement_of(given: Option<&ll_placement>, tiles: usize, flow: &ll_flow) -> Result<Placement> {
     let Some(&ll_placement { kind, side, costs, groups }) = given else { return Ok(Placement::blocks()) };
     Ok(match kind {
         LL_BLOCKS => Placement::blocks(),
         LL_BLOCK_CYCLIC => Placement::block_cyclic(side),
         LL_WEIGHTED => Placement::weighted(unsafe { items(costs, tiles) }?.iter().copied()),
-        LL_BY_HAND => Placement::listed(unsafe { items(groups, tiles) }?.iter().copied().map(Group::from)),
+        LL_BY_HAND => Placement::listed(unsafe { items(groups, tiles) }?.iter().map(|&id| flow.group(id))),
         _ => bail!("there is no placement of the kind {kind}"),
     })
 }
@@ -99,11 +99,15 @@ pub unsafe extern "C" fn ll_declare_array(
     arg: *const c_void,
     arg_bytes: usize,
 ) {
+    let Some(opened) = (unsafe { flow.as_ref() }) else { return };
+    let tiles = unsafe { array.as_ref() }.map_or(0, |array| array.raw().tiling.tiles());
+    let placement = unsafe { placement_of(placement.as_ref(), tiles, opened) };
     let declare = |flow: &mut Flow| {
         let (name, array) = unsafe { (text(name)?, array.as_mut().context("the array is null")?) };
-        let RawArray { tiling, item_bytes, .. } = array.raw();
-        let placement = unsafe { placement_of(placement.as_ref(), tiling.tiles()) }?;
-        let arg = Argument::new(unsafe { items(arg.cast(), arg_bytes) }?);
+        let (RawArray { tiling, item_bytes, .. }, placement) = (array.raw(), placement?);
+        let arg = unsafe { items(arg.cast(), arg_bytes) }?;
+        flow.note_data(digest_of(arg));
+        let arg = Argument::new(arg);
         let kernel = recipe.map(|recipe| {
             move |Block { rows, cols }: Block| {
                 let block = ll_block { row: rows.start, rows: rows.len(), col: cols.start, cols: cols.len() };

@@ -8,6 +8,7 @@ mod convert;
 mod reduction;
 mod results;
 
+use std::collections::HashMap;
 use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -22,6 +23,14 @@ pub struct ll_flow {
     flow: Flow,
     /// The addresses of the kernels that are declared pure.
     pure: Vec<usize>,
+    /// A tile of each group that ll_group has named. An array's groups have homes that their numbers don't tell.
+    named: HashMap<u64, ll_tile>,
+}
+
+impl ll_flow {
+    fn group(&self, id: u64) -> Group {
+        self.named.get(&id).and_then(|&tile| self.flow.group_raw(tile).ok()).unwrap_or(id.into())
+    }
 }
 
 /// A tile's number. Tiles are numbered from 0 as they are declared.
@@ -64,7 +73,7 @@ pub type ll_kernel = Option<unsafe extern "C" fn(views: *const ll_view, count: u
 /// Joins the run that started this process, or else begins a sequential one. A run on nodes has one flow.
 #[unsafe(no_mangle)]
 pub extern "C" fn ll_open() -> *mut ll_flow {
-    Box::into_raw(Box::new(ll_flow { flow: Flow::open(), pure: Vec::new() }))
+    Box::into_raw(Box::new(ll_flow { flow: Flow::open(), pure: Vec::new(), named: HashMap::new() }))
 }
 
 /// Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
@@ -92,7 +101,9 @@ pub unsafe extern "C" fn ll_nodes(flow: *const ll_flow) -> usize {
 /// The number of a tile's group, or 0 if the run has failed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_group(flow: *mut ll_flow, tile: ll_tile) -> u64 {
-    unsafe { attempt(flow, |flow| flow.group_raw(tile)) }.map_or(0, Group::id)
+    let Some(group) = (unsafe { attempt(flow, |flow| flow.group_raw(tile)) }) else { return 0 };
+    unsafe { &mut *flow }.named.insert(group.id(), tile);
+    group.id()
 }
 
 /// Moves a group to `node` mod N: later tasks whose first output is in the group run there. Each tile follows when it
@@ -106,8 +117,8 @@ pub unsafe extern "C" fn ll_place(flow: *mut ll_flow, group: u64, node: usize) {
     unsafe { attempt(flow, place) };
 }
 
-/// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved. The tile starts as zeros, and
-/// then as what `recipe` writes, unless that is null.
+/// Declares a tile in `group`, whose home is node `group` mod N unless it has been moved or is an array's. The tile
+/// starts as zeros, and then as what `recipe` writes, unless that is null.
 /// The recipe gets one view. It runs within this call, on the owner, and again when a restarted node passes here.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_declare(
@@ -119,11 +130,12 @@ pub unsafe extern "C" fn ll_declare(
     arg: *const c_void,
     arg_bytes: usize,
 ) -> ll_tile {
+    let Some(group) = unsafe { flow.as_ref() }.map(|flow| flow.group(group)) else { return LL_NO_TILE };
     let declare = |flow: &mut Flow| {
         let (name, arg) = unsafe { (text(name)?, items(arg.cast(), arg_bytes)?) };
         let fingerprint = fold_bytes(name.fold(recipe.is_some().into()), arg);
         let local = || (name.to_owned(), recipe.map(|recipe| kernel_of(Kernel::RECIPE, recipe, arg)));
-        let shape = Shape { bytes, group: Group::from(group), fingerprint };
+        let shape = Shape { bytes, group, fingerprint };
         let code = Foreign { id: recipe.map_or(0, |recipe| recipe as usize), pure: false };
         flow.call_foreign(code, |flow| flow.declare_raw(shape, local))
     };

@@ -1,6 +1,6 @@
 //! Checks that the nodes' programs agree on what they hold outside their tiles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Values, Variable};
@@ -68,6 +68,8 @@ impl Evidence {
 #[derive(Default)]
 pub(crate) struct Comparison {
     fixed: BTreeMap<String, Digests>,
+    /// The first node to name its report's fields, and those.
+    fields: Option<(NodeId, BTreeSet<String>)>,
     variables: BTreeMap<String, Evidence>,
 }
 
@@ -79,6 +81,15 @@ impl Comparison {
             evidence.changed_on = evidence.changed_on.or(reported.changed_from.map(|_| node));
             for (time, digest) in reported.digests.into_iter().filter_map(|(time, digest)| Some((time, digest?))) {
                 evidence.digests.entry(time).or_default().add(node, digest);
+            }
+        }
+        if let Some(fields) = values.fields {
+            let (first, named) = self.fields.get_or_insert_with(|| (node, fields.clone()));
+            if let Some(key) = named.symmetric_difference(&fields).next() {
+                let (has, lacks) = if fields.contains(key) { (node, *first) } else { (*first, node) };
+                return Err(format!(
+                    "node {has} gives the report's field `{key}`, and node {lacks} does not. {ADVICE}"
+                ));
             }
         }
         values.fixed.into_iter().try_for_each(|(what, digest)| {

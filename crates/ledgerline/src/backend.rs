@@ -98,7 +98,12 @@ pub(crate) trait Backend: Send {
         Ok(None)
     }
 
-    /// Ends the list, and delivers the results.
+    /// Ends the list, and returns once this process has run all its tasks.
+    fn end(&mut self, _walk: &Walk) -> Result<()> {
+        Ok(())
+    }
+
+    /// After [`Backend::end`], delivers the results.
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()>;
 
     /// Ends a run that has failed.

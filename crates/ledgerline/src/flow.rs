@@ -79,13 +79,25 @@ impl Flow {
     /// Ends the list with the program's outcome, and delivers the results. On a node it doesn't return: the node
     /// serves the others until the run ends.
     pub fn close(mut self, outcome: Result<()>) -> Result<()> {
+        self.end(outcome)?;
+        self.deliver(Ok(()))
+    }
+
+    /// The first half of closing. It returns once this process has run all its tasks.
+    pub(crate) fn end(&mut self, outcome: Result<()>) -> Result<()> {
         let finished = self.error.take().map_or(outcome, Err).and_then(|()| self.snapshots.check(&self.walk));
         let finished = finished.and_then(|()| self.early.check());
         if finished.is_ok() {
             self.compare_report();
         }
         self.send_values();
-        let finished = finished.and_then(|()| self.backend.finish(&self.walk, &self.exports));
+        let finished = finished.and_then(|()| self.backend.end(&self.walk));
+        finished.inspect_err(|error| self.backend.fail(&self.walk, error))
+    }
+
+    /// The second half, given the outcome of what the program has done since the first.
+    pub(crate) fn deliver(mut self, outcome: Result<()>) -> Result<()> {
+        let finished = outcome.and_then(|()| self.backend.finish(&self.walk, &self.exports));
         finished.inspect_err(|error| self.backend.fail(&self.walk, error))
     }
 

@@ -134,8 +134,11 @@ impl Backend for OnNode {
         Ok(Some(self.outbox.insert(Outbox::open(self.courier)).clone()))
     }
 
+    fn end(&mut self, walk: &Walk) -> Result<()> {
+        Ok(self.program.end(walk)?)
+    }
+
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
-        self.program.end(walk)?;
         let delivered = self.deliver(walk, exports);
         self.program.delivered(delivered.map_err(|error| format!("{error:#}")));
         Ok(())

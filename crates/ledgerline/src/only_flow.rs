@@ -1,4 +1,4 @@
-//! A run on nodes has one flow. So that a second is noticed, a node's flow ends only when its program exits.
+//! A run on nodes has one flow. So that a second is noticed, a node delivers its results only when its program exits.
 
 use anyhow::anyhow;
 use ledgerline_core::control::NODE_ENV;
@@ -9,13 +9,13 @@ use crate::{Flow, Result};
 /// The flow that a node's program has closed.
 static CLOSED: Mutex<Option<Flow>> = Mutex::new(None);
 
-/// Ends that flow, if there is one, and then never returns.
+/// Delivers its results, if there is one, and then never returns.
 fn end_closed(outcome: Result<()>) {
     let closed = CLOSED.lock().take();
     if let Some(flow) = closed {
         // SAFETY: a null stream stands for all of them.
         unsafe { libc::fflush(std::ptr::null_mut()) };
-        _ = flow.close(outcome);
+        _ = flow.deliver(outcome);
     }
 }
 
@@ -31,12 +31,12 @@ pub(crate) fn refuse_a_second() {
 }
 
 impl Flow {
-    /// Like [`Flow::close`], except that a node's flow that has not failed ends when the program exits.
-    pub fn close_at_exit(self, outcome: Result<()>) -> Result<()> {
-        let waits = std::env::var_os(NODE_ENV).is_some() && outcome.is_ok() && self.check().is_ok();
+    /// Like [`Flow::close`], except that a node returns once it has run its tasks, and delivers when the program exits.
+    pub fn close_at_exit(mut self, outcome: Result<()>) -> Result<()> {
+        self.end(outcome)?;
         // SAFETY: the handler is a plain function, which lasts as long as the process.
-        if !waits || unsafe { libc::atexit(at_exit) } != 0 {
-            return self.close(outcome);
+        if std::env::var_os(NODE_ENV).is_none() || unsafe { libc::atexit(at_exit) } != 0 {
+            return self.deliver(Ok(()));
         }
         *CLOSED.lock() = Some(self);
         Ok(())

@@ -139,7 +139,7 @@ impl<K: Named> Node<K> {
     /// The list has ended, so the run can judge the variables.
     pub fn compare_variables(&mut self) {
         if !self.variables.is_empty() {
-            self.compare(Values { fixed: Vec::new(), variables: (*self.variables).clone() });
+            self.compare(Values { variables: (*self.variables).clone(), ..Values::default() });
         }
     }
 

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Values {
     /// What each is, for people, and its digest. They must be equal on all nodes.
     pub fixed: Vec<(String, u64)>,
+    /// Once the list has ended, the names of the report's fields. All nodes must have the same.
+    pub fields: Option<BTreeSet<String>>,
     /// Those that can be judged only when all nodes have run their tasks, by what they are.
     pub variables: BTreeMap<String, Variable>,
 }

@@ -66,6 +66,8 @@ impl Flow {
 
     /// Has the nodes compare the fields of the report, which are final once the list has ended.
     pub(crate) fn compare_report(&mut self) {
+        self.compared.values.fields = Some(self.exports.fields().iter().map(|(key, _)| key.clone()).collect());
+        self.compared.has_news = true;
         for (key, value) in self.exports.fields() {
             self.compared.add(format!("the report's field `{key}`"), digest_of(value.to_string().as_bytes()));
         }

@@ -1,0 +1,120 @@
+"""What a C program may count on, alone and on nodes alike."""
+
+import json
+from pathlib import Path
+
+from conftest import compile_with
+
+HEAD = r"""
+#include <ledgerline.h>
+#include <stdlib.h>
+#include <threads.h>
+#include <unistd.h>
+#pragma GCC diagnostic ignored "-Wunused-parameter"
+"""
+
+
+def program(built, text):
+    Path("program.c").write_text(HEAD + text)
+    return compile_with(built, Path("program.c"))
+
+
+TIDIES_UP = r"""
+static int table[1] = {3};
+
+static int add(const ll_view *views, size_t count, const void *arg) {
+    thrd_sleep(&(struct timespec){.tv_nsec = 2000000}, NULL);
+    *(int *)views[0].data += table[0];
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_declare_pure(flow, add);
+    for (int group = 0; group < 2; group++) {
+        ll_tile sum = ll_declare(flow, group ? "b" : "a", sizeof(int), group, NULL, NULL, 0);
+        for (int step = 0; step < 50; step++) ll_task(flow, "add", add, &(ll_access){sum, LL_UPDATE}, 1, NULL, 0);
+        ll_export(flow, sum, "sums.bin", sizeof(int) * group);
+    }
+    int code = ll_close(flow);
+    table[0] = 0;
+    return code;
+}
+"""
+
+
+def test_no_kernel_runs_after_the_flow_is_closed(scene, built):
+    folder = scene.run("--nodes", 2, program(built, TIDIES_UP)).folder
+    assert memoryview((folder / "sums.bin").read_bytes()).cast("i").tolist() == [150, 150]
+
+
+ARRAY_FROM_ITS_ARGUMENT = r"""
+static int fill(void *data, const ll_block *block, const void *arg) {
+    *(int *)data = block->row ? *(const int *)arg : 0;
+    return 0;
+}
+
+int main(int argc, char **argv) {
+    ll_flow *flow = ll_open();
+    ll_array x = {.item_bytes = sizeof(int), .rows = 4, .tile_rows = 1};
+    ll_declare_array(flow, "x", &x, NULL, fill, &(int){argc > 1 ? getpid() : 7}, sizeof(int));
+    ll_export_npy(flow, &x, "i4", "x.npy");
+    return ll_close(flow);
+}
+"""
+
+
+def test_nodes_compare_the_argument_of_an_arrays_recipe(scene, built):
+    model = program(built, ARRAY_FROM_ITS_ARGUMENT)
+    assert scene.run("--nodes", 2, model)["x"].tolist() == [0, 7, 7, 7]
+    assert "different lists" in scene.fail("--nodes", 2, model, "by-process")
+
+
+BESIDE_AN_ARRAY = r"""
+static int copy(const ll_view *views, size_t count, const void *arg) {
+    *(int *)views[1].data = *(int *)views[0].data;
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_array x = {.item_bytes = sizeof(int), .rows = 16, .tile_rows = 1}, y = x;
+    ll_declare_array(flow, "x", &x, NULL, NULL, NULL, 0);
+    uint64_t groups[16];
+    for (int i = 0; i < 16; i++) groups[i] = ll_group(flow, ll_at(&x, i, 0));
+    ll_declare_array(flow, "y", &y, &(ll_placement){.kind = LL_BY_HAND, .groups = groups}, NULL, NULL, 0);
+    for (int i = 0; i < 16; i++) {
+        ll_tile beside[] = {ll_declare(flow, "beside", sizeof(int), groups[i], NULL, NULL, 0), ll_at(&y, i, 0)};
+        for (int j = 0; j < 2; j++)
+            ll_task(flow, "copy", copy, (ll_access[]){{ll_at(&x, i, 0), LL_READ}, {beside[j], LL_FILL}}, 2, NULL, 0);
+    }
+    return ll_close(flow);
+}
+"""
+
+
+def test_a_tile_in_the_group_of_an_arrays_tile_shares_its_home(scene, built):
+    folder = scene.run("--nodes", 4, program(built, BESIDE_AN_ARRAY)).folder
+    assert json.loads((folder / "report.json").read_text())["transfers"] == 0
+
+
+WARNS_ON_ONE_NODE = r"""
+static int overtopped;
+
+static int rise(const ll_view *views, size_t count, const void *arg) {
+    overtopped = 1;
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_task(flow, "rise", rise, &(ll_access){ll_declare(flow, "level", 8, 1, NULL, NULL, 0), LL_UPDATE}, 1, NULL, 0);
+    if (overtopped) ll_report(flow, "overtopped", 1);
+    return ll_close(flow);
+}
+"""
+
+
+def test_a_report_field_that_only_one_node_gives_fails_the_run_by_name(scene, built):
+    error = scene.fail("--nodes", 2, program(built, WARNS_ON_ONE_NODE))
+    assert "node 1 gives the report's field `overtopped`, and node 0 does not" in error
