@@ -120,11 +120,9 @@ impl Crest {
         let length: f64 = self.parts.iter().map(|part| part.0).sum();
         [1, 0].map(|from| {
             let speed_m_s = f64::from(towards_m_s[from].max(0.0));
-            // A face has `length` of the line, and so of the speed that is square to that.
-            let square_m_s = speed_m_s / length.clamp(LEAST_LENGTH, 1.0);
             let approach = Approach {
                 speed_m_s,
-                slant_m: (square_m_s * square_m_s - speed_m_s * speed_m_s) / (2.0 * GRAVITY),
+                square_m_s: speed_m_s / length.clamp(LEAST_LENGTH, 1.0),
                 level_m: level_m[from],
                 energy_m: level_m[from] + speed_m_s * speed_m_s / (2.0 * GRAVITY),
                 tail_m: level_m[1 - from],
@@ -154,10 +152,11 @@ struct Approach {
     level_m: f64,
     /// That and the head of its speed.
     energy_m: f64,
+    /// That speed.
     speed_m_s: f64,
-    /// What a slant adds to that head over a drowned crest. Water that is not raised keeps its speed through each face,
-    /// however little of the line that has.
-    slant_m: f64,
+    /// The speed square to a slanting line that would give the face as much. Over a drowned crest this one counts, so
+    /// that water which is not raised keeps its speed, however little of the line the face has.
+    square_m_s: f64,
     /// The level on the other side.
     tail_m: f64,
     /// The discharge before the step.
@@ -171,13 +170,12 @@ impl Approach {
     /// tailwater if this drowns it. The head over a drowned crest pays for its velocity and for the change of discharge.
     fn discharge_m2_s(&self, parts: impl Iterator<Item = (f64, f64)>) -> f64 {
         let (mut free_m2_s, mut drowned_m, mut critical_m2_s) = (0.0, 0.0, 0.0);
-        let square_m_s = (self.speed_m_s * self.speed_m_s + 2.0 * GRAVITY * self.slant_m).sqrt();
         for (share, crest_m) in parts.filter(|(_, crest_m)| self.level_m - crest_m > f64::from(FILM_M)) {
             let (depth_m, tail_m) = (2.0 / 3.0 * (self.energy_m - crest_m), self.tail_m - crest_m);
             let m2_s = share * depth_m * (GRAVITY * depth_m).sqrt();
             // Water that runs along the crest is no part of its critical flow. That room is gone once the flow is free.
             let along_m = (3.0 * (tail_m - depth_m)).clamp(0.0, tail_m.max(0.0));
-            critical_m2_s += m2_s + share * along_m * (square_m_s - self.speed_m_s);
+            critical_m2_s += m2_s + share * along_m * (self.square_m_s - self.speed_m_s);
             if tail_m > depth_m {
                 drowned_m += share * tail_m.min(self.energy_m - crest_m);
             } else {
@@ -188,8 +186,8 @@ impl Approach {
             return free_m2_s;
         }
         // The speed v on the drowned parts solves v²/2g + (free + drowned·v − last) / yield = energy − tail.
-        let head_m =
-            (self.energy_m + self.slant_m - self.tail_m + (self.last_m2_s - free_m2_s) / self.yield_m_s).max(0.0);
+        let energy_m = self.level_m + self.square_m_s * self.square_m_s / (2.0 * GRAVITY);
+        let head_m = (energy_m - self.tail_m + (self.last_m2_s - free_m2_s) / self.yield_m_s).max(0.0);
         let half_s = 0.5 * drowned_m / self.yield_m_s;
         let speed_m_s = head_m / (half_s + (half_s * half_s + head_m / (2.0 * GRAVITY)).sqrt());
         (free_m2_s + drowned_m * speed_m_s).min(critical_m2_s)

@@ -45,8 +45,7 @@ fn a_drowned_weir_at_a_slant_holds_a_river_back_no_more_than_a_square_one() {
         let [plain_m, square_m] = [None, Some(0.0)].map(level_m);
         for run_m in [30.0, 80.0, 220.0] {
             let slanting_m = level_m(Some(run_m));
-            println!("{crest_m} m at {run_m}: {} m for {} m", slanting_m - plain_m, square_m - plain_m);
-            assert!(plain_m - 0.005 < slanting_m && slanting_m < square_m + 0.02, "{slanting_m} m for {square_m} m");
+            assert!(plain_m - 0.005 < slanting_m && slanting_m < square_m + 0.005, "{slanting_m} m for {square_m} m");
         }
     }
 }
