@@ -1,13 +1,17 @@
 """Pickles a task's arguments, and refuses a random generator or an iterator from which several tasks draw."""
 
 import io
+import os
 import pickle
 import random
 import sys
 from collections.abc import Callable, Iterator
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
+
+from ._native import without_mirror
 
 
 class _Pickler(pickle.Pickler):
@@ -89,6 +93,28 @@ class Generators:
 
 
 def pickle_argument(value: object) -> tuple[bytes, Generators | None]:
-    """The bytes that stand for an argument in the walk's hash, and from which the kernel gets its copy."""
+    """The bytes from which the kernel gets its copy of an argument, and which stand for it in the walk's hash."""
     pickler = _Pickler(value)
     return pickler.data, Generators(pickler.generators) if pickler.generators else None
+
+
+def pickle_as_submitted(value: object) -> bytes | None:
+    """The same bytes as on the submitter's machine, if the argument holds paths of a cluster machine's own."""
+    paths: list[object] = []
+
+    class Finder(pickle.Pickler):
+        def persistent_id(self, item: Any) -> int | None:
+            if type(item) in (str, bytes) or isinstance(item, PurePath):
+                given = item.encode(errors="surrogatepass") if type(item) is str else os.fsencode(item)
+                if (submitted := without_mirror(given)) != given:
+                    paths.append(submitted if type(item) is bytes else type(item)(submitted.decode()))
+                    return len(paths) - 1
+            return None
+
+    class Replacer(pickle.Unpickler):
+        def persistent_load(self, index: int) -> object:
+            return paths[index]
+
+    file = io.BytesIO()
+    Finder(file, protocol=5).dump(value)
+    return _Pickler(Replacer(io.BytesIO(file.getvalue())).load()).data if paths else None

@@ -46,7 +46,12 @@ def _is_installed(module: str) -> bool:
     file = getattr(sys.modules[module], "__dict__", {}).get("__file__")
     if not file:
         return module.partition(".")[0] in sys.stdlib_module_names or "." in module
-    return bool(file.startswith(_LIBRARIES)) or "/site-packages/" in file or "/dist-packages/" in file
+    return is_installed_file(file)
+
+
+def is_installed_file(file: str) -> bool:
+    """Whether a module's file is a library's."""
+    return file.startswith(_LIBRARIES) or "/site-packages/" in file or "/dist-packages/" in file
 
 
 def is_record(value: object) -> bool:

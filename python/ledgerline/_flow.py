@@ -12,7 +12,7 @@ from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, ov
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _outputs, _process, _script, _values
+from . import _halos, _outputs, _process, _script, _values
 from ._dataset import Crs, Dataset
 from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
 from ._source import number_of
@@ -173,21 +173,22 @@ class Flow:
             raise ValueError("a grid's shape is (rows, columns) or (2 or more layers, rows, columns)")
         *layers, rows, cols = sizes
         inside = self._recipe(name, sizes, dtype, init, leading=len(layers))
+        if inside and callable(init):
+            inside = inside._replace(function=_halos.by_blocks(inside.function, (rows, cols), blocks))
         what = f"the `boundary` of `{name}`"
-        fixed = None if callable(boundary) else np.array(_values.unmasked(what, boundary))
-        if fixed is not None:
+        fixed = np.array(0 if callable(boundary) else _values.unmasked(what, boundary))
+        if not callable(boundary):
             self._session.note_data(_values.checksum(fixed))
 
         if callable(boundary):
             boundary = _watched(boundary, boundary)
 
         def recipe(cells: NDArray[Any], window: Block) -> None:
-            cells[...] = _values.unmasked(what, boundary(*np.ogrid[window])) if callable(boundary) else fixed
-            within = tuple(slice(max(s.start, 0), min(s.stop, n)) for s, n in zip(window, (rows, cols), strict=True))
-            down, across = (slice(a.start - s.start, a.stop - s.start) for a, s in zip(within, window, strict=True))
-            part = cells[..., down, across]
-            part[...] = 0
-            return inside.function(part, within) if inside else None
+            beyond = _values.unmasked(what, boundary(*np.ogrid[window])) if callable(boundary) else fixed
+            within = _halos.overlap(window, (slice(0, rows), slice(0, cols)))
+            for side in _halos.sides(within, window):
+                _values.store(what, cells[side], np.broadcast_to(beyond, cells.shape)[side])
+            return inside.function(cells[_halos.relative(within, window)], within) if inside else None
 
         layout = (rows, cols), (blocks[0], blocks[1]), halo, layers[0] if layers else 1
         code = _Code(recipe, number_of(recipe, name), not callable(boundary) and (inside is None or inside.pure))
@@ -271,7 +272,9 @@ class Flow:
 
     def report(self, key: str, value: object) -> None:
         """Adds a field to `report.json`. Its last value must be the same on every node."""
-        self._session.report(key, json.dumps(value, allow_nan=False, default=_plain))
+        text = json.dumps(value, allow_nan=False, default=_plain)
+        json.loads(text, parse_int=_check_whole_number)
+        self._session.report(key, text)
 
     def show(self, label: str, value: object) -> None:
         """Shows `str(value)` under `label` on the page and in `ps`, in place of its last value."""
@@ -293,6 +296,8 @@ class Flow:
         self._session.note_data(_values.checksum(values))
         # One number is cheap to keep, and then the tiles need no memory until they are used.
         pure = values.size == 1
+        if pure:
+            _values.store(what, np.empty(values.shape, dtype), values)
         try:
             whole = np.broadcast_to(values.copy() if pure else values, sizes)
         except ValueError:
@@ -374,6 +379,11 @@ def _dtype(given: DTypeLike) -> np.dtype[Any]:
     if dtype.hasobject or dtype.shape or dtype.kind == "T":
         raise TypeError(f"a tile holds plain items of a fixed size, and {dtype} is not that")
     return dtype
+
+
+def _check_whole_number(digits: str) -> None:
+    if not -(2**63) <= int(digits) < 2**64:
+        raise ValueError(f"a report's whole numbers have at most 64 bits, and {digits} has more. Give it as `str(...)`")
 
 
 def _plain(value: object) -> object:

@@ -16,26 +16,46 @@ LAUNCHED = "LEDGERLINE_LAUNCHED" in os.environ
 ON_NODE = "LEDGERLINE_NODE" in os.environ
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS")
+_NUMBA = "NUMBA_NUM_THREADS"
 
 
 @contextlib.contextmanager
 def one_thread_each() -> Iterator[None]:
-    """Holds BLAS and OpenMP to one thread, since the number of threads changes how their sums round."""
-    if all(os.environ.get(name) == "1" for name in _THREAD_VARIABLES):
-        yield
-        return
-    # The variables reach the libraries that are loaded later, and threadpoolctl those that are loaded already.
-    before = {name: os.environ.get(name) for name in _THREAD_VARIABLES}
-    os.environ.update(dict.fromkeys(_THREAD_VARIABLES, "1"))
+    """Holds BLAS, OpenMP and Numba to one thread, since the number of threads changes how their sums round."""
+    # The variables reach the libraries that are loaded later. Numba refuses any change to its own once it is loaded.
+    before = {name: os.environ.get(name) for name in [*_THREAD_VARIABLES, *[_NUMBA] * ("numba" not in sys.modules)]}
+    os.environ.update(dict.fromkeys(before, "1"))
     try:
         with threadpoolctl.threadpool_limits(1):
-            yield
+            numba_threads = _set_numba_threads(1)
+            try:
+                yield
+            finally:
+                _set_numba_threads(numba_threads)
     finally:
+        if "numba" in sys.modules:
+            before.pop(_NUMBA, None)
         for name, value in before.items():
             if value is None:
                 os.environ.pop(name, None)
             else:
                 os.environ[name] = value
+
+
+def limit_this_thread() -> None:
+    """For a worker, before its first kernel. OpenMP's and Numba's limits hold only on the thread that sets them."""
+    threadpoolctl.threadpool_limits(1, "openmp")
+    _set_numba_threads(1)
+
+
+def _set_numba_threads(count: int) -> int:
+    """Returns how many this thread had."""
+    numba = sys.modules.get("numba")
+    if not numba or numba.config.NUMBA_NUM_THREADS == 1:
+        return 1
+    before: int = numba.get_num_threads()
+    numba.set_num_threads(count)
+    return before
 
 
 @contextlib.contextmanager

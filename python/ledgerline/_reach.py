@@ -3,24 +3,28 @@
 import ast
 import contextlib
 import dis
+import enum
 import functools
 import importlib
 import inspect
+import operator
 import os
 import re
 import types
+from collections import defaultdict
 from collections.abc import Container, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from ._contents import fields, is_generator, is_own, is_record, items_of
+from ._contents import CONTAINERS, fields, is_generator, is_own, is_record, items_of
 from ._native import Kernel
-from ._source import first_line, names_in, nested, nodes_around
+from ._source import first_line, inner, names_in, nested, nodes_around
 
 # Code with these reaches attributes, or globals, without naming them as such.
 _ALL_ATTRIBUTES = frozenset({"vars", "asdict", "astuple", "__dict__", "getattr"})
 _GLOBALS_IN_TEXT = frozenset({"eval", "exec", "evaluate", "globals"})
+_ATTRIBUTES_IN_TEXT = frozenset({"format", "attrgetter", "methodcaller"})
 # What an object's own methods for these name is no use of it by a kernel.
 _HOUSEKEEPING = re.compile(r"__(init|post_init|new|repr|eq|hash|[gs]etstate|setattr|delattr|replace)__")
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
@@ -36,6 +40,8 @@ class Place(NamedTuple):
     value: object
     # What code calls it.
     name: str
+    # Whether its numbers and text are compared at the first call, or else with the arrays, at the end.
+    is_compared_at_once: bool = True
 
     def key(self) -> str:
         """The last key, if it has any."""
@@ -88,11 +94,18 @@ def names_of(steps: Iterable[dis.Instruction]) -> Names:
     if (loaded | attributes) & _GLOBALS_IN_TEXT:
         words = {word for text in texts for word in re.findall(r"[^\W\d]\w*", text)}
         loaded, attributes = loaded | words, attributes | words
+    if (loaded | attributes) & _ATTRIBUTES_IN_TEXT:
+        attributes |= {word for text in texts for word in _attributes_in(text)}
     attributes |= loaded & _ALL_ATTRIBUTES
     words = set(filter(str.isidentifier, texts))
     stored |= words if "setattr" in loaded else set()
     environment = words if (loaded | attributes) & {"environ", "getenv"} else set()
     return Names(*map(frozenset, (loaded, assigned, own, attributes, stored, imports, environment)))
+
+
+def _attributes_in(text: str) -> list[str]:
+    """Those in a path such as `a.b`, or in a format such as `{0.a}`."""
+    return re.findall(r"(?:^|\.)([^\W\d]\w*)(?=$|[.!:}[])", text)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -177,8 +190,8 @@ class Reach:
         self._seen[id(value)] = value
         return is_new
 
-    def _held(self, label: str, value: object) -> None:
-        self._variable(label, _held(label, value))
+    def _held(self, label: str, value: object, is_compared_at_once: bool = True) -> None:
+        self._variable(label, _held(label, value)._replace(is_compared_at_once=is_compared_at_once))
 
     def _variable(self, label: str, place: Place) -> None:
         value = place.value
@@ -201,6 +214,8 @@ class Reach:
                     self.places[f"{label}[{item!r}]", id(place.root)] = array
                 else:
                     self._follow(label, item)
+            if isinstance(value, (*CONTAINERS, tuple, np.ndarray)) and getattr(value, "__dict__", None):
+                self._held(f"{label}.__dict__", value.__dict__, is_compared_at_once=False)
         self._follow(label, type(value) if is_record(value) else value)
 
     def _attributes(self, label: str, place: Place) -> None:
@@ -221,7 +236,7 @@ class Reach:
             is_computed = hasattr(type(shared), "__get__") and not isinstance(shared, types.MemberDescriptorType)
             if isinstance(shared, functools.cached_property) and hasattr(value, "__dict__"):
                 kept = _below(_below(place, "__dict__", value.__dict__), name, own.get(name))
-                self.places[f"{label}.{name}", id(place.root)] = kept
+                self.places[f"{label}.{name}", id(place.root)] = kept._replace(is_compared_at_once=False)
             elif not is_computed and not name.startswith("__"):
                 self._variable(f"{label}.{name}", _below(place, name, own.get(name, shared)))
 
@@ -259,6 +274,12 @@ class Reach:
 
     def _library_object(self, label: str, value: Any) -> None:
         self.libraries.add(str(getattr(value if inspect.isroutine(value) else type(value), "__module__", "builtins")))
+        for function in _functions_in(value):
+            self._follow(label, function)
+        if isinstance(value, operator.attrgetter | operator.methodcaller):
+            self.attributes.update(
+                word for text in re.findall(r"'(.*?)'", repr(value)) for word in _attributes_in(text)
+            )
         if not callable(value):
             return
         self.libraries.add(f".{getattr(value, '__name__', '')}")
@@ -309,6 +330,9 @@ class Reach:
             if not is_own(base.__module__):
                 self.libraries.add(base.__module__)
                 continue
+            if issubclass(base, enum.Enum):
+                members = Place(base, ("_member_map_",), base, base._member_map_, "_member_map_", False)
+                self.places[base.__name__, id(base)] = members
             for name, value in list(vars(base).items()):
                 is_special, is_used = name.startswith("__"), name in self.attributes or name in self._assigned
                 if hasattr(type(value), "__get__"):
@@ -377,6 +401,23 @@ def _held(label: str, value: object) -> Place:
 
 def _below(place: Place, key: str, value: object) -> Place:
     return Place(place.root, (*place.keys, key), place.value, value, key)
+
+
+def _functions_in(value: object) -> list[object]:
+    """The script's functions that a library's object or wrapper holds, as `np.vectorize` and `singledispatch` do."""
+    held = [*getattr(value, "__dict__", {}).values(), value.default_factory if isinstance(value, defaultdict) else None]
+    for cell in (value.__closure__ or ()) if isinstance(value, types.FunctionType) else ():
+        with contextlib.suppress(ValueError):
+            held.append(cell.cell_contents)
+    for item in list(held):
+        if isinstance(item, dict | types.MappingProxyType | list | tuple) and len(item) <= _MOST_SEARCHED:
+            held += item if isinstance(item, list | tuple) else item.values()
+    functions = (item for item in held if isinstance(item, types.FunctionType | types.MethodType | functools.partial))
+    return [
+        function
+        for function in functions
+        if is_own(getattr(inner(function).function, "__module__", None) or "builtins")
+    ]
 
 
 def _search(value: object) -> list[object]:

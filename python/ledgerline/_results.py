@@ -23,7 +23,9 @@ class Results(Mapping[str, NDArray[Any]]):
             raise Error(f"{folder} holds no results; give the folder of `run --out` or of `fetch`") from None
         if self.report["status"] != "complete" or not (folder / "tiles.jsonl").exists():
             raise Error(f"the run in {folder} is not complete: {self.report.get('error') or 'it has no tiles.jsonl'}")
-        self._files = {str(path.relative_to(folder).with_suffix("")): path for path in sorted(folder.rglob("*.npy"))}
+        # The folder may hold the user's files too. Only the reports of release 0.1.0 don't list the run's.
+        listed = self.report.get("checksums") or [str(path.relative_to(folder)) for path in folder.rglob("*.npy")]
+        self._files = {name.removesuffix(".npy"): folder / name for name in sorted(listed) if name.endswith(".npy")}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         file = self._files.get(name.removesuffix(".npy"))

@@ -1,13 +1,13 @@
 """Reads the script around a flow's `with` block."""
 
 import ast
+import importlib.util
 import inspect
 import sys
 import types
 from collections.abc import Iterator
-from pathlib import Path
 
-from ._contents import is_own
+from ._contents import is_installed_file, is_own
 from ._source import names_in, nodes_around, tree_of
 
 _LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)
@@ -29,7 +29,8 @@ def block_around(opener: types.FrameType) -> tuple[types.FrameType, range]:
 def may_open_another_flow(frame: types.FrameType) -> bool:
     """Whether the rest of the script might, after the `with` block that `frame` is leaving. In doubt, it might."""
     frames = list(outwards(frame))
-    files = files_of(frame)
+    packages = _packages(frame)
+    files = _files(frame, packages)
     leading = _leading_names(list(filter(None, map(tree_of, files))), {frame.f_code.co_name for frame in frames})
     for callee, frame in zip([None, *frames], frames, strict=False):
         around = nodes_around(frame.f_code, frame.f_lineno)
@@ -38,7 +39,7 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
         scope = [node for node in around if isinstance(node, _SCOPES)][-1]
         names = [(name, line) for name, line in names_in(scope) if name in leading and line >= frame.f_lineno]
         # The one mention that it takes to get here.
-        if [line for _, line in names] != [frame.f_lineno] or _imports_own_module(scope, frame.f_lineno):
+        if [line for _, line in names] != [frame.f_lineno] or _imports_own_module(scope, frame.f_lineno, packages):
             return True
         called = [next(names_in(node.func), ("", 0))[0] for node in around if isinstance(node, ast.Call)]
         if callee and callee.f_code.co_name not in called:
@@ -46,9 +47,12 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
     return False
 
 
-def files_of(frame: types.FrameType) -> set[str]:
-    """The script's source files: those that led to `frame`, and those imported from its folder."""
-    return {caller.f_code.co_filename for caller in outwards(frame)} | _own_files()
+def _files(frame: types.FrameType, packages: set[str]) -> set[str]:
+    """The script's source files: those that led to `frame`, and the loaded modules that might open a flow."""
+    modules = _modules_of(packages)
+    return {caller.f_code.co_filename for caller in outwards(frame)} | {
+        vars(it).get("__file__") or "" for it in modules
+    }
 
 
 def outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:
@@ -58,25 +62,38 @@ def outwards(frame: types.FrameType | None) -> Iterator[types.FrameType]:
         frame = frame.f_back
 
 
-def _folder() -> Path:
-    return Path(sys.path[0])
+def _loaded() -> dict[str, types.ModuleType]:
+    return {name: module for name, module in list(sys.modules.items()) if type(module) is types.ModuleType}
 
 
-def _own_files() -> set[str]:
-    """Those of the modules and packages that have been imported from the script's folder."""
-    modules = [(name, module) for name, module in list(sys.modules.items()) if isinstance(module, types.ModuleType)]
-    files = [(name.partition(".")[0], vars(module).get("__file__") or "") for name, module in modules]
-    folder = _folder()
-    return {file for top, file in files if file.startswith(f"{folder}/{top}")}
+def _modules_of(packages: set[str]) -> list[types.ModuleType]:
+    return [module for name, module in _loaded().items() if name.partition(".")[0] in packages]
 
 
-def _imports_own_module(scope: ast.AST, after: int) -> bool:
-    imports = [
-        node for node in ast.walk(scope) if isinstance(node, ast.Import | ast.ImportFrom) and node.lineno > after
-    ]
-    names = [getattr(node, "module", None) or alias.name for node in imports for alias in node.names]
-    paths = [_folder() / name.partition(".")[0] for name in names]
-    return any(path.is_dir() or path.with_suffix(".py").exists() for path in paths)
+def _packages(frame: types.FrameType) -> set[str]:
+    """The script's own packages, and the installed ones that have led here or that hold a name from Ledgerline."""
+    ours = sys.modules[__name__.partition(".")[0]]
+    names = {str(caller.f_globals.get("__name__")) for caller in outwards(frame)}
+    for name, module in _loaded().items():
+        if is_own(name) or any(value is ours or value is ours.Flow for value in list(vars(module).values())):
+            names.add(name)
+    return {name.partition(".")[0] for name in names} - {ours.__name__}
+
+
+def _imports_own_module(scope: ast.AST, after: int, packages: set[str]) -> bool:
+    for node in ast.walk(scope):
+        if isinstance(node, ast.Import | ast.ImportFrom) and node.lineno > after:
+            names = {(getattr(node, "module", None) or alias.name).partition(".")[0] for alias in node.names}
+            if getattr(node, "level", 0) or names & packages or any(map(_is_found_among_own, names - {*sys.modules})):
+                return True
+    return False
+
+
+def _is_found_among_own(package: str) -> bool:
+    spec = importlib.util.find_spec(package)
+    if spec is None or package in sys.stdlib_module_names:
+        return False
+    return not all(map(is_installed_file, spec.submodule_search_locations or [spec.origin or ""]))
 
 
 def _leading_names(trees: list[ast.Module], running: set[str]) -> set[str]:

@@ -101,7 +101,7 @@ class State:
                 variable.twins.append(twin)
                 for other in twin.names():
                     other.twins.append(variable)
-            if compare and not variable.twins and not place.is_cached_property():
+            if compare and not variable.twins and place.is_compared_at_once:
                 self.session.compare_value(variable.what, *outer.slot.digests_for_saves())
                 if not isinstance(place.value, np.ndarray):
                     variable.note_first_arrays(outer.slot.digests_of_arrays())

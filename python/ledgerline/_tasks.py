@@ -10,6 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._values import without_padding
+
 # Functions that give one answer throughout a process, so that the audit can't tell that a kernel depends on them.
 _IDENTITIES = [("os", "getpid"), ("os", "getppid"), ("socket", "gethostname"), ("platform", "node")]
 
@@ -46,7 +48,7 @@ def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> object:
         returned = body(*args)
     except Exception as error:
         return type(error)
-    return [array.tobytes() for array in _arrays((*args, returned))]
+    return [without_padding(array) for array in _arrays((*args, returned))]
 
 
 def _arrays(args: tuple[Any, ...]) -> list[NDArray[Any]]:

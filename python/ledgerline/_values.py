@@ -1,5 +1,6 @@
 """Checks the values that a script gives for its tiles."""
 
+import functools
 import mmap
 import sys
 import zlib
@@ -46,23 +47,65 @@ def refusing_masks(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def fitting(what: str, given: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Refuses values that would lose more than rounding. Python's whole numbers are signed, and often fit."""
+    """Refuses values of another kind than the tile's. Python's whole numbers are signed, and often fit."""
     values = unmasked(what, given)
-    if values.dtype.kind in "iu" and dtype.kind in "iu" and not np.can_cast(values.dtype, dtype):
-        if values.min() < np.iinfo(dtype).min or values.max() > np.iinfo(dtype).max:
-            raise ValueError(f"{what} has numbers that don't fit {dtype}")
-    elif not np.can_cast(values.dtype, dtype, "same_kind"):
+    if not (values.dtype.kind in "iu" and dtype.kind in "iu") and not np.can_cast(values.dtype, dtype, "same_kind"):
         raise TypeError(f"{what} is of {values.dtype}, which can't be cast to {dtype} safely")
     return values
 
 
 def store(what: str, tile: NDArray[Any], values: NDArray[Any]) -> None:
-    """Copies values that are `fitting`, unless one would become infinite."""
+    """Copies values, unless one would lose more than a float's rounding."""
+    if tile.dtype.names and len(values.dtype.names or tile.dtype.names) == len(tile.dtype.names):
+        for index, name in enumerate(tile.dtype.names):
+            field = values[values.dtype.names[index]] if values.dtype.names else values
+            store(what, tile[name], np.expand_dims(field, tuple(range(field.ndim, tile[name].ndim))))
+        return
     try:
         with np.errstate(all="ignore", over="raise"):
-            np.copyto(tile, values, casting="unsafe")
-    except FloatingPointError:
-        raise ValueError(f"{what} has numbers that don't fit {tile.dtype}") from None
+            np.copyto(tile, values if tile.dtype.kind == "c" else values.real, casting="unsafe")
+            fits = values.dtype == tile.dtype or _is_kept(values, tile)
+    except (FloatingPointError, OverflowError, UnicodeError):
+        fits = False
+    if not fits:
+        raise ValueError(f"{what} has values that don't fit {tile.dtype}")
+
+
+def _is_kept(values: NDArray[Any], stored: NDArray[Any]) -> bool:
+    kind = stored.dtype.kind
+    if values.dtype.kind == "c" and kind != "c" and values.imag.any():
+        return False
+    if kind in "iub":
+        return bool((stored == values).all())
+    if kind in "SU":
+        return bool((stored == values.astype(kind)).all())
+    if kind in "Mm" and values.dtype.kind in "Mm":
+        return bool((stored.astype(values.dtype).astype(np.int64) == values.astype(np.int64)).all())
+    return kind != "V" or values.dtype.kind not in "SV" or values.itemsize <= stored.itemsize
+
+
+@functools.cache
+def padding_mask(dtype: np.dtype[Any]) -> bytes:
+    """For each byte of an item, 0 if it is padding and else 255, or nothing if none is."""
+    if dtype.subdtype:
+        mask = padding_mask(dtype.base) * (dtype.itemsize // max(dtype.base.itemsize, 1))
+    elif dtype.fields:
+        used = np.zeros(dtype.itemsize, np.uint8)
+        for field, start, *_ in dtype.fields.values():
+            used[start : start + field.itemsize] |= np.frombuffer(padding_mask(field) or b"\xff", np.uint8)
+        mask = used.tobytes()
+    elif dtype.char in "gG" and np.finfo(dtype).nmant == 63:
+        number = (b"\xff" * 10).ljust(np.dtype("g").itemsize, b"\0")[:: 1 if dtype.isnative else -1]
+        mask = number * (dtype.itemsize // len(number))
+    else:
+        mask = b""
+    return mask if 0 in mask else b""
+
+
+def without_padding(values: NDArray[Any]) -> bytes:
+    """An array's bytes, with zeros for padding."""
+    data, mask = values.tobytes(), np.frombuffer(padding_mask(values.dtype), np.uint8)
+    return (np.frombuffer(data, np.uint8).reshape(-1, mask.size) & mask).tobytes() if mask.size else data
 
 
 def checksum(values: NDArray[Any]) -> int:

@@ -158,3 +158,26 @@ def test_a_submitted_script_is_fetched_loaded_and_verified(scene, monkeypatch):
         scene.command("fetch", 1, "--out", "fetched")
     assert_same_bits(ll.load("fetched"), scene.run("--sequential", *words))
     scene.command("verify", "--recompute", "fetched", *words)
+
+
+def test_a_submitted_script_may_give_its_kernel_an_inputs_absolute_path(scene, monkeypatch):
+    (rain := scene.folder / "rain.txt").write_text("2")
+    script = scene.script("""
+        import pathlib, sys
+
+        @ll.kernel
+        def load(x: ll.Update, paths):
+            x += sum(int(open(path).read()) for path in (paths if isinstance(paths, list | tuple) else [paths]))
+
+        with ll.Flow() as flow:
+            x, text, path = flow.array("x", 3, tile=1), sys.argv[1], pathlib.Path(sys.argv[1]).resolve()
+            for paths in (text, path, (text,), [text, path, bytes(path)], ll.each([text, path, text])):
+                load.map(x, paths)
+            flow.export(x)
+    """)
+    with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 1, "--memory", "1GiB") as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        scene.command("submit", "--nodes", 3, "--out", "fetched", script, rain)
+    assert ll.load("fetched")["x"].tolist() == [14] * 3
+    assert_same_bits(ll.load("fetched"), scene.run("--sequential", script, rain))

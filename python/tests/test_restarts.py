@@ -83,3 +83,9 @@ def test_work_space_that_only_saved_tasks_used_may_differ(stopped, nodes):
     body = "work[:] = kit[1][:] = kit[0]\nh += work + kit[1]"
     stopped.begin(before + kernel(body), "step.map(y)")
     assert (stopped.result(nodes) == 2).all()
+
+
+@pytest.mark.parametrize(("before", "after"), [(1, 2), (2, 1)])
+def test_first_values_keep_no_run_from_changing_to_or_from_one_node(stopped, before, after):
+    stopped.begin("", "y = flow.array('z', 6, tile=1, init=np.arange(6.0))", nodes=before)
+    assert stopped.result(after).tolist() == list(range(6))

@@ -156,7 +156,7 @@ pub(crate) struct Reached {
     pub hash: u64,
     pub list_hash: Option<u64>,
     /// What a save's hash may differ by, since earlier releases covered less of the values.
-    pub lacking: [u64; 3],
+    pub lacking: [u64; 6],
     pub tasks: u64,
     pub tiles: u32,
     pub ended: bool,
@@ -261,6 +261,8 @@ pub struct Walk {
     placement_hash: u64,
     /// Of what [`Walk::note_data`] was given, or 0.
     data_hash: u64,
+    /// The same without what [`Walk::note_first_value`] was given.
+    earlier_data_hash: u64,
     /// Of what [`Walk::note_value`] was given, or 0.
     values_hash: u64,
     earlier_values_hash: u64,
@@ -321,6 +323,7 @@ impl Walk {
             list_hash: GOLDEN,
             placement_hash: 0,
             data_hash: 0,
+            earlier_data_hash: 0,
             values_hash: 0,
             earlier_values_hash: 0,
             next_stop: 1,
@@ -502,6 +505,12 @@ impl Walk {
     /// Folds in data that each node has loaded for itself. Nodes compare it, but it is no part of the list's hash.
     pub fn note_data(&mut self, digest: u64) {
         self.data_hash = absorb(self.data_hash, digest);
+        self.earlier_data_hash = absorb(self.earlier_data_hash, digest);
+    }
+
+    /// Like [`Walk::note_data`], for what a recipe makes, which older saves of one node don't cover.
+    pub fn note_first_value(&mut self, digest: u64) {
+        self.data_hash = absorb(self.data_hash, digest);
     }
 
     /// Like [`Walk::note_data`], for a value that older saves don't cover, or cover by the digest `earlier`.
@@ -673,9 +682,12 @@ impl Walk {
         absorb(self.list_hash, self.placement_hash) ^ self.data_hash ^ self.values_hash
     }
 
-    /// Release 0.2.0 saved no hash of the values, and the saves of 0.3.0 have the earlier one.
-    fn lacking(&self) -> [u64; 3] {
-        [0, self.values_hash, self.values_hash ^ self.earlier_values_hash]
+    /// Release 0.2.0 saved no hash of the values, and the saves of 0.3.0 have the earlier one. Up to 0.4.0, a lone
+    /// node saved no hash of first values.
+    fn lacking(&self) -> [u64; 6] {
+        let (values, first) = (self.values_hash, self.data_hash ^ self.earlier_data_hash);
+        let earlier = values ^ self.earlier_values_hash;
+        [0, values, earlier, first, first ^ values, first ^ earlier]
     }
 
     fn publish<K>(&self, batch: &mut Batch<K>) {

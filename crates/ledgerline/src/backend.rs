@@ -59,6 +59,11 @@ pub(crate) trait Backend: Send {
         Ok(())
     }
 
+    /// Whether this process is one of a run's nodes.
+    fn is_node(&self) -> bool {
+        false
+    }
+
     /// Offers the program's values for comparison with the other nodes'.
     fn compare(&mut self, _values: &Values) {}
 

@@ -102,6 +102,10 @@ impl Backend for OnNode {
         Ok(self.program.stop(walk, what)?)
     }
 
+    fn is_node(&self) -> bool {
+        true
+    }
+
     fn compare(&mut self, values: &Values) {
         self.program.compare(values.clone());
     }

@@ -11,6 +11,8 @@ use ledgerline_core::Digest;
 use ledgerline_core::job::{Job, Outputs, View, Writer};
 use ledgerline_node::Named;
 
+use crate::sharing::with_outputs;
+
 /// What a kernel may return: nothing, or a `Result` whose error fails the run, naming the task.
 pub trait Outcome {
     /// The error's message, if there is one.
@@ -187,7 +189,7 @@ impl Runner {
         let function = |views: &mut [View]| {
             let _environment = FloatingPoint::enter(kernel.foreign.is_some_and(|code| !code.pure));
             let before = (due && kernel.foreign.is_some()).then(|| digests_of_inputs(views));
-            (kernel.function)(views)?;
+            with_outputs(views, &*kernel.function)?;
             match before.is_none_or(|before| before == digests_of_inputs(views)) {
                 true => Ok(()),
                 false => Err("it changed a tile that it may only read. Declare that access as an update".to_owned()),

@@ -25,7 +25,7 @@ use ledgerline_wire::node::{HANDSHAKE_TIMEOUT, Stream};
 use parking_lot::Mutex;
 use slab::Slab;
 
-pub use self::arena::{Address, Arena};
+pub use self::arena::{Address, Arena, with_outputs};
 use self::mapping::Mapping;
 use crate::process::SMALL_STACK;
 

@@ -1,5 +1,6 @@
 //! A kernel with its operands: one task, or many that differ by an index.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use ledgerline::Arg;
@@ -10,8 +11,8 @@ use pyo3::types::PyList;
 use smallvec::SmallVec;
 
 use crate::compiled::{Compiled, Passed};
-use crate::grid::{Grid, shape_and_strides};
-use crate::tiles::{Tile, Tiles};
+use crate::grid::{Grid, Item, shape_and_strides};
+use crate::tiles::{Family, Tile, Tiles};
 use crate::value::{Each, Value};
 use crate::views::{Axes, Loan, invoke, lend};
 use crate::walker::Walker;
@@ -36,19 +37,25 @@ pub type Operands = SmallVec<[Operand; 6]>;
 pub type Accesses = SmallVec<[Access; 8]>;
 
 impl Operand {
+    /// The tiles that it names one by one, or the family from which each task gets one.
+    #[inline]
+    fn families(&self) -> (&[Tile], Option<&Family>) {
+        match self {
+            Operand::Tile(_, tile) => (std::slice::from_ref(tile), None),
+            Operand::List(_, tiles) => (tiles, None),
+            Operand::Tiles(_, tiles) => (&[], Some(&tiles.family)),
+            _ => (&[], None),
+        }
+    }
+
     /// The flow and the type of each of the tiles that it names.
     #[inline]
     pub fn sources(&self) -> impl Iterator<Item = (&Arc<Walker>, &Py<PyArrayDescr>)> {
-        let (tiles, more) = match self {
-            Operand::Tile(_, tile) => (std::slice::from_ref(tile), None),
-            Operand::List(_, tiles) => (&tiles[..], None),
-            Operand::Tiles(_, tiles) => (&[][..], Some(&*tiles.family)),
-            _ => (&[][..], None),
-        };
+        let (tiles, more) = self.families();
         let families = tiles.iter().map(|tile| &*tile.family).chain(more);
         families
             .map(|family| (&family.walker, &family.dtype))
-            .chain(self.grid().map(|grid| (&grid.walker, &*grid.dtype)))
+            .chain(self.grid().map(|grid| (&grid.walker, &grid.item.dtype)))
     }
 
     /// The grid that it is, if it is one.
@@ -104,6 +111,16 @@ pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut A
     hash
 }
 
+/// Holds the maths libraries to one thread on a worker, as the flow does on the thread that opens it.
+#[inline]
+fn limit_this_thread() -> Result<(), String> {
+    thread_local!(static IS_LIMITED: Cell<bool> = const { Cell::new(false) });
+    if IS_LIMITED.replace(true) {
+        return Ok(());
+    }
+    lend(|loan| loan.py.import("ledgerline._process")?.call_method0("limit_this_thread").map(drop))
+}
+
 /// The code that a task runs.
 #[derive(Clone)]
 pub enum Body {
@@ -114,7 +131,7 @@ pub enum Body {
 /// A grid's block with its halo, which a sweep's kernel gets before its operands.
 pub struct Cells<'a> {
     pub bytes: &'a mut [u8],
-    pub dtype: &'a Py<PyArrayDescr>,
+    pub item: &'a Item,
     pub shape: Axes,
     pub strides: Axes,
 }
@@ -127,7 +144,23 @@ pub struct Call {
 
 impl Call {
     /// Runs task `at`. `views` has one for each of its accesses.
-    pub fn run(&self, at: usize, cells: Option<Cells>, views: &mut [View]) -> Result<(), String> {
+    pub fn run(&self, at: usize, mut cells: Option<Cells>, views: &mut [View]) -> Result<(), String> {
+        limit_this_thread()?;
+        self.run_body(at, cells.as_mut(), views)?;
+        if let Some(cells) = cells {
+            cells.item.padding.clear(cells.bytes);
+        }
+        let mut views = views.iter_mut();
+        for operand in &self.operands {
+            let (tiles, family) = operand.families();
+            let families = tiles.iter().map(|tile| &*tile.family).chain(family);
+            families.zip(&mut views).for_each(|(family, view)| family.padding.clear_in(view));
+            operand.grid().and_then(|_| views.next());
+        }
+        Ok(())
+    }
+
+    fn run_body(&self, at: usize, cells: Option<&mut Cells>, views: &mut [View]) -> Result<(), String> {
         match &self.body {
             Body::Python(function) => lend(|loan| invoke(function, loan.py, &self.arguments(at, cells, views, loan)?)),
             Body::Compiled(function) => {
@@ -146,13 +179,13 @@ impl Call {
     fn arguments<'py>(
         &self,
         at: usize,
-        cells: Option<Cells>,
+        cells: Option<&mut Cells>,
         views: &mut [View],
         loan: &mut Loan<'py>,
     ) -> PyResult<SmallVec<[Bound<'py, PyAny>; 8]>> {
         let (py, mut views) = (loan.py, views.iter_mut());
-        let cells = cells.map(|Cells { bytes, dtype, shape, strides }| {
-            loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))
+        let cells = cells.map(|Cells { bytes, item, shape, strides }| {
+            loan.array(&mut View::Output(bytes), &item.dtype, shape, Some(strides))
         });
         let mut next = |loan: &mut Loan<'py>, dtype: &Py<PyArrayDescr>, shape: Axes, strides: Option<&[usize]>| {
             loan.array(views.next().expect("each tile has a view"), dtype, &shape, strides)
@@ -164,7 +197,7 @@ impl Call {
             }
             Operand::Blocks(grid) => {
                 let (shape, strides) = shape_and_strides(&grid.get().layout.nth(at));
-                next(loan, &grid.get().dtype, shape, Some(&strides))
+                next(loan, &grid.get().item.dtype, shape, Some(&strides))
             }
             Operand::List(mode, tiles) => {
                 let array = |Tile { family, index }: &Tile| next(loan, &family.dtype, family.shape(*index), None);

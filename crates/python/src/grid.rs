@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use crate::call::{self, Call, Cells, Operand, Operands, describe};
 use crate::cell::Cell;
 use crate::kernel::Kernel;
+use crate::padding::Padding;
 use crate::session::Code;
 use crate::tiles::slices;
 use crate::views::{Axes, invoke, lend};
@@ -44,9 +45,9 @@ pub fn shape_and_strides(block: &Block) -> (Axes, Axes) {
     (shape, axes([block.stride, block.pitch(), 1]))
 }
 
-fn cells<'a>(block: &Block, bytes: &'a mut [u8], dtype: &'a Py<PyArrayDescr>) -> Cells<'a> {
+fn cells<'a>(block: &Block, bytes: &'a mut [u8], item: &'a Item) -> Cells<'a> {
     let (shape, strides) = shape_and_strides(block);
-    Cells { bytes, dtype, shape, strides }
+    Cells { bytes, item, shape, strides }
 }
 
 /// The rows and columns of the whole grid that a block covers, with `margin` more on each side.
@@ -55,12 +56,16 @@ fn window<'py>(py: Python<'py>, block: &Block, margin: usize) -> PyResult<Bound<
     slices(py, &[span(block.row, block.rows), span(block.col, block.cols)])
 }
 
-type Dtype = Arc<Py<PyArrayDescr>>;
+/// The type of a grid's items.
+pub struct Item {
+    pub dtype: Py<PyArrayDescr>,
+    pub padding: Padding,
+}
 
 /// A grid of items of some size. Halos are only copied, so the size is all that the grid needs to know.
 trait AnyGrid: Send {
-    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype);
-    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, dtype: Dtype);
+    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, item: Arc<Item>);
+    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, item: Arc<Item>);
     /// Fills one block's halo, or all.
     fn fill_halos(&mut self, flow: &mut Flow, only: Option<&Block>);
     fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()>;
@@ -68,7 +73,7 @@ trait AnyGrid: Send {
 }
 
 impl<T: Pod> AnyGrid for grid::Grid<T> {
-    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, dtype: Dtype) {
+    fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, item: Arc<Item>) {
         let (blocks, mut accesses, shared) = (0..self.layout().blocks().len(), call::Accesses::new(), call.clone());
         let arguments = blocks.fold(0, |hash, at| describe(&call.operands, at, 0, &mut accesses).fold(hash));
         let others = |block: &Block| {
@@ -76,15 +81,15 @@ impl<T: Pod> AnyGrid for grid::Grid<T> {
             Listed(accesses.clone())
         };
         grid::Grid::sweep(self, flow, name, arguments, others, move |_, block, items, mut views| {
-            shared.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &dtype)), &mut views)
+            shared.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &item)), &mut views)
         });
     }
 
-    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, dtype: Dtype) {
+    fn visit(&mut self, flow: &mut Flow, name: &'static str, block: &Block, call: Arc<Call>, item: Arc<Item>) {
         let mut accesses = call::Accesses::new();
         let arguments = describe(&call.operands, block.index, 0, &mut accesses);
         grid::Grid::visit(self, flow, name, arguments, block, Listed(accesses), move |_, block, items, mut views| {
-            call.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &dtype)), &mut views)
+            call.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &item)), &mut views)
         });
     }
 
@@ -115,18 +120,19 @@ pub struct GridSpec<'a> {
     pub recipe: Arc<Code>,
 }
 
-fn build<T: Pod>(flow: &mut Flow, spec: &GridSpec, dtype: &Dtype) -> Result<Box<dyn AnyGrid>> {
+fn build<T: Pod>(flow: &mut Flow, spec: &GridSpec, item: &Arc<Item>) -> Result<Box<dyn AnyGrid>> {
     let mut grid = grid::Grid::<T>::empty(flow, spec.name, spec.layout);
     flow.check()?;
     let groups = spec.layout.groups(spec.placement, flow.shares())?;
     for (block, group) in spec.layout.blocks().zip(groups) {
-        let (recipe, dtype) = (spec.recipe.clone(), dtype.clone());
+        let (recipe, item) = (spec.recipe.clone(), item.clone());
         grid.add_with_halos(flow, block, group, move |items: &mut [T]| {
-            let Cells { bytes, dtype, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &dtype);
+            let Cells { bytes, item, shape, strides } = cells(&block, bytemuck::cast_slice_mut(items), &item);
             lend(|loan| {
-                let array = loan.array(&mut View::Output(bytes), dtype, &shape, Some(&strides))?;
+                let array = loan.array(&mut View::Output(bytes), &item.dtype, &shape, Some(&strides))?;
                 invoke(&recipe.function, loan.py, &[array, window(loan.py, &block, block.halo)?])
             })
+            .map(|()| item.padding.clear(bytes))
         });
     }
     Ok(Box::new(grid))
@@ -140,7 +146,7 @@ pub struct Grid {
     /// The name that it was declared with.
     #[pyo3(get)]
     name: String,
-    pub dtype: Dtype,
+    pub item: Arc<Item>,
     /// Each block's tile.
     pub tiles: Vec<TileId>,
     /// Whether its cells have changed since its halos were filled.
@@ -151,19 +157,20 @@ pub struct Grid {
 
 impl Grid {
     pub fn new(walker: Arc<Walker>, spec: GridSpec, dtype: Bound<PyArrayDescr>) -> PyResult<Self> {
-        let (py, size, dtype) = (dtype.py(), dtype.itemsize(), Arc::new(dtype.unbind()));
+        let (py, size) = (dtype.py(), dtype.itemsize());
+        let item = Arc::new(Item { padding: Padding::of(&dtype)?, dtype: dtype.unbind() });
         let declare = |flow: &mut Flow| match size {
-            1 => build::<u8>(flow, &spec, &dtype),
-            2 => build::<u16>(flow, &spec, &dtype),
-            4 => build::<u32>(flow, &spec, &dtype),
-            8 => build::<u64>(flow, &spec, &dtype),
-            16 => build::<[u64; 2]>(flow, &spec, &dtype),
+            1 => build::<u8>(flow, &spec, &item),
+            2 => build::<u16>(flow, &spec, &item),
+            4 => build::<u32>(flow, &spec, &item),
+            8 => build::<u64>(flow, &spec, &item),
+            16 => build::<[u64; 2]>(flow, &spec, &item),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
         };
         let inner = walker.patiently(py, |flow| flow.call_foreign(spec.recipe.foreign(), declare))?;
         let (name, layout) = (spec.name.to_owned(), spec.layout);
         let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
-        Ok(Self { walker, layout, name, dtype, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
+        Ok(Self { walker, layout, name, item, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
     }
 
     /// Checks that this grid's blocks cover the same cells as those of `swept`.
@@ -193,7 +200,7 @@ impl Grid {
         keywords: Option<&Bound<PyDict>>,
     ) -> PyResult<()> {
         let (py, this, mut operands) = (args.py(), grid.get(), Operands::new());
-        let reads = kernel.block_mode(this.dtype.bind(py))? == Mode::Read;
+        let reads = kernel.block_mode(this.item.dtype.bind(py))? == Mode::Read;
         operands.extend(reads.then(|| Operand::Blocks(grid.clone().unbind())));
         kernel.parse(args, keywords, 1, only.is_none(), &mut operands)?;
         kernel.walker(&operands, Some(&this.walker))?;
@@ -207,8 +214,8 @@ impl Grid {
             flow.call_foreign(kernel.code, |flow| {
                 match only {
                     _ if reads => return blocks.try_for_each(|at| kernel.add(flow, &call, at)),
-                    Some(block) => this.inner.lock().visit(flow, kernel.name, block, call, this.dtype.clone()),
-                    None => this.inner.lock().sweep(flow, kernel.name, call, this.dtype.clone()),
+                    Some(block) => this.inner.lock().visit(flow, kernel.name, block, call, this.item.clone()),
+                    None => this.inner.lock().sweep(flow, kernel.name, call, this.item.clone()),
                 }
                 Ok(())
             })
@@ -280,7 +287,7 @@ impl Grid {
     /// The type of its items.
     #[getter]
     fn dtype(&self, py: Python) -> Py<PyArrayDescr> {
-        self.dtype.clone_ref(py)
+        self.item.dtype.clone_ref(py)
     }
 
     /// For each block, its rows and columns of the whole grid, without the halo.
@@ -297,7 +304,7 @@ impl Grid {
 
     /// The current bytes of a block without its halo, in C's order.
     fn _read<'py>(&self, py: Python<'py>, index: usize) -> PyResult<Bound<'py, PyBytes>> {
-        let (block, size) = (self.layout.nth(index), self.dtype.bind(py).itemsize());
+        let (block, size) = (self.layout.nth(index), self.item.dtype.bind(py).itemsize());
         let tile = self.walker.patiently(py, |flow| flow.read_raw(self.tiles[index]))?;
         let starts =
             (0..block.layers).flat_map(|layer| (0..block.rows as isize).map(move |row| block.at(layer, row, 0)));

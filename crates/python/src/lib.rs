@@ -8,6 +8,7 @@ mod digest;
 mod grid;
 mod kernel;
 mod own;
+mod padding;
 mod session;
 mod tiles;
 mod total;
@@ -39,5 +40,6 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<watch::Slot>()?;
     module.add_class::<watch::Trail>()?;
     module.add_class::<watch::Watch>()?;
+    module.add_function(wrap_pyfunction!(own::without_mirror, module)?)?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)
 }

@@ -22,7 +22,14 @@ static MIRROR: LazyLock<Vec<String>> = LazyLock::new(|| {
     names
 });
 
+/// Whether a pickle might hold a path in the mirror. That of a `Path` may have each part by itself.
+pub fn may_hold_mirror(pickle: &[u8]) -> bool {
+    let mut last_parts = MIRROR.iter().filter_map(|name| name.rsplit('/').find(|part| !part.is_empty()));
+    last_parts.any(|part| pickle.windows(part.len()).any(|window| window == part.as_bytes()))
+}
+
 /// The text with each path of the run's files as it was for the submitter.
+#[pyfunction]
 pub fn without_mirror(text: &[u8]) -> Cow<'_, [u8]> {
     let may_hold_it = MIRROR.last().is_some_and(|shortest| (shortest.len()..=LONGEST_TEXT).contains(&text.len()));
     match may_hold_it.then(|| str::from_utf8(text)) {

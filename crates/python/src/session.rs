@@ -14,6 +14,7 @@ use pyo3::types::PyBytes;
 
 use crate::cell::Cell;
 use crate::grid::{Grid, GridSpec};
+use crate::padding::Padding;
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
 use crate::total::{Newest, Round};
 use crate::views::{Axes, invoke, lend};
@@ -106,11 +107,13 @@ fn keep_temporaries() {
 struct Recipe {
     code: Code,
     dtype: Py<PyArrayDescr>,
+    padding: Padding,
 }
 
 impl Recipe {
-    fn of(code: Option<Code>, dtype: &Dtype) -> Option<Arc<Self>> {
-        code.map(|code| Arc::new(Self { code, dtype: dtype.clone().unbind() }))
+    fn of(code: Option<Code>, dtype: &Dtype) -> PyResult<Option<Arc<Self>>> {
+        let padding = Padding::of(dtype)?;
+        Ok(code.map(|code| Arc::new(Self { code, dtype: dtype.clone().unbind(), padding })))
     }
 
     /// The kernel for a tile of `shape`. The function also gets the tile's `block` of an array, if it has one.
@@ -122,21 +125,23 @@ impl Recipe {
                 let key = block.as_ref().map(|block| block_key(loan.py, block, shape.len())).transpose()?;
                 invoke(&recipe.code.function, loan.py, &[array].into_iter().chain(key).collect::<Vec<_>>())
             })
+            .map(|()| recipe.padding.clear(tile))
         })
     }
 }
 
 impl Session {
-    fn family(&self, name: &str, dtype: Dtype, first: TileId, grid: &[usize], cut: Cut) -> Family {
-        Family {
+    fn family(&self, name: &str, dtype: Dtype, first: TileId, grid: &[usize], cut: Cut) -> PyResult<Family> {
+        Ok(Family {
             walker: self.walker.clone(),
             name: name.into(),
+            padding: Padding::of(&dtype)?,
             dtype: dtype.unbind(),
             first,
             grid: grid.into(),
             cut,
             round: None,
-        }
+        })
     }
 
     /// Makes a call that runs `code`, if there is any.
@@ -188,7 +193,7 @@ impl Session {
         let Family { name, dtype, first, .. } = &*parts.family;
         let reduction = RawReduction { first: *first, parts: parts.family.len() };
         let total = self.call(py, code, |flow| reduction.combine(flow, kernel))?;
-        let family = self.family(name, dtype.bind(py).clone(), total, &[], Cut::Alike(parts.family.shape(0)));
+        let family = self.family(name, dtype.bind(py).clone(), total, &[], Cut::Alike(parts.family.shape(0)))?;
         let round = Some(Round::next(self.totals.lock().entry(total).or_default().clone()));
         Ok(Tile { family: Arc::new(Family { round, ..family }), index: 0 })
     }
@@ -221,11 +226,11 @@ impl Session {
     ) -> PyResult<Tile> {
         let code = init.as_ref().map(Code::foreign);
         let group = self.group(group)?;
-        let (recipe, bytes) = (Recipe::of(init, &dtype), bytes_of(&shape, &dtype));
+        let (recipe, bytes) = (Recipe::of(init, &dtype)?, bytes_of(&shape, &dtype));
         let declared = Shape { bytes, group, fingerprint: name.fold(recipe.is_some().into()) };
         let local = || (name.to_owned(), recipe.map(|recipe| recipe.kernel(shape[..].into(), None)));
         let id = self.call(dtype.py(), code, |flow| flow.declare_raw(declared, local))?;
-        Ok(Tile { family: Arc::new(self.family(name, dtype, id, &[], Cut::Alike(shape.into()))), index: 0 })
+        Ok(Tile { family: Arc::new(self.family(name, dtype, id, &[], Cut::Alike(shape.into()))?), index: 0 })
     }
 
     fn array(
@@ -243,14 +248,14 @@ impl Session {
             (&[rows, cols], &[down, across]) => Tiling::matrix([rows, cols], [down, across]),
             _ => return Err(PyValueError::new_err("an array and its tiles have one axis each, or two each")),
         };
-        let (recipe, size, axes) = (Recipe::of(init, &dtype), dtype.itemsize(), shape.len());
+        let (recipe, size, axes) = (Recipe::of(init, &dtype)?, dtype.itemsize(), shape.len());
         let array = self.call(dtype.py(), code, |flow| {
             let kernel = recipe.map(|recipe| {
                 move |block: Block| recipe.kernel([block.rows.len(), block.cols.len()][..axes].into(), Some(block))
             });
             flow.array_raw(name, tiling, size, &placement.0, kernel.as_ref().map(|kernel| kernel as _))
         })?;
-        Ok(Array::new(self.family(name, dtype, array.first, &tiling.grid()[..axes], Cut::Array(tiling))))
+        Ok(Array::new(self.family(name, dtype, array.first, &tiling.grid()[..axes], Cut::Array(tiling))?))
     }
 
     /// `sizes` are those of the grid, a block, the halo and the layers.
@@ -280,7 +285,7 @@ impl Session {
         let grid: Vec<usize> = beside.getattr_opt("grid")?.map_or(Ok(vec![tiles.len()]), |grid| grid.extract())?;
         let bytes = bytes_of(&shape, &dtype);
         let reduction = self.walker.patiently(dtype.py(), |flow| flow.reduction_raw(name, bytes, &tiles))?;
-        Ok(Array::new(self.family(name, dtype, reduction.first, &grid, Cut::Alike(shape.into()))))
+        Ok(Array::new(self.family(name, dtype, reduction.first, &grid, Cut::Alike(shape.into()))?))
     }
 
     /// Combines a reduction's parts without Python, if they are floats.
@@ -304,6 +309,7 @@ impl Session {
                 let arrays = [array(View::Output(total))?, array(View::Input(next))?];
                 invoke(&fold.function, loan.py, &arrays)
             })
+            .map(|()| family.padding.clear(total))
         });
         self.combine(py, parts, Some(code), &kernel)
     }
@@ -353,7 +359,7 @@ impl Session {
 
     fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, when: &str) -> PyResult<()> {
         self.own(&grid.walker)?;
-        let size = grid.dtype.bind(py).itemsize();
+        let size = grid.item.dtype.bind(py).itemsize();
         let add = |flow: &mut Flow| grid.export_chunks(flow, layer, size, prefix);
         self.walker.patiently(py, |flow| export_at(flow, when, add))
     }

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PySlice, PyTuple};
 
+use crate::padding::Padding;
 use crate::total::Round;
 use crate::views::Axes;
 use crate::walker::Walker;
@@ -19,6 +20,7 @@ pub struct Family {
     pub walker: Arc<Walker>,
     pub name: String,
     pub dtype: Py<PyArrayDescr>,
+    pub padding: Padding,
     pub first: TileId,
     /// How many tiles there are along each axis.
     pub grid: Axes,

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyString, PyTuple, PyType};
 
+use crate::own;
 use crate::views::Loan;
 
 /// What a compiled kernel can take.
@@ -62,7 +63,7 @@ enum Kept {
 /// The hash of an object that can't change, if it is of the common kinds.
 fn plain_hash(object: &Bound<PyAny>) -> Option<u64> {
     if let Ok(text) = object.cast_exact::<PyString>() {
-        Some(text.to_str().ok()?.fold(2))
+        Some(str::from_utf8(&own::without_mirror(text.to_str().ok()?.as_bytes())).ok()?.fold(2))
     } else if let Ok(items) = object.cast_exact::<PyTuple>() {
         // Deeper tuples are pickled, so that this recursion has an end.
         let flat = |item: Bound<PyAny>| (!item.is_instance_of::<PyTuple>()).then(|| plain_hash(&item)).flatten();
@@ -86,7 +87,16 @@ impl Value {
         }
         let pickled = PICKLE.import(object.py(), "ledgerline._arguments", "pickle_argument")?.call1((object,))?;
         let (pickled, generators): (Bound<PyAny>, Option<Py<PyAny>>) = pickled.extract()?;
-        let hash = fold_bytes(7, pickled.cast::<PyBytes>()?.as_bytes());
+        let bytes = pickled.cast::<PyBytes>()?.as_bytes();
+        let submitted: Option<Vec<u8>> = match own::may_hold_mirror(bytes) {
+            true => object
+                .py()
+                .import("ledgerline._arguments")?
+                .call_method1("pickle_as_submitted", (object,))?
+                .extract()?,
+            false => None,
+        };
+        let hash = fold_bytes(7, submitted.as_deref().unwrap_or(bytes));
         // NumPy's narrower floats are no `float`s, yet compiled kernels take them.
         let is_float = object.get_type().name()?.to_str()?.starts_with("float");
         let number = if is_float { object.extract().ok().map(Number::Float) } else { None };

@@ -43,8 +43,9 @@ impl Flow {
     }
 
     /// Whether the tile about to be declared is the first of a recipe that may read the program's variables.
+    /// A lone node has nobody to compare with, but its saves must have the hash that any number of nodes would.
     pub(crate) fn is_to_compare(&mut self, shape: Shape) -> bool {
-        let code = self.calls.current.filter(|code| !code.pure && self.nodes() > 1 && !self.planning);
+        let code = self.calls.current.filter(|code| !code.pure && self.backend.is_node());
         code.is_some_and(|code| shape.bytes <= COMPARED_BYTES && self.calls.compared.insert(code.id))
     }
 
@@ -52,7 +53,7 @@ impl Flow {
     pub(crate) fn compare(&mut self, recipe: &Kernel, shape: Shape) -> Result<()> {
         let job = Job::recipe(self.walk.tiles(), shape.bytes);
         let (outputs, _) = Runner::new(0.0).run(recipe, job, false)?;
-        self.note_data(fold_bytes(0, &outputs[0].digest().0));
+        self.walk.note_first_value(fold_bytes(0, &outputs[0].digest().0));
         Ok(())
     }
 }

@@ -1,14 +1,16 @@
 //! A node's memory for the large versions that others read: an unnamed file in memory, which other processes of its user can map.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::{ptr, slice};
 
+use ledgerline_core::job::View;
 use ledgerline_core::pool::{self, HUGE_PAGE, PAGE};
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
@@ -86,9 +88,9 @@ impl Arena {
         let start = (room != libc::MAP_FAILED).then(|| room.expose_provenance().next_multiple_of(HUGE_PAGE))?;
         let (whole, (is_active, lacks_huge_pages)) = (start..start + bytes, Default::default());
         let arena = Self { file, nonce, ready: Mutex::new(start..start), whole, is_active, lacks_huge_pages };
-        // SAFETY: the handler only makes system calls.
-        let is_ready =
-            arena.map(libc::MAP_SHARED) && unsafe { libc::pthread_atfork(None, None, Some(after_fork)) } == 0;
+        // SAFETY: the child's handler only makes system calls and copies bytes.
+        let is_ready = arena.map(libc::MAP_SHARED)
+            && unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) } == 0;
         is_ready.then_some(arena)
     }
 
@@ -163,9 +165,56 @@ fn advise(pages: Range<usize>, advice: i32) -> io::Result<()> {
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// What a forked child writes must stay its own, as it does in any other memory.
-extern "C" fn after_fork() {
-    if let Some(Some(arena)) = ARENA.get() {
-        arena.map(libc::MAP_PRIVATE);
+/// The outputs in the arena of the kernel that a thread is running, and their bytes while that forks.
+#[derive(Default)]
+struct Written {
+    ranges: Vec<Range<usize>>,
+    at_fork: Vec<u8>,
+}
+
+thread_local!(static WRITTEN: RefCell<Written> = RefCell::default());
+
+/// Runs a kernel. If that forks, the child keeps the outputs as they were then, as it does any other memory.
+#[inline]
+pub fn with_outputs<R>(views: &mut [View], kernel: impl FnOnce(&mut [View]) -> R) -> R {
+    let Some(Some(arena)) = ARENA.get() else { return kernel(views) };
+    let outputs = views.iter().filter(|view| matches!(view, View::Output(_))).map(|view| view.bytes().as_ptr_range());
+    let ranges = outputs.map(|bytes| bytes.start.expose_provenance()..bytes.end.addr());
+    WRITTEN.with_borrow_mut(|written| written.ranges.extend(ranges.filter(|range| arena.whole.contains(&range.start))));
+    let outcome = kernel(views);
+    WRITTEN.with_borrow_mut(|written| written.ranges.clear());
+    outcome
+}
+
+extern "C" fn before_fork() {
+    _ = WRITTEN.try_with(|written| {
+        let Written { ranges, at_fork } = &mut *written.borrow_mut();
+        for range in ranges {
+            // SAFETY: it is in the arena, which stays mapped, and the kernel that writes it is in this call.
+            at_fork
+                .extend(unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(range.start), range.len()) });
+        }
+    });
+}
+
+extern "C" fn in_parent() {
+    _ = WRITTEN.try_with(|written| written.borrow_mut().at_fork = Vec::new());
+}
+
+/// A private mapping keeps the child's writes from the parent, but the parent's from the child only in written pages.
+extern "C" fn in_child() {
+    if ARENA.get().and_then(Option::as_ref).is_some_and(|arena| arena.map(libc::MAP_PRIVATE)) {
+        _ = WRITTEN.try_with(|written| {
+            let Written { ranges, at_fork } = &mut *written.borrow_mut();
+            let mut from = at_fork.as_ptr();
+            for range in ranges.drain(..) {
+                // SAFETY: `before_fork` has copied these ranges in this order, and no other thread lives on.
+                unsafe {
+                    ptr::copy_nonoverlapping(from, ptr::with_exposed_provenance_mut(range.start), range.len());
+                    from = from.add(range.len());
+                }
+            }
+            at_fork.clear();
+        });
     }
 }
