@@ -29,6 +29,11 @@ pub fn bad_input(message: impl fmt::Display) -> anyhow::Error {
     with_code(BAD_INPUT, message)
 }
 
+/// Naming an output folder that another run holds is bad usage.
+pub fn if_busy(error: ledgerline_results::Error) -> anyhow::Error {
+    if matches!(error, ledgerline_results::Error::Busy(_)) { bad_input(error) } else { error.into() }
+}
+
 /// The error for a program that has ended with `status`. If it blames its input, so does the command.
 pub fn like_program(status: ExitStatus, message: impl fmt::Display) -> anyhow::Error {
     with_code(if status.code() == Some(BAD_INPUT.into()) { BAD_INPUT } else { FAILED }, message)

@@ -107,7 +107,7 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
             }
             inputs.push(absolute.into());
         }
-        Ok(Start { provenance, inputs, reads_others: self.built_in.is_none(), pinned: Vec::new() })
+        Ok(Start { provenance, inputs, reads_others: self.built_in.is_none(), ..Start::default() })
     }
 
     /// Runs a [`Job::command`] to its end. If it fails, the error begins with `upshot`.

@@ -46,7 +46,7 @@ fn a_second_launcher_is_refused_and_harms_nothing() {
     let mut run = scene.start(OPTIONS, &what);
     run.until_saved(FREE);
     scene.ledgerline(&format!("run --out other --state state {OPTIONS} {what}")).says(2, &["another run is using"]);
-    scene.ledgerline(&format!("run --out out --state other {OPTIONS} {what}")).says(1, &["another run is writing"]);
+    scene.ledgerline(&format!("run --out out --state other {OPTIONS} {what}")).says(2, &["another run is writing"]);
     scene.release();
     run.wait().exact(&list);
 }

@@ -1,4 +1,4 @@
-//! With no `--state`, the same command goes on from its saves, and nothing but a complete run or `--fresh` loses them.
+//! With no `--state`, the same command goes on from its saves, and nothing but its own complete run or `--fresh` loses them.
 
 mod support;
 
@@ -62,14 +62,12 @@ fn saves_outlast_refused_and_failed_commands() {
 }
 
 #[test]
-fn only_two_commands_saves_are_kept_and_fresh_starts_anew() {
+fn fresh_starts_anew() {
     let (scene, list) = (Scene::new(), ring());
-    scene.braked(&list, FREE);
-    let what = |free| format!("./program braked list.compiled {free}");
-    (FREE..FREE + 4).for_each(|free| interrupt(&scene, run_command(&scene, &what(free)), libc::SIGKILL));
-    assert_eq!(scene.names("out/.ledgerline-state").iter().filter(|name| name.starts_with("run-")).count(), 2);
+    let what = scene.braked(&list, FREE);
+    interrupt(&scene, run_command(&scene, &what), libc::SIGKILL);
     scene.release();
-    scene.run("--nodes 2 --fresh", &what(FREE + 3)).exact(&list);
+    scene.run("--nodes 2 --fresh", &what).exact(&list);
     assert!(!scene.path("out/.ledgerline-state").exists());
 }
 

@@ -29,10 +29,12 @@ const MACHINE_PREFIX: &str = "machine-";
 pub struct Saves(pub(super) PathBuf);
 
 impl Saves {
-    /// Whether there may be a save to go on from. Without a record, only a search of the disks could tell.
+    /// Whether there may be a save to go on from. A record that names none proves nothing, as it may be old, or
+    /// have been written before the disks were searched.
     pub fn exist(&self) -> bool {
         let record = load_record(&self.record()).unwrap_or_default();
-        self.has_disks() && record.is_none_or(|record| record.save().is_some())
+        self.has_disks()
+            && (record.is_none_or(|record| record.save().is_some()) || self.all_disks().any(|it| has_manifest(&it)))
     }
 
     /// Whether a run has begun here, and is not complete.
@@ -108,6 +110,15 @@ impl Saves {
         self.delete();
         let _ = [IDENTITY, BEGUN_BY].map(|name| fs::remove_file(self.0.join(name)));
     }
+}
+
+/// A folder that can't be listed may have one.
+fn has_manifest(dir: &Path) -> bool {
+    let is_or_has = |entry: fs::DirEntry| match entry.file_type()?.is_dir() {
+        true => Ok(has_manifest(&entry.path())),
+        false => Ok(entry.file_name().as_bytes().ends_with(b".manifest")),
+    };
+    fs::read_dir(dir).map_or(true, |mut entries| entries.any(|entry| entry.and_then(is_or_has).unwrap_or(true)))
 }
 
 pub(super) fn load_record(path: &Path) -> io::Result<Option<Record>> {

@@ -59,22 +59,31 @@ impl State {
         Saves(if self.named { self.dir.clone() } else { self.dir.join(RUN_PREFIX.to_owned() + &identity.run_name()) })
     }
 
-    /// Starts the run, which has no conflict with its [saves](Self::saves). Of other runs' saves in the default
-    /// folder only the newest stay, and it says whether there are any.
-    pub fn begin(&mut self, identity: &Identity) -> io::Result<bool> {
+    /// How many runs other than that of `own` have saves here. Only their own commands delete those.
+    pub fn other_runs(&self, own: Option<&Saves>) -> usize {
+        self.runs().filter(|run| own.is_none_or(|own| own.0 != run.0) && run.exist()).count()
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Saves> {
+        entries(&self.dir, RUN_PREFIX).map(Saves)
+    }
+
+    /// The folder that has the state of every run.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Starts the run, which has no conflict with its [saves](Self::saves).
+    pub fn begin(&mut self, identity: &Identity) -> io::Result<()> {
         let _ = fs::remove_file(self.dir.join(LAST_STATUS));
         let saves = self.saves(identity);
-        let mut others = Vec::from_iter(entries(&self.dir, RUN_PREFIX).filter(|run| *run != saves.0).map(Saves));
-        others.sort_by_cached_key(|other| (other.exist(), other.record().metadata().and_then(|it| it.modified()).ok()));
-        let kept = others.pop_if(|newest| newest.exist());
-        others.iter().for_each(remove);
         if !self.named {
             // The first release kept disks here that nothing could resume from.
             Saves(self.dir.clone()).delete();
             let _ = fs::remove_dir_all(self.logs());
         }
         self.run = Some(saves.bind(identity).map(|disks| (saves, disks))?);
-        Ok(kept.is_some())
+        Ok(())
     }
 
     /// A folder for what the launcher derives from the input, such as a compiled task list.
@@ -108,14 +117,14 @@ impl State {
     /// Removes what nobody can use again. Returns the folder of logs, if a node has printed anything worth keeping.
     pub fn close(self, complete: bool) -> Option<PathBuf> {
         let _ = fs::remove_file(self.dir.join(SOCKET));
-        if self.named && complete {
-            Saves(self.dir.clone()).delete();
+        if let Some((saves, _)) = self.run.as_ref().filter(|_| complete) {
+            saves.delete();
         }
-        entries(&self.dir, RUN_PREFIX).map(Saves).filter(|saves| complete || !saves.exist()).for_each(|it| remove(&it));
+        self.runs().filter(|saves| !saves.exist()).for_each(|it| remove(&it));
         let has_printed = entries(&self.logs(), "").any(|log| log.metadata().is_ok_and(|log| log.len() > 0));
         let keep = (self.named || !complete) && has_printed;
         if !keep {
-            let is_wanted = self.named || entries(&self.dir, RUN_PREFIX).next().is_some();
+            let is_wanted = self.named || self.runs().next().is_some();
             let _ = fs::remove_dir_all(if is_wanted { self.logs() } else { self.dir.clone() });
         }
         keep.then(|| self.logs())

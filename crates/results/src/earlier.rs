@@ -2,9 +2,10 @@
 //!
 //! When a run starts they move to [`EARLIER_FOLDER`], and they are deleted only once the new ones are published.
 //! Files that the run may read stay in place meanwhile. Every step is a rename, and any step may be the last before
-//! a crash, so what is where is always read from the folder itself.
+//! a crash, so what is where is always read from the folder itself. A file is deleted only if a report shows that a
+//! run wrote it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -13,7 +14,10 @@ use ledgerline_files::{if_present, in_parallel};
 
 use crate::error::At;
 use crate::names::{FILE_LIST, check_piece_name, folders_of, sidecars};
-use crate::{EARLIER_FOLDER, Error, PARTIAL_FOLDER, REPORT_FILE, Report, Result, TILES_FILE, sync};
+use crate::{
+    Checksum, EARLIER_FOLDER, Error, PARTIAL_FOLDER, REPLACED_FOLDER, REPORT_FILE, Report, Result, Status, TILES_FILE,
+    sync,
+};
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
 
@@ -58,9 +62,21 @@ impl Earlier {
             // The run that published these was killed before it could delete the older ones.
             self.delete()?;
         }
-        if !has(TILES_FILE) && !has(FILE_LIST) && files.is_empty() {
-            let failed = self.out.join(REPORT_FILE);
-            return if_present(fs::remove_file(&failed)).map(drop).at(&failed);
+        if !has(TILES_FILE) {
+            let (report, has_older) = (self.out.join(REPORT_FILE), self.aside.join(REPORT_FILE).exists());
+            match Report::read(&self.out).map(|report| report.status) {
+                // Either a kill came between two of the renames below, or one came just before the tiles were published.
+                Ok(Status::Complete) if !has_older || !files.is_empty() => {}
+                Ok(_) => fs::remove_file(&report).at(&report)?,
+                Err(_) => self.clear_way(REPORT_FILE)?,
+            }
+            if !has(REPORT_FILE) && !has_older {
+                // `mv out/* elsewhere` leaves the list behind.
+                if_present(fs::remove_file(self.out.join(FILE_LIST))).at(&self.out)?;
+            }
+            if !has(REPORT_FILE) && !has(FILE_LIST) {
+                return Ok(());
+            }
         }
         fs::create_dir_all(&self.aside).at(&self.aside)?;
         // The mark of a complete run goes first, so that no crash leaves it beside half of that run's files.
@@ -74,13 +90,16 @@ impl Earlier {
     /// Puts the files that `stays` accepts in their places in the output folder, and the others aside.
     pub fn arrange(&self, stays: impl Fn(&str) -> bool + Sync) -> Result<()> {
         let files = published_files(&self.aside)?;
-        in_parallel(&files, |file| {
+        let moved = in_parallel(&files, |file| {
             let stays = stays(file);
-            if self.place(file, stays)? {
-                sidecars(file).try_for_each(|sidecar| self.place(&sidecar, stays).map(drop))?;
-            }
-            Ok(())
+            self.place(file, stays).map(|is_followed| is_followed.then_some(stays))
         })?;
+        // A sidecar may be a result itself, or belong to two rasters. Each file is moved by one thread.
+        let followers =
+            files.iter().zip(moved).flat_map(|(file, stays)| sidecars(file).filter_map(move |it| Some((it, stays?))));
+        let mut followers = BTreeMap::from_iter(followers);
+        files.iter().for_each(|file| _ = followers.remove(file));
+        in_parallel(&Vec::from_iter(followers), |(sidecar, stays)| self.place(sidecar, *stays))?;
         for folder in folders_of(&files).into_iter().rev() {
             // This fails, rightly, for a folder that still has files.
             let _ = fs::remove_dir(self.out.join(folder));
@@ -129,11 +148,50 @@ impl Earlier {
         self.arrange(|_| true)
     }
 
+    /// Deletes the results that are aside. A file that is not as its run wrote it is the user's, and goes back.
     pub fn delete(&self) -> Result<()> {
         if_present(fs::remove_file(self.aside.join(TILES_FILE))).at(&self.aside)?;
-        let files = published_files(&self.aside).unwrap_or_default();
+        let files = published_files(&self.aside)?;
+        let names = Vec::from_iter(files.iter().map(String::as_str).filter(|file| self.aside.join(file).exists()));
+        let recorded = Report::read(&self.aside).map(|report| report.checksums);
+        for (name, found) in names.iter().zip(Checksum::of_files(&self.aside, &names)) {
+            // The first release recorded no checksums.
+            let is_a_result = recorded.as_ref().is_ok_and(|recorded| {
+                recorded.is_empty() || found.is_ok_and(|found| recorded.get(*name) == Some(&found))
+            });
+            if !is_a_result && !self.place(name, true).unwrap_or(false) {
+                self.keep_for_user(&self.aside.join(name), name)?;
+            }
+        }
         in_parallel(&files, |file| if_present(fs::remove_file(self.aside.join(file))).at(&self.aside))?;
         if_present(fs::remove_dir_all(&self.aside)).map(drop).at(&self.aside)
+    }
+
+    /// Makes room for a file that a run publishes. The earlier results are aside, so what is there is the user's.
+    pub fn clear_way(&self, name: &str) -> Result<()> {
+        let path = self.out.join(name);
+        if path.symlink_metadata().is_ok_and(|file| !file.is_dir()) { self.keep_for_user(&path, name) } else { Ok(()) }
+    }
+
+    fn keep_for_user(&self, file: &Path, name: &str) -> Result<()> {
+        let to = unused(self.out.join(REPLACED_FOLDER).join(name));
+        make_parent(&to)?;
+        fs::rename(file, &to).at(file)?;
+        to.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.out)).try_for_each(sync)
+    }
+
+    /// Gives the files that are aside their places too, and names those that had none.
+    pub fn put_back(&self) -> Result<BTreeSet<String>> {
+        let mut files = BTreeSet::from_iter(published_files(&self.aside)?);
+        files.retain(|file| self.out.join(file).symlink_metadata().is_err() && self.aside.join(file).exists());
+        for file in &files {
+            make_parent(&self.out.join(file))?;
+            // Not every file system has links.
+            if fs::hard_link(self.aside.join(file), self.out.join(file)).is_err() {
+                self.place(file, true)?;
+            }
+        }
+        Ok(files)
     }
 
     /// The names, within the output folder, of those of `inputs` that lie in it. It refuses those that can't stay.
@@ -158,4 +216,14 @@ impl Earlier {
 
 fn make_parent(path: &Path) -> Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all).at(path)
+}
+
+/// `path`, or else the first of `path-1`, `path-2` and so on that names nothing.
+pub(crate) fn unused(path: PathBuf) -> PathBuf {
+    let numbered = (1u64..).map(|number| {
+        let mut name = path.clone().into_os_string();
+        name.push(format!("-{number}"));
+        PathBuf::from(name)
+    });
+    [path.clone()].into_iter().chain(numbered).find(|path| path.symlink_metadata().is_err()).expect("numbers don't end")
 }

@@ -15,7 +15,9 @@ use crate::earlier::{Earlier, file_list};
 use crate::error::At;
 use crate::gather::{Gathered, Intake, Part, Piece, checksum};
 use crate::names::{FILE_LIST, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
-use crate::{Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, Start, Status, TILES_FILE, sync};
+use crate::{
+    Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, START_ENV, Start, Status, TILES_FILE, sync,
+};
 
 /// Where files are built. It is inside the output folder, so that publishing one is a rename.
 const STAGING: &str = ".ledgerline-staging";
@@ -29,8 +31,9 @@ pub struct Folder {
     earlier: Earlier,
     made: Mutex<Made>,
     begun: OnceLock<Begun>,
-    /// The folder itself, locked.
-    handle: File,
+    /// The earlier results that [`Folder::put_back`] has moved.
+    put_back: OnceLock<BTreeSet<String>>,
+    _lock: File,
     is_durable: bool,
 }
 
@@ -49,26 +52,45 @@ impl Begun {
 
 /// Holds the folder `out` for a sequential run in this process, and begins that run.
 pub fn prepare(out: &Path) -> Result<Folder> {
-    let folder = Folder::hold(out)?;
-    folder.begin(Start::of_this_process()?)?;
+    let start = Start::of_this_process()?;
+    let is_held = start.held.as_ref().is_some_and(|held| out.canonicalize().is_ok_and(|out| out == *held));
+    // The command keeps other commands out, and the lock on its file keeps its own processes apart.
+    let lock = std::env::var_os(START_ENV).filter(|_| is_held).map(PathBuf::from);
+    let folder = Folder::hold_by(out, lock.as_deref())?;
+    folder.begin(start)?;
     Ok(folder)
 }
 
 impl Folder {
     /// Makes the folder `out` if need be, and locks it against other runs.
     pub fn hold(out: &Path) -> Result<Self> {
+        Self::hold_by(out, None)
+    }
+
+    fn hold_by(out: &Path, lock: Option<&Path>) -> Result<Self> {
         // The saves are deleted once the results are published, so a power loss must not unlink the folder itself.
         let made = Made::durably(out).at(out)?;
         let out = out.canonicalize().at(out)?;
-        let handle = File::open(&out).at(&out)?;
+        let lock = File::open(lock.unwrap_or(&out)).at(&out)?;
         // Some network file systems can't lock a folder, which is no reason to refuse them.
-        if let Err(TryLockError::WouldBlock) = handle.try_lock() {
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
             made.keep();
             return Err(Error::Busy(out));
         }
         let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
         earlier.undo_publication(&staging)?;
-        Ok(Self { out, staging, earlier, made: made.into(), begun: OnceLock::new(), handle, is_durable: true })
+        let (begun, put_back) = Default::default();
+        Ok(Self { out, staging, earlier, made: made.into(), begun, put_back, _lock: lock, is_durable: true })
+    }
+
+    /// Puts the earlier results that a failed run has set aside where a program would find them, so that they can be
+    /// seen to be its inputs. If no run begins, they go aside again.
+    pub fn put_back(&self) -> Result<()> {
+        // A kill may have left them beside the results that replace them.
+        if self.out.join(TILES_FILE).exists() {
+            return Ok(());
+        }
+        self.earlier.put_back().map(|files| _ = self.put_back.set(files))
     }
 
     /// Publishes without waiting for the disk, for results that are looked at once and deleted.
@@ -84,26 +106,25 @@ impl Folder {
 
     /// Starts the run. From here on the folder's earlier results can't pass for its own.
     pub fn begin(&self, start: Start) -> Result<()> {
-        self.take_over(start)?;
-        self.delete_partial()
-    }
-
-    /// Like [`Folder::begin`], for a run that another process has begun. The files that it has shown stay.
-    pub fn take_over(&self, start: Start) -> Result<()> {
         let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
         self.clear_staging()?;
         self.earlier.set_aside()?;
         self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         std::mem::take(&mut *self.made.lock()).keep();
         self.begun.set(begun).expect("a folder is held for one run");
-        Ok(())
+        self.delete_own_partial()
+    }
+
+    pub(crate) fn start(&self) -> &Start {
+        &self.begun().start
     }
 
     fn begun(&self) -> &Begun {
         self.begun.get().expect("only a run that has begun can end")
     }
 
-    pub(crate) fn out(&self) -> &Path {
+    /// The folder's path, without links.
+    pub fn out(&self) -> &Path {
         &self.out
     }
 
@@ -182,12 +203,15 @@ impl Folder {
             return self.earlier.undo_publication(&self.staging).and(Err(error));
         }
         // What can't be deleted now is deleted by the next run.
-        let _ = (self.earlier.delete(), self.delete_partial());
+        let _ = (self.earlier.delete(), self.delete_own_partial());
         Ok(report)
     }
 
-    /// Publishes the report of a run that failed. Of the earlier results, only its inputs stay in place.
+    /// Publishes the report of a run that failed. Of the earlier results, only those stay in place that are its inputs,
+    /// or that a program which runs alone may open before its flow when it is started again.
     pub fn fail(&self, report: &Report) -> Result<()> {
+        // A sequential run's own process may have been killed as it published.
+        self.earlier.undo_publication(&self.staging)?;
         // A full disk may be why the run failed, and the report needs a little room.
         let _ = fs::remove_dir_all(&self.staging);
         fs::create_dir_all(&self.staging).at(&self.staging)?;
@@ -195,8 +219,10 @@ impl Folder {
         let report = Report { status: Status::Failed, provenance: begun.start.provenance.clone(), ..report.clone() };
         self.earlier.set_aside()?;
         self.publish_text(REPORT_FILE, &report.to_json())?;
-        self.earlier.arrange(|file| begun.reads(file))?;
-        self.earlier.link_stayers(|file| begun.reads(file))
+        self.set_others_partial_aside()?;
+        let stays = |file: &str| begun.start.is_alone || begun.reads(file);
+        self.earlier.arrange(stays)?;
+        self.earlier.link_stayers(stays)
     }
 
     fn join_trace(&self, shares: &[(&String, &Vec<Piece>)]) -> Result<Checksum> {
@@ -218,6 +244,7 @@ impl Folder {
         if files.is_empty() {
             return Ok(());
         }
+        files.iter().try_for_each(|file| self.earlier.clear_way(file))?;
         for stale in files.iter().flat_map(|file| sidecars(file)) {
             // Most are not there, and some can't be, as their names would be too long.
             let _ = fs::remove_file(self.out.join(stale));
@@ -250,7 +277,7 @@ impl Folder {
     }
 
     fn sync(&self) -> Result<()> {
-        if self.is_durable { self.handle.sync_all().at(&self.out) } else { Ok(()) }
+        self.sync_path(&self.out)
     }
 
     fn sync_path(&self, path: &Path) -> Result<()> {
@@ -262,5 +289,8 @@ impl Drop for Folder {
     fn drop(&mut self) {
         // What can't be removed now is removed by the next run.
         let _ = fs::remove_dir_all(&self.staging);
+        if let (Some(put_back), None) = (self.put_back.get(), self.begun.get()) {
+            let _ = self.earlier.arrange(|file| !put_back.contains(file));
+        }
     }
 }

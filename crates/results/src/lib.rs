@@ -35,8 +35,8 @@ pub use error::{Error, Result};
 pub use folder::{Folder, prepare};
 pub use gather::{Intake, Part};
 pub use names::{
-    EARLIER_FOLDER, PARTIAL_FOLDER, READS_FILE, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name, dump_file,
-    trace_share,
+    EARLIER_FOLDER, PARTIAL_FOLDER, READS_FILE, REPLACED_FOLDER, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name,
+    dump_file, trace_share,
 };
 pub use part::{Found, PartWriter, check_part};
 pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};

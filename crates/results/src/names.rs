@@ -20,6 +20,10 @@ pub(crate) const TRACE_SHARES: &str = "trace.shares";
 pub const EARLIER_FOLDER: &str = "ledgerline-previous";
 /// Holds the files that are ready of a run that is not complete.
 pub const PARTIAL_FOLDER: &str = "ledgerline-partial";
+/// Has the command whose files are in [`PARTIAL_FOLDER`].
+pub(crate) const PARTIAL_OWNER: &str = ".ledgerline-partial-of";
+/// Holds the files that were in the way of a run's own, and that no run had written. Nothing deletes them.
+pub const REPLACED_FOLDER: &str = "ledgerline-replaced";
 /// Lists the files that a run published, a name a line, so that the next run replaces those and no others.
 pub(crate) const FILE_LIST: &str = ".ledgerline-files";
 /// Begins the names of the folder's own bookkeeping.
@@ -55,7 +59,7 @@ pub(crate) fn check_piece_name(name: &str) -> Result<()> {
     if name.len() > 1024 || name.split('/').any(|step| step.len() > 255) {
         return Err(refusal(name, "the limits are 1,024 bytes in all and 255 between slashes"));
     }
-    if matches!(top(name), TILES_FILE | REPORT_FILE | EARLIER_FOLDER | PARTIAL_FOLDER)
+    if matches!(top(name), TILES_FILE | REPORT_FILE | EARLIER_FOLDER | PARTIAL_FOLDER | REPLACED_FOLDER)
         || name.starts_with(PRIVATE_PREFIX)
     {
         return Err(refusal(name, TAKEN));

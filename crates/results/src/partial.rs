@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use ledgerline_files::{if_present, in_parallel};
 
+use crate::earlier::unused;
 use crate::error::At;
+use crate::names::PARTIAL_OWNER;
 use crate::{Folder, Intake, PARTIAL_FOLDER, Result, sync};
 
 impl Folder {
@@ -23,6 +25,11 @@ impl Folder {
 
     /// Shows these whole files of the staging folder, which keeps them too. Each appears at once.
     pub fn show(&self, files: &[impl AsRef<str> + Sync]) -> Result<()> {
+        self.set_others_partial_aside()?;
+        if !files.is_empty() && !self.owns_partial() {
+            let mark = self.out().join(PARTIAL_OWNER);
+            fs::write(&mark, self.command()).at(&mark)?;
+        }
         let show = |file: &str| {
             let (staged, shown) = (self.staging().join(file), self.partial().join(file));
             sync(&staged)?;
@@ -53,7 +60,29 @@ impl Folder {
         trouble.map_or(ready.clone(), |why| format!("{ready}, and some could not be had: {why}"))
     }
 
-    pub(crate) fn delete_partial(&self) -> Result<()> {
-        if_present(fs::remove_dir_all(self.partial())).map(drop).at(&self.partial())
+    /// Deletes the files that this very command has shown before, since it makes them again.
+    pub(crate) fn delete_own_partial(&self) -> Result<()> {
+        if self.owns_partial() {
+            if_present(fs::remove_dir_all(self.partial())).at(&self.partial())?;
+            fs::remove_file(self.out().join(PARTIAL_OWNER)).at(self.out())?;
+        }
+        Ok(())
+    }
+
+    /// Gives another command's files a number, so that they can't pass for this run's.
+    pub(crate) fn set_others_partial_aside(&self) -> Result<()> {
+        if self.partial().exists() && !self.owns_partial() {
+            fs::rename(self.partial(), unused(self.partial())).at(&self.partial())?;
+            if_present(fs::remove_file(self.out().join(PARTIAL_OWNER))).at(self.out())?;
+        }
+        Ok(())
+    }
+
+    fn owns_partial(&self) -> bool {
+        fs::read_to_string(self.out().join(PARTIAL_OWNER)).is_ok_and(|owner| owner == self.command())
+    }
+
+    fn command(&self) -> String {
+        self.start().provenance.command.join("\0")
     }
 }

@@ -58,6 +58,10 @@ pub struct Start {
     pub reads_others: bool,
     /// The files that must be unchanged when the results are published. Where there are nodes, their host checks that.
     pub pinned: Vec<Pin>,
+    /// The output folder, if the command that starts a sequential run holds it for that run.
+    pub held: Option<OsString>,
+    /// Whether no command has started it, so that nothing puts earlier results back before the program's next start.
+    pub is_alone: bool,
 }
 
 impl Start {
@@ -75,7 +79,8 @@ impl Start {
         let Some(path) = env::var_os(START_ENV) else {
             let command = env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
             let provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
-            return Ok(Self { provenance, inputs: env::args_os().collect(), reads_others: true, pinned: Vec::new() });
+            let inputs = env::args_os().collect();
+            return Ok(Self { provenance, inputs, reads_others: true, is_alone: true, ..Self::default() });
         };
         let path = Path::new(&path);
         match postcard::from_bytes(&fs::read(path).at(path)?) {

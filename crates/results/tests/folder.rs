@@ -144,7 +144,10 @@ fn the_next_complete_run_removes_our_files_and_no_others_but_its_inputs() {
     fs::write(run.out.join("maps/mine"), "").unwrap();
     fs::write(run.out.join("notes"), "").unwrap();
 
-    prepare(&run.out).unwrap().fail(&Report { error: Some("why".into()), ..report(1, 1) }).unwrap();
+    let folder = Folder::hold(&run.out).unwrap();
+    folder.begin(Start::default()).unwrap();
+    folder.fail(&Report { error: Some("why".into()), ..report(1, 1) }).unwrap();
+    drop(folder);
     assert_eq!(run.listing(), [EARLIER_FOLDER, "maps", "notes", REPORT_FILE]);
     assert_eq!(Report::read(&run.out).unwrap().status, Status::Failed);
     fs::write(run.out.join("c"), "mine, made since").unwrap();
@@ -228,4 +231,18 @@ fn names_stay_inside_the_folder_and_clear_of_ours() {
     }
     assert!(check_field_name("status").is_err() && check_field_name("error").is_err());
     check_field_name("steps").unwrap();
+}
+
+#[test]
+fn results_may_have_the_names_of_each_others_sidecars() {
+    let run = Run::new();
+    let names = Vec::from_iter((0..200).flat_map(|map| [format!("{map}.png"), format!("{map}.png.aux.xml")]));
+    let pieces = Vec::from_iter(names.iter().map(|name| (name.as_str(), 0, &b"x"[..])));
+    run.publish(&pieces).unwrap();
+    // The sidecar is a result of its own, so it doesn't follow its raster back.
+    let folder = Folder::hold(&run.out).unwrap();
+    folder.begin(Start { inputs: vec![run.out.join("0.png").into()], ..Start::default() }).unwrap();
+    assert_eq!(run.listing(), [".ledgerline-staging", "0.png", EARLIER_FOLDER]);
+    drop(folder);
+    (0..5).for_each(|_| _ = run.publish(&pieces).unwrap());
 }

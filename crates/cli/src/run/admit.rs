@@ -14,6 +14,7 @@ use ledgerline_results::{Folder, Start};
 use super::{Args, reads};
 use crate::exit::bad_input;
 use crate::job::{self, Job};
+use crate::program::BuiltIn;
 
 /// A job whose files have been checked, pinned and hashed.
 pub(super) struct Checked {
@@ -26,6 +27,9 @@ pub(super) struct Checked {
 
 /// Checks the command's input. It blocks, for as long as it takes to read the files.
 pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
+    if BuiltIn::named(&args.words[0]).is_none() {
+        folder.put_back().map_err(bad_input)?;
+    }
     let mut job = job::prepare(&args.words, scratch)?;
     job.check_syntax()?;
     job.inputs.extend(args.input.iter().cloned());
@@ -68,7 +72,8 @@ pub(super) fn choose_saves(args: &Args, state: &State, Checked { job, identity, 
                  Give --fresh to start anew, or --resume if the result does not depend on it"
             )));
         }
-        (None, None) => {}
+        (None, None) if saves.exist() => {}
+        // With no save the run starts from the top, and must not inherit an earlier try's early exports.
         _ => saves.forget(),
     }
     Ok(saves)

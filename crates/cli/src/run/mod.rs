@@ -17,12 +17,13 @@ use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
 use ledgerline_host::drive::until;
 use ledgerline_host::{Exec, Machine, Supervised};
 use ledgerline_local::{Notice, Request, Saves, State};
-use ledgerline_results::{Folder, Report, START_ENV, TILES_FILE};
+use ledgerline_results::{Folder, Report, START_ENV, Start, TILES_FILE};
 
 use self::admit::Checked;
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
 use crate::signals::Stop;
+use crate::text::count;
 use crate::{environment, exit, job};
 
 #[derive(clap::Args)]
@@ -77,7 +78,7 @@ struct Launch {
     state: State,
     /// A sequential run has none.
     saves: Option<Saves>,
-    folder: Option<Arc<Folder>>,
+    folder: Arc<Folder>,
     report: Report,
 }
 
@@ -96,7 +97,7 @@ impl Launch {
     /// If this fails, the folders are as they were. Otherwise the run has started.
     async fn admit(args: Arc<Args>, began: Instant) -> Result<Self> {
         let mut stop = Stop::new()?;
-        let folder = Arc::new(Folder::hold(&args.out)?);
+        let folder = Arc::new(Folder::hold(&args.out).map_err(exit::if_busy)?);
         let named = args.state.as_ref().filter(|_| !args.sequential);
         let state = State::open(named.unwrap_or(&args.out), named.is_some()).await.map_err(exit::bad_input)?;
         let check = (args.clone(), folder.clone(), state.scratch());
@@ -108,10 +109,14 @@ impl Launch {
         folder.begin(checked.start.clone())?;
         let report =
             Report { nodes: if args.sequential { 1 } else { checked.options.nodes.into() }, ..Report::default() };
-        Ok(Self { args, checked, began, stop, state, saves, folder: Some(folder), report })
+        Ok(Self { args, checked, began, stop, state, saves, folder, report })
     }
 
     async fn attempt(&mut self) -> Result<()> {
+        if let others @ 1.. = self.state.other_runs(self.saves.as_ref()) {
+            let (others, dir) = (count(others as u64, "other command"), self.state.dir().display());
+            Progress::default().log(&format!("the saves of {others} stay in {dir}, until you delete that folder"));
+        }
         match self.saves.clone() {
             Some(saves) => self.on_nodes(&saves).await,
             None => self.sequentially().await,
@@ -124,9 +129,7 @@ impl Launch {
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
         }
-        if self.state.begin(identity)? {
-            log("the saves of another command, or of other inputs, stay here until a run is complete");
-        }
+        self.state.begin(identity)?;
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
@@ -146,7 +149,7 @@ impl Launch {
         let (notices, to_show) = mpsc::channel();
         let printer = std::thread::spawn(move || show(to_show));
         let notify = Box::new(move |notice| drop(notices.send(notice)));
-        let folder = self.folder.clone().expect("only a sequential run lets go of it");
+        let folder = self.folder.clone();
         let mut signal = "";
         let (outcome, report) =
             ledgerline_local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await })
@@ -171,15 +174,13 @@ impl Launch {
 
     async fn sequentially(&mut self) -> Result<()> {
         let (job, start) = (&self.checked.job, self.state.scratch().join("start"));
-        self.checked.start.write(&start)?;
+        Start { held: Some(self.folder.out().into()), ..self.checked.start.clone() }.write(&start)?;
         let (out, options) = (&self.args.out, &self.args.options);
         let mut command = job.command();
         command.env(ledgerline::OUT_ENV, std::path::absolute(out)?).env(START_ENV, start);
         command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
-        // The program takes the output folder's lock itself.
-        self.folder = None;
         let machine = Machine::on_loopback()?;
         let name = job.program.display();
         let child = Supervised::start(&machine, Exec::of(&command)).await;
@@ -219,11 +220,7 @@ impl Launch {
         };
         self.report.error = Some(format!("{error:#}")).filter(|error| !error.is_empty()).or(self.report.error);
         self.report.total_seconds = self.began.elapsed().as_secs_f64();
-        let hold_again = || {
-            let folder = Folder::hold(&self.args.out)?;
-            folder.take_over(self.checked.start).map(|()| folder.into())
-        };
-        if let Err(error) = self.folder.map_or_else(hold_again, Ok).and_then(|folder| folder.fail(&self.report)) {
+        if let Err(error) = self.folder.fail(&self.report) {
             log(format!("could not write the report: {error}"));
         }
         logs.into_iter().for_each(|logs| log(format!("the nodes' logs are in {}", logs.display())));

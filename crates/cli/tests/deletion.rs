@@ -1,0 +1,141 @@
+//! No damaged record, stale list or other command deletes a save, a ready export or a user's file.
+
+mod support;
+
+use std::fs;
+
+use support::{List, Run, Scene, example, signal, wait_for};
+
+const OPTIONS: &str = "--nodes 2 --save-every 0.1";
+const FREE: u64 = 100;
+
+fn ring() -> List {
+    List::ring(2, 64, 500)
+}
+
+fn interrupt(scene: &Scene, what: &str) {
+    let mut run = Run::start(scene, scene.command(&format!("run --out out {OPTIONS} {what}"))).with_state_in("out");
+    run.until_saved(FREE);
+    signal(run.pid(), libc::SIGKILL);
+    assert!(run.wait().tiles.is_none());
+}
+
+fn goes_on(scene: &Scene, what: &str) {
+    scene.release();
+    assert!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed") <= ring().tasks() - FREE);
+}
+
+#[test]
+fn saves_outlast_a_damaged_record_and_a_command_that_fails_before_its_nodes_are_up() {
+    let scene = Scene::new();
+    scene.script("model", &format!("test ! -d broken\nexec {}", scene.braked(&ring(), FREE)));
+    interrupt(&scene, "./model");
+    let record = scene.files("out").into_keys().find(|name| name.ends_with("/record")).unwrap();
+    fs::write(scene.path("out").join(record), "damaged").unwrap();
+    fs::create_dir(scene.path("broken")).unwrap();
+    assert!(scene.run(OPTIONS, "./model").tiles.is_none());
+    fs::remove_dir(scene.path("broken")).unwrap();
+    goes_on(&scene, "./model");
+}
+
+#[test]
+fn saves_outlast_other_commands_that_are_stopped_or_complete() {
+    let scene = Scene::new();
+    let what = scene.braked(&ring(), FREE);
+    interrupt(&scene, &what);
+    (1..3).for_each(|more| interrupt(&scene, &format!("./program braked list.compiled {}", FREE + more)));
+    for options in [OPTIONS, "--sequential"] {
+        scene.run(options, "./program sum").complete().says(0, &["3 other commands"]);
+    }
+    goes_on(&scene, &what);
+}
+
+#[test]
+fn ready_exports_outlast_other_commands_and_never_pass_for_theirs() {
+    let scene = Scene::new();
+    scene.script("model", &format!("exec '{}' 8 rain.txt signs", example("rain_total").display()));
+    fs::write(scene.path("rain.txt"), "1").unwrap();
+    ["signs/early", "signs/brake-4"].iter().for_each(|sign| fs::create_dir_all(scene.path(sign)).unwrap());
+    let run = scene.start("--sequential", "./model");
+    wait_for("an export", || scene.path("out/ledgerline-partial/total-2.bin").exists().then_some(()));
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    let ready = scene.files("out/ledgerline-partial");
+    scene.run(OPTIONS, "./program sum").complete();
+    assert!(scene.files("out/ledgerline-partial") == ready);
+    scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
+    assert!(!scene.path("out/ledgerline-partial").exists() && scene.files("out/ledgerline-partial-1") == ready);
+}
+
+#[test]
+fn a_users_file_in_the_way_of_a_result_is_kept() {
+    let scene = Scene::new();
+    fs::create_dir(scene.path("out")).unwrap();
+    for name in ["tiles.bin", "report.json"] {
+        fs::write(scene.path("out").join(name), "mine").unwrap();
+    }
+    for _ in 0..2 {
+        scene.run(OPTIONS, "./program random 7").complete();
+        assert_eq!(Vec::from_iter(scene.files("out/ledgerline-replaced").into_values()), [b"mine"; 2]);
+    }
+}
+
+#[test]
+fn a_users_file_under_an_old_results_name_stays() {
+    for moved in [&["tiles.bin", "report.json", "tiles.jsonl"][..], &["tiles.bin"]] {
+        let scene = Scene::new();
+        scene.run(OPTIONS, "./program random 7").complete();
+        let mine = vec![7; fs::read(scene.path("out/tiles.bin")).unwrap().len()];
+        moved.iter().for_each(|name| fs::rename(scene.path("out").join(name), scene.path(name)).unwrap());
+        fs::write(scene.path("out/tiles.bin"), &mine).unwrap();
+        scene.run(OPTIONS, scene.tasks(&List::ring(2, 8, 1))).complete();
+        assert!(fs::read(scene.path("out/tiles.bin")).is_ok_and(|found| found == mine));
+    }
+}
+
+#[test]
+fn a_kill_while_results_are_set_aside_costs_no_report() {
+    let scene = Scene::new();
+    let what = scene.tasks(&List::ring(2, 8, 1));
+    scene.run(OPTIONS, what).complete();
+    fs::create_dir(scene.path("out/ledgerline-previous")).unwrap();
+    fs::rename(scene.path("out/tiles.jsonl"), scene.path("out/ledgerline-previous/tiles.jsonl")).unwrap();
+    scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
+    scene.ledgerline(&format!("verify out/ledgerline-previous {what}")).says(0, &[]);
+}
+
+#[test]
+fn an_earlier_result_is_an_input_also_after_a_failure() {
+    let scene = Scene::new();
+    scene.script("model", "exec ./program sum");
+    scene.run(OPTIONS, "./program random 7").complete();
+    scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
+    let before = scene.files("out");
+    scene.run("--input absent", "./model out/tiles.bin").says(2, &["absent"]);
+    assert!(scene.files("out") == before);
+    let ended = scene.run(OPTIONS, "./model out/tiles.bin").complete();
+    assert!(ended.report["provenance"]["inputs"][0].is_object() && scene.path("out/tiles.bin").exists());
+}
+
+#[test]
+fn a_program_that_fails_alone_finds_its_earlier_results_before_it_opens_its_flow() {
+    let scene = Scene::new();
+    let alone = |args: &[&str]| {
+        let mut command = std::process::Command::new(scene.path("program"));
+        command.args(args).env(ledgerline::OUT_ENV, scene.path("out")).output().unwrap().status.success()
+    };
+    assert!(alone(&["random", "7"]) && !alone(&["bad-task", "error"]));
+    assert!(scene.path("out/tiles.bin").exists() && !scene.path("out/tiles.jsonl").exists());
+    scene.ledgerline("verify --recompute out/ledgerline-previous ./program random 7").says(0, &[]);
+}
+
+#[test]
+fn a_sequential_run_holds_its_folder_while_its_program_loads() {
+    let scene = Scene::new();
+    scene.script("model", "mkdir loading\nwhile test -d loading; do sleep 0.05; done\nexec ./program sum");
+    let run = scene.start("--sequential", "./model");
+    wait_for("the program", || scene.path("loading").exists().then_some(()));
+    scene.run("--state other", "./program random 7").says(2, &["another run"]);
+    fs::remove_dir(scene.path("loading")).unwrap();
+    assert_eq!(run.wait().complete().report["provenance"]["command"][0], "./model");
+}
