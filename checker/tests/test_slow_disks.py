@@ -13,7 +13,7 @@ import pytest
 from .. import lists
 from ..stand_in import StandIn, send, wait_for
 
-TILE, BYTES_A_SECOND = 32 << 20, 1_000_000
+TILE, BYTES_A_SECOND = 60 << 20, 1_000_000
 
 pytestmark = pytest.mark.skipif(
     not (shutil.which("nbdfuse") and shutil.which("nbdkit")), reason="this needs nbdfuse and nbdkit"

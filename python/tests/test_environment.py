@@ -102,6 +102,18 @@ def test_a_resume_does_not_mix_two_versions_of_a_package(scene, script, old, new
     assert ll.load("out")["y"].tolist() == [2000] * 2
 
 
+def test_a_resume_without_its_record_does_not_mix_two_versions_of_a_package(scene, script):
+    site = Path(os.environ["PYTHONPATH"])
+    install(site, 1, "1.0")
+    interrupt_locally(scene, script)
+    next(scene.folder.glob("state/*/record")).unlink()
+    install(site, 2, "1.1")
+    assert "has friction 1.1" in scene.command(*RUN, script, code=1)
+    install(site, 1, "1.0")
+    assert "resuming from a save" in scene.command(*RUN, script)
+    assert ll.load("out")["y"].tolist() == [2000] * 2
+
+
 def test_the_user_may_vouch_for_a_new_version(scene, script):
     site = Path(os.environ["PYTHONPATH"])
     install(site, 1, "1.0")

@@ -46,6 +46,8 @@ pub struct Config {
     pub patience: Duration,
     /// How many times one node may fail, while no task gets further, before the run fails.
     pub restart_limit: u32,
+    /// Whether the user vouches that a change of software since the last save leaves the result as it is.
+    pub any_software: bool,
     /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
     pub seed: u64,
     /// [`Rules::ALL`], except in the simulator.
@@ -68,6 +70,7 @@ impl Config {
             time_limit: None,
             patience: Duration::from_secs(5),
             restart_limit: 9,
+            any_software: false,
             seed,
             rules: Rules::ALL,
         }

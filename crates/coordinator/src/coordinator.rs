@@ -63,7 +63,10 @@ impl Coordinator {
     pub fn new(config: Config, record: Option<Record>, now: Time) -> Self {
         let record = record.map(Record::with_layouts);
         let inherited = record.is_some();
-        let record = record.unwrap_or_else(|| Record::new(config.nodes));
+        let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
+        if config.any_software {
+            record.software.clear();
+        }
         let ran_for = record.ran_for.unwrap_or_default();
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
@@ -486,7 +489,12 @@ impl Coordinator {
         let Some(report) = self.search.vigil.hear(instance, report) else { return };
         match report {
             Report::Remains(acks) => self.search.remains_seen(node, acks),
-            Report::Up(acks) => self.search.node_up(run, node, acks),
+            Report::Up(acks) => {
+                if !acks.is_empty() {
+                    crate::software::check_folder(run, node);
+                }
+                self.search.node_up(run, node, acks);
+            }
             Report::Restored => {
                 let computes = run.is_in_layout(node);
                 // An earlier leader may have started it without the wait, and then it never says that it is ready.
@@ -497,7 +505,9 @@ impl Coordinator {
                 self.startup.needs_backups(node);
                 self.stall.found(node);
             }
-            Report::Missing { tiles, all_answered } => self.stall.missing(run, node, tiles, all_answered),
+            Report::Missing { tiles, is_partial, all_answered } => {
+                self.stall.missing(run, node, tiles, is_partial, all_answered)
+            }
             Report::Found => {
                 self.stall.found(node);
                 run.restart(node, Destination::Here);
@@ -520,6 +530,12 @@ impl Coordinator {
                     run.nodes.edit(node, |state| state.short_of_copies = false);
                 }
             }
+            Report::NothingToCopy(ticket) if Some(ticket) == run.nodes[node].ticket => {
+                let has_part = run.has_part(node);
+                run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, has_part));
+            }
+            Report::FirstReads(log) if log.len() > run.record.first_reads.len() => run.record.first_reads = log,
+            Report::NothingToCopy(_) | Report::FirstReads(_) => {}
             // A node reports each version that is gone, and one roll-back answers them all.
             Report::Gone { .. } if self.recovery.will_roll_back() => {}
             Report::Gone { owner, tile } => self.failures.version_gone(run, node, owner, tile),

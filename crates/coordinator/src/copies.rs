@@ -60,6 +60,11 @@ impl Run {
         self.nodes.ids().filter(|&node| self.has_part(node) && !is_safe(node)).count()
     }
 
+    /// Whether a search of the disks would find the record's save. That needs even the parts that have no task.
+    pub fn has_all_parts(&self) -> bool {
+        !self.nodes.ids().any(|node| self.nodes[node].lacks_part)
+    }
+
     /// Whether every copy that the run's present machines allow has been made.
     pub fn copies_are_made(&self) -> bool {
         self.nodes.all_running() && self.nodes.tally.short_of_copies == 0

@@ -267,7 +267,7 @@ impl DiskSearch {
 
     /// Whether every folder within reach has been listed, and the record's save is surely the best of them.
     pub fn has_best_save(&self, run: &Run) -> bool {
-        let is_confirmed = run.record.tasks_in_save() == run.record.floor();
+        let is_confirmed = run.record.tasks_in_save() == run.record.floor() && run.has_all_parts();
         is_confirmed
             && run.record.doubt.is_none()
             && self.unusable.is_empty()

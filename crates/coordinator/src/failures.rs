@@ -22,6 +22,8 @@ pub(crate) struct Failures {
     most_done: BTreeMap<NodeId, u64>,
     /// Each node's weighted failures since a task last got further than ever before.
     counts: BTreeMap<NodeId, u32>,
+    /// When a node was first unable to go on where it was, since then.
+    broken_since: Option<Time>,
     /// How the node that ended last did so, and its last line of output, if it had any.
     last_exit: Option<(String, String)>,
     /// Since when some node has found no free port, and what its machine last said.
@@ -34,6 +36,7 @@ impl Failures {
         if tasks_done > *most {
             *most = tasks_done;
             self.counts.clear();
+            self.broken_since = None;
         }
     }
 
@@ -44,7 +47,7 @@ impl Failures {
             Some((task, kernel)) => {
                 self.kernel_failed(run, node, task, &format!("task {task} ({kernel}) killed its node: {how}"))
             }
-            None => _ = self.restart(run, node, if signalled { 1 } else { WEIGHT_OF_AN_EXIT }, how),
+            None => self.restart(run, node, if signalled { 1 } else { WEIGHT_OF_AN_EXIT }, how),
         }
     }
 
@@ -79,7 +82,13 @@ impl Failures {
     }
 
     fn restart_or_move(&mut self, run: &mut Run, node: NodeId, why: &str) {
-        if self.restart(run, node, 1, why) > 1 && run.has_elsewhere(node) {
+        let since = *self.broken_since.get_or_insert(run.now());
+        let moves = self.counts.contains_key(&node) && run.has_elsewhere(node);
+        // Many machines may have full disks, so for a while a node's way past them doesn't count against it.
+        if !moves || run.now() >= since + run.config.stall_timeout {
+            self.restart(run, node, 1, why);
+        }
+        if moves {
             run.avoid_machine_of(node);
             run.restart(node, Destination::Elsewhere);
         }
@@ -119,14 +128,13 @@ impl Failures {
         self.count(run, node, 1, &why);
     }
 
-    /// Restarts a node, after a pause if it keeps failing. Returns its count of failures.
-    fn restart(&mut self, run: &mut Run, node: NodeId, weight: u32, why: &str) -> u32 {
+    /// Restarts a node, after a pause if it keeps failing.
+    fn restart(&mut self, run: &mut Run, node: NodeId, weight: u32, why: &str) {
         let (count, now) = (self.count(run, node, weight, why), run.now());
         run.restart(node, Destination::Here);
         if let Some((_, not_before)) = run.to_spawn.get_mut(&node).filter(|_| weight == 1 && count > 2) {
             *not_before = now + doubled(FIRST_PAUSE, (count - 3).min(5));
         }
-        count
     }
 
     fn count(&mut self, run: &mut Run, node: NodeId, weight: u32, why: &str) -> u32 {

@@ -39,7 +39,11 @@ pub(crate) struct Host {
 impl Host {
     /// Whether it is a good place for a node.
     pub fn accepts_nodes(&self, now: Time) -> bool {
-        self.connected && !self.is_closed() && self.avoided_until <= now
+        self.connected && !self.is_closed() && !self.is_avoided(now)
+    }
+
+    pub fn is_avoided(&self, now: Time) -> bool {
+        now < self.avoided_until
     }
 
     /// Whether its admin wants no nodes on it.

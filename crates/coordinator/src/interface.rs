@@ -41,6 +41,8 @@ pub struct Process {
     pub dir: PathBuf,
     /// What it runs under that is not shipped with it, a line for each part, such as `numpy 2.1.0`. It may be unknown.
     pub software: Vec<String>,
+    /// The same for the last process that was started from a save, or from none, in its folder.
+    pub software_of_folder: Vec<String>,
 }
 
 /// The latest report of each kind from one process. Its agent keeps them, to bring a new leader up to date.

@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub delivered: bool,
     /// Whether a disk that should hold the committed save may lack it.
     pub short_of_copies: bool,
+    /// Whether its part of the committed save, which has no task, is on no disk within reach.
+    pub lacks_part: bool,
     /// The ticket of its last order to make those copies.
     pub ticket: Option<u64>,
 }

@@ -51,6 +51,9 @@ pub struct Record {
     /// The [software](crate::Process::software) of its first process.
     #[serde(default)]
     pub(crate) software: Vec<String>,
+    /// See [`Report::FirstReads`](ledgerline_core::control::Report::FirstReads).
+    #[serde(default)]
+    pub(crate) first_reads: Vec<u8>,
     /// From when an earlier record was found to be lost or old until the next commit: the folders that have been made
     /// meanwhile. That they lack a save says nothing about whether it committed.
     #[serde(default)]
@@ -92,7 +95,7 @@ impl Record {
     pub fn resumed(mut self) -> Self {
         self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
         if self.announced == 0 && self.save.is_none() {
-            self.software.clear();
+            (self.software, self.first_reads) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {
@@ -105,12 +108,6 @@ impl Record {
             suspect_tasks: Vec::new(),
             ..self.with_layouts()
         }
-    }
-
-    /// The same record, for a user who vouches that a change of software leaves the result as it is.
-    #[must_use]
-    pub fn for_any_software(self) -> Self {
-        Self { software: Vec::new(), ..self }
     }
 
     /// The save that lost nodes restart from.

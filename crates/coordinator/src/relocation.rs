@@ -48,7 +48,7 @@ impl Relocation {
         if moves.is_empty() || run.clock.due(limit) {
             return true;
         }
-        if !is_copying(run) {
+        if run.copies_are_made() {
             self.sent.extend(move_some(run, moves.into_iter().map(|(node, home)| (node, Destination::At(home)))));
             self.sent_at = Some(run.now());
         }
@@ -58,10 +58,10 @@ impl Relocation {
     /// Empties the machines that are to be left, and then spreads a run that spans too few. A move takes a disk out of
     /// reach for a while, so it waits until all copies are made.
     pub fn poll(&mut self, run: &mut Run) {
-        if !run.nodes.all_running() || is_copying(run) {
+        if !run.copies_are_made() {
             return;
         }
-        self.trouble.take_if(|_| run.copies_are_made());
+        self.trouble = None;
         if run.all_computed() || !std::mem::take(&mut self.changed) {
             return;
         }
@@ -96,12 +96,6 @@ impl Relocation {
             trouble.copy_failed(run, failure);
         }
     }
-}
-
-/// Whether a part with tasks lacks a copy. One without may be lost for good, and is then short until the next commit.
-fn is_copying(run: &Run) -> bool {
-    let lacks_copy = |node| run.nodes[node].short_of_copies && run.assignment(node).tasks > 0;
-    run.nodes.tally.short_of_copies > 0 && run.nodes.ids().any(lacks_copy)
 }
 
 /// Makes as many of these moves as it can without taking two copies of one save out of reach, and returns those.

@@ -196,7 +196,7 @@ impl Saves {
     /// running, and searches the disks.
     pub fn confirm(&mut self, run: &mut Run) {
         let is_new = run.copies_are_made() && run.record.tasks_in_save() > run.record.tasks_saved;
-        if is_new && !run.is_resharding() && run.parts_short() == 0 && self.settle(run) {
+        if is_new && !run.is_resharding() && run.parts_short() == 0 && run.has_all_parts() && self.settle(run) {
             run.record.tasks_saved = run.record.tasks_in_save();
             run.outbox.record_changed();
         }
@@ -333,7 +333,7 @@ impl Saves {
         }
         run.use_save(save, run.layout().clone(), &acks);
         for node in run.nodes.ids() {
-            run.nodes.edit(node, |state| state.short_of_copies = false);
+            run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, false));
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;

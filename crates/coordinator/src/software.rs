@@ -1,5 +1,7 @@
 //! Holding all of a run's processes, on any machine and after any resume, to the software that its first one had.
 
+use ledgerline_core::NodeId;
+
 use crate::MachineId;
 use crate::run::Run;
 
@@ -13,11 +15,25 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
         run.record.software = software.to_vec();
         return;
     }
+    let first = run.record.software.clone();
+    refuse(run, machine, software, &first);
+}
+
+/// Fails the run if the saves in a node's folder were made under other software. A lost record can't tell that.
+pub(crate) fn check_folder(run: &mut Run, node: NodeId) {
+    let Some((process, machine)) = run.nodes[node].process.clone().zip(run.machine_of(node)) else { return };
+    let (now, then) = (&process.software, &process.software_of_folder);
+    if !run.repairs && !run.config.any_software && !now.is_empty() && !then.is_empty() && now != then {
+        refuse(run, machine, now, then);
+    }
+}
+
+fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[String]) {
     let only = |these: &[String], others: &[String]| {
         let lines = Vec::from_iter(these.iter().filter(|line| !others.contains(line)).map(String::as_str));
         if lines.is_empty() { "no such package".into() } else { lines.join(", ") }
     };
-    let (now, then) = (only(software, &run.record.software), only(&run.record.software, software));
+    let (now, then) = (only(software, first), only(first, software));
     run.fail(format!(
         "the Python environment on {} has {now}, but the run began with {then}. A result could mix the two: give every \
          machine the same environment, and either restore the run's first one or start anew",

@@ -20,6 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 struct Lack {
     tiles: Vec<String>,
+    /// Whether the node may have more tiles than it could name.
+    is_partial: bool,
     all_answered: bool,
     /// The folders that have been tried since the node began to lack its save.
     tried: BTreeSet<(NodeId, MachineId)>,
@@ -54,14 +56,15 @@ impl Stall {
         self.lacks.contains_key(&node)
     }
 
-    pub fn missing(&mut self, run: &mut Run, node: NodeId, tiles: Vec<String>, all_answered: bool) {
+    pub fn missing(&mut self, run: &mut Run, node: NodeId, tiles: Vec<String>, is_partial: bool, all_answered: bool) {
         run.nodes.edit(node, |state| state.phase = Phase::Missing);
         let Lack { mut tried, met_silence, .. } = self.lacks.remove(&node).unwrap_or_default();
         // A holder that has restarted since may not have been asked, in either of its folders.
         let asked = run.nodes[node].holders.iter().filter(|&&holder| run.is_current(holder));
         let disks = asked.map(|holder| holder.node).chain([node]);
         tried.extend(disks.filter_map(|disk| Some((disk, run.machine_of(disk)?))));
-        self.lacks.insert(node, Lack { tiles, all_answered, tried, met_silence: met_silence || !all_answered });
+        self.lacks
+            .insert(node, Lack { tiles, is_partial, all_answered, tried, met_silence: met_silence || !all_answered });
     }
 
     /// A machine has returned, perhaps with a missing disk.
@@ -93,7 +96,9 @@ impl Stall {
         // A silent holder is most likely to answer soon, so wait for it first.
         let waiting_is_vain = !no_machine && self.lacks.values().any(|lack| lack.all_answered);
         let is_gone = !no_machine && self.lacks.values().any(|lack| lack.all_answered && !lack.met_silence);
-        if (retry || waiting_is_vain) && self.try_other_folders(run) || is_gone && search.doubt_save(run) {
+        // A machine that the run has left for trouble is the last place to look.
+        let mut try_folders = || [false, true].into_iter().any(|any_machine| self.try_other_folders(run, any_machine));
+        if (retry || waiting_is_vain) && try_folders() || is_gone && search.doubt_save(run) {
             return;
         }
         if timed_out && !self.lacks.is_empty() && !self.searched_last {
@@ -111,7 +116,7 @@ impl Stall {
     /// Moves an owner or a holder of a missing save back to a folder that it left. Says whether it tries anew.
     ///
     /// Only one disk of each such save moves at a time. The others carry what has been found so far.
-    fn try_other_folders(&self, run: &mut Run) -> bool {
+    fn try_other_folders(&self, run: &mut Run, any_machine: bool) -> bool {
         let lacks = &self.lacks;
         let mut saves_on = BTreeMap::<NodeId, Vec<NodeId>>::new();
         for &node in lacks.keys() {
@@ -125,7 +130,9 @@ impl Stall {
                 |machine: MachineId| owners.iter().any(|node| !lacks[node].tried.contains(&(disk, machine)));
             let home = run.machine_of(disk);
             let mut folders = home.into_iter().chain(run.hosts.folders_of(disk));
-            let untried = folders.find(|&machine| run.hosts.is_connected(machine) && is_untried(machine));
+            let is_fit = |machine| any_machine || Some(machine) == home || !run.hosts[machine].is_avoided(run.now());
+            let untried =
+                folders.find(|&machine| run.hosts.is_connected(machine) && is_fit(machine) && is_untried(machine));
             if let Some(machine) = untried.filter(|_| owners.iter().all(|node| !askers.contains(node))) {
                 moves.extend((Some(machine) != home).then_some((disk, machine)));
                 askers.extend(owners);
@@ -188,7 +195,9 @@ impl Stall {
             holders => format!("node {node} (backed up by node {})", some_of(holders)),
         }));
         // A node's walk may have been cut short before it met its tiles.
-        let missing = if !tiles.is_empty() {
+        let missing = if !tiles.is_empty() && self.lacks.values().any(|lack| lack.is_partial) {
+            format!("tiles {tiles} are missing, and any that come after a flow.read whose saved value is lost too")
+        } else if !tiles.is_empty() {
             format!("tiles {tiles} are missing")
         } else {
             "tiles are missing, whose names can't be learnt without the saved values of flow.read".into()

@@ -117,6 +117,7 @@ fn start(run: &mut Run, node: NodeId) {
         holders: assignment.holders.clone(),
         walked: assignment.walked,
         tasks: assignment.tasks,
+        first_reads: run.record.first_reads.clone(),
         announced: run.record.announced,
         wait_for_go: !run.has_begun(),
         layout: if run.record.save.is_some() { &run.record.saved_layout } else { run.layout() }.clone(),

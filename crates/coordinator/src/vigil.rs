@@ -74,6 +74,7 @@ impl Vigil {
                 walked: fragment.walked,
                 // A part without tasks would be done without.
                 tasks: 1,
+                first_reads: run.record.first_reads.clone(),
                 announced: run.record.announced,
                 wait_for_go: false,
                 layout: fragment.layout.clone(),

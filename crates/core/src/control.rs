@@ -112,6 +112,9 @@ pub struct Peer {
     pub address: SocketAddr,
 }
 
+/// The most bytes of a [`Report::FirstReads`].
+pub const MOST_FIRST_READS: usize = 16 << 10;
+
 /// Where a node begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Start {
@@ -123,6 +126,8 @@ pub struct Start {
     pub walked: Position,
     /// How many of its tasks are in `save`. With none, it can do without its part.
     pub tasks: u64,
+    /// The longest [`Report::FirstReads`] so far.
+    pub first_reads: Vec<u8>,
     /// The highest save number announced so far. The node takes no cut for these.
     pub announced: u64,
     /// Whether the node holds its first task until [`Order::Go`].
@@ -323,6 +328,8 @@ pub enum Report {
     Missing {
         /// The names of its tiles that can't be had.
         tiles: Vec<String>,
+        /// Whether there may be more, since its walk could not get past a `flow.read` whose value is lost too.
+        is_partial: bool,
         /// Whether every holder answered, so that waiting won't help unless a disk comes back.
         all_answered: bool,
     },
@@ -351,6 +358,10 @@ pub enum Report {
         /// The order's ticket.
         ticket: u64,
     },
+    /// The answer to [`Order::Backups`], with its ticket, of a node that has done without its part of the save.
+    NothingToCopy(u64),
+    /// The start of its log of reads, as far as it must walk to name its tiles. It comes before a save that has them.
+    FirstReads(Vec<u8>),
     /// An owner no longer holds a version that this node needs, so replay can't work.
     Gone {
         /// The owner.

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::log::NodeLog;
 use super::process::Machine;
 use super::silence::Liveness;
-use super::software::Software;
+use super::software::{self, Software};
 use super::supervisor::{Descriptors, Supervised};
 use super::{Event, Frame, Setup, Sink, is_disk_trouble};
 use crate::disk;
@@ -56,6 +56,8 @@ struct Started {
     output: pipe::Receiver,
     /// Node 0's standard output, which is shown as the run's.
     shown: Option<pipe::Receiver>,
+    /// Its software, unless its folder names that already.
+    new_software: Option<Vec<String>>,
 }
 
 impl Node {
@@ -109,8 +111,10 @@ impl Node {
         // The program imports its packages meanwhile, and runs no task before it has its launch.
         let software = self.software.describe(&self.machine, &self.setup, began).await?;
         let (instance, pid, dir) = (self.instance, process.pid, self.dir.clone());
-        (self.sink)(Event::Spawned(Process { instance, address, pid, dir, software }));
-        Ok(Started { process, control, output, shown })
+        let software_of_folder = if software.is_empty() { Vec::new() } else { software::of_folder(&dir).await };
+        let new_software = Some(software.clone()).filter(|software| *software != software_of_folder);
+        (self.sink)(Event::Spawned(Process { instance, address, pid, dir, software, software_of_folder }));
+        Ok(Started { process, control, output, shown, new_software })
     }
 
     /// Relays messages and output until the process is dead, and says how it ended.
@@ -121,11 +125,11 @@ impl Node {
         killed: impl Future,
         log: &NodeLog,
     ) {
-        let Started { mut process, mut control, output, shown } = started;
+        let Started { mut process, mut control, output, shown, new_software } = started;
         let (reader, writer) = control.split();
         let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
         let (answer, answers) = mpsc::unbounded_channel();
-        let reports = self.relay_reports(reader, answer, &liveness).shared();
+        let reports = self.relay_reports(reader, answer, &liveness, new_software).shared();
         let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)) }.shared();
         let verdict = tokio::select! {
             _ = process.wait() => None,
@@ -200,6 +204,7 @@ impl Node {
         from: ReadHalf<'_>,
         answer: mpsc::UnboundedSender<Order>,
         liveness: &Liveness,
+        mut new_software: Option<Vec<String>>,
     ) -> bool {
         let (mut from, mut delivered) = (BufReader::with_capacity(1024, from), false);
         loop {
@@ -214,6 +219,13 @@ impl Node {
             delivered |= report == Report::Delivered;
             let is_up = matches!(report, Report::Up(_));
             if !liveness.hear(&report) || (is_up || vouches_for_inputs(&report)) && !self.pins_hold(is_up) {
+                continue;
+            }
+            // The coordinator has let it start, and asks for no save before it has this report.
+            if let Some(software) = new_software.take_if(|_| report == Report::Restored)
+                && let Err(error) = software::mark_folder(&self.dir, software).await
+            {
+                (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
                 continue;
             }
             match report {
@@ -262,7 +274,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
         Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
-        Report::CopyFailed(_) | Report::NoPort(_) => false,
+        Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } => false,
     }
 }

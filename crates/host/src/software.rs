@@ -1,14 +1,29 @@
 //! The Python and the packages that a script runs under. They are not shipped, so the coordinator compares them.
 
 use std::io;
+use std::path::Path;
 use std::process::Stdio;
 
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::{Machine, Setup, is_python};
+use crate::{Machine, Setup, disk, is_python};
 
 const PROBE: &str = include_str!("software.py");
+
+/// In a node's folder: the software under which its saves are made. It outlasts a lost record.
+const SOFTWARE_FILE: &str = "software";
+
+/// The lines of [`mark_folder`], or none if they are not known.
+pub(super) async fn of_folder(dir: &Path) -> Vec<String> {
+    let path = dir.join(SOFTWARE_FILE);
+    disk::blocking(move || disk::load(&path).unwrap_or_default().unwrap_or_default()).await
+}
+
+pub(super) async fn mark_folder(dir: &Path, software: Vec<String>) -> io::Result<()> {
+    let path = dir.join(SOFTWARE_FILE);
+    disk::blocking(move || disk::store(&path, &software)).await
+}
 
 /// One run's latest look at its software on this machine.
 #[derive(Default)]

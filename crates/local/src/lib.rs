@@ -131,10 +131,9 @@ impl Launcher {
         let (record, disks) = state.record_and_disks();
         let settings = options.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
         let resumed = load_record(&record, &notify).map(Record::resumed);
-        let resumed = resumed.map(|record| if request.any_software { record.for_any_software() } else { record });
         let began = Instant::from_std(request.began);
         let machines = request.machines.min(options.copies.into()) as u8;
-        let config = coordinator::Config { machines, ..options.config(&settings) };
+        let config = coordinator::Config { machines, any_software: request.any_software, ..options.config(&settings) };
         let mut coordinator = Coordinator::new(config, resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();

@@ -17,6 +17,7 @@ mod config;
 mod conversation;
 mod disk;
 mod faults;
+mod first_reads;
 mod hold;
 mod interface;
 mod links;

@@ -11,6 +11,7 @@ use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
 use ledgerline_store::Store;
 
+use crate::first_reads::FirstReads;
 use crate::hold::Hold;
 use crate::links::Links;
 use crate::outbox::Outbox;
@@ -37,6 +38,7 @@ pub struct Node<K> {
     pub(crate) names: Vec<(TileId, String)>,
     /// What is known of the program's variables, from this start and from the save that it began with.
     pub(crate) variables: Arc<BTreeMap<String, Variable>>,
+    pub(crate) first_reads: FirstReads,
     workers: u32,
     /// Pieces of work that have started and not finished.
     pub(crate) running: u32,
@@ -65,6 +67,7 @@ impl<K: Named> Node<K> {
             program: Program::new(),
             hold: Hold::default(),
             names: Vec::new(),
+            first_reads: FirstReads::default(),
             variables: Arc::default(),
             workers: config.workers + config.borrowed_workers,
             running: 0,
@@ -205,6 +208,7 @@ impl<K: Named> Node<K> {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
             engine::Action::Save { number, cut, items } => {
+                self.first_reads.report(self.names.len()).into_iter().for_each(|report| self.out.report(report));
                 let (layout, variables) = (Some(self.started().layout.clone()), self.variables.clone());
                 self.saves.write(number, Cut { layout, variables, ..cut }, items);
                 self.saves.advance(&mut self.out);

@@ -65,11 +65,12 @@ impl<K: Named> Node<K> {
         match self.program.wait.take() {
             Some(Wait::Read(place)) => {
                 let value = match &self.phase {
-                    Phase::RollCall(roll_call) => roll_call.value(place),
-                    Phase::Resharding(resharding) => resharding.value(place),
+                    Phase::RollCall(roll_call) => roll_call.value(place.clone()),
+                    Phase::Resharding(resharding) => resharding.value(place.clone()),
                     _ => self.engine.value_read(),
                 };
                 self.program.value = value.expect("the wait for it is over").to_vec();
+                self.first_reads.note(place, &self.program.value, self.names.len());
             }
             Some(Wait::Computed) => {
                 self.report_readout();

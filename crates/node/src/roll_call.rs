@@ -27,12 +27,20 @@ pub(crate) struct RollCall {
     tiles: BTreeSet<TileId>,
     /// Whether the walk has gone as far as it needs to, or can.
     ended: bool,
+    /// Whether it has ended for want of a value.
+    is_partial: bool,
+    /// The values that the run's record has.
+    first_reads: Vec<u8>,
     last_report: Option<Report>,
 }
 
 impl RollCall {
+    pub fn new(first_reads: Vec<u8>) -> Self {
+        Self { first_reads, ..Self::default() }
+    }
+
     pub fn value(&self, place: Range<usize>) -> Option<&[u8]> {
-        self.logs.front()?.get(place)
+        self.first_reads.get(place.clone()).or_else(|| self.logs.front()?.get(place))
     }
 
     fn try_next_log(&mut self) {
@@ -73,8 +81,12 @@ impl<K: Named> Node<K> {
         self.roll_call().failures = 0;
         self.program.wait = if ended { Some(Wait::End) } else { wait.filter(|wait| matches!(wait, Wait::Read(_))) };
         let save = self.started().save;
+        let lacks_value =
+            self.program.wait.clone().is_some_and(
+                |wait| matches!(wait, Wait::Read(place) if self.roll_call().value(place.clone()).is_none()),
+            );
         match save {
-            Some(save) if self.roll_call().logs.is_empty() && matches!(self.program.wait, Some(Wait::Read(_))) => {
+            Some(save) if self.roll_call().logs.is_empty() && lacks_value => {
                 let borrowing = Borrowing::new(save, self.saves.channels.peers());
                 self.saves.channels.converse(Conversation::borrow(borrowing), &mut self.out);
             }
@@ -105,6 +117,7 @@ impl<K: Named> Node<K> {
         let roll_call = self.roll_call();
         while roll_call.value(place.clone()).is_none() {
             if roll_call.failures == roll_call.logs.len() {
+                roll_call.is_partial = true;
                 return self.end_roll_call();
             }
             if let Some(fetching) = roll_call.logs[0].fetch(place.start) {
@@ -123,9 +136,10 @@ impl<K: Named> Node<K> {
 
     /// Names `tiles`, or all of this node's. One that the walk could not get to is known only by its number.
     pub(crate) fn report_missing(&mut self, tiles: Option<Vec<TileId>>, all_answered: bool) {
+        let is_partial = tiles.is_none() && self.roll_call().is_partial;
         let tiles = tiles.unwrap_or_else(|| self.roll_call().tiles.iter().copied().collect());
         let name = |tile| self.name_of(tile).map_or_else(|| format!("tile {tile}"), str::to_owned);
-        let report = Report::Missing { tiles: tiles.into_iter().map(name).collect(), all_answered };
+        let report = Report::Missing { tiles: tiles.into_iter().map(name).collect(), is_partial, all_answered };
         if self.roll_call().last_report.replace(report.clone()).as_ref() != Some(&report) {
             self.out.report(report);
         }

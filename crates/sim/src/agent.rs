@@ -145,6 +145,7 @@ impl World {
             pid: pid as u32,
             dir: "".into(),
             software: Vec::new(),
+            software_of_folder: Vec::new(),
         };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];

@@ -46,7 +46,11 @@ pub struct History {
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
     /// Whether, in that time, no machine within reach has had any part of what was called saved.
     was_out_of_sight: bool,
-    /// Whether the last node to miss its save needed a value that no other node could lend, before it met any of its tiles.
+    /// The last save of which a node has done without its part. That part has no task, and gets no new copies.
+    done_without: Option<SaveId>,
+    /// Whether the registry has ever lost its true record, and with it the first values of `flow.read`.
+    pub has_lost_record: bool,
+    /// Whether the last node to miss its save needed a value that nobody had, before it met any of its tiles.
     pub names_are_lost: bool,
     /// Every version sent as an input, with its receiver.
     pub transfers: Vec<(Name, NodeId)>,
@@ -68,6 +72,10 @@ impl History {
     pub fn harm(&mut self, node: NodeId, until: Micros) {
         let latest = self.harmed.entry(node).or_default();
         *latest = until.max(*latest);
+    }
+
+    pub fn is_last_commit(&self, save: Option<SaveId>) -> bool {
+        self.last_committed.map(|(last, _)| last) == save
     }
 
     fn manifests_of(&self, save: SaveId) -> impl Iterator<Item = &Arc<Manifest>> {
@@ -340,6 +348,9 @@ impl World {
             }
             return;
         }
+        if self.history.done_without == Some(save) {
+            return;
+        }
         self.tally.note("repairs checked");
         self.history.harmed.clear();
         for (index, machine) in (0..).zip(&mut self.machines) {
@@ -381,6 +392,9 @@ impl World {
 
     /// A node begins from this manifest, or from none. It must be its part of the save that it was started from.
     pub fn check_restored(&mut self, node: NodeId, save: SaveId, restored: Option<&Manifest>) {
+        if restored.is_none() {
+            self.history.done_without = Some(save);
+        }
         let filed = self.history.manifests.get(&(save.epoch, save.number, node));
         if !filed.is_some_and(|filed| restored.map_or(filed.cut.tasks == 0, |restored| *restored == **filed)) {
             self.violation(format!("node {node} begins from something other than its part of save {}", save.number));

@@ -220,3 +220,15 @@ fn a_run_spreads_out_although_its_one_machine_takes_no_copy() {
     }
     assert_eq!(spread(&stage), 2);
 }
+
+#[test]
+fn a_repair_ends_although_a_part_without_tasks_is_lost_for_good() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    repair(&mut stage);
+    stage.slow_to_copy = true;
+    stage.connect(2);
+    stage.copy(0);
+    stage.say(1, Report::NothingToCopy(stage.ticket(1)));
+    assert_eq!(stage.view().state, State::Complete);
+}

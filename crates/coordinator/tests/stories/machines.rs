@@ -140,3 +140,14 @@ fn a_node_that_finds_no_free_port_waits_for_one_until_the_stall_times_out() {
         }
     }
 }
+
+#[test]
+fn a_node_gets_past_any_number_of_full_disks_to_one_with_room() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    stage.refusals.extend((10..40).map(|id| (id, Report::Broken("the disk is full".into()))));
+    (10..=40).for_each(|id| stage.happen(machine(id, &[])));
+    stage.happen(Event::MachineLost(1));
+    stage.wait(60);
+    assert_eq!((stage.view().state, homes(&stage)), (State::Running, vec![0, 40]));
+}

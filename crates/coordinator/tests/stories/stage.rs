@@ -124,7 +124,7 @@ impl Stage {
                 if self.doomed.contains(&node) || start.save.is_some_and(|it| self.rotten.contains(&it)) =>
             {
                 let tiles = if self.nameless { vec![] } else { vec![format!("depth-{node}")] };
-                self.note(node, Report::Missing { tiles, all_answered: true });
+                self.note(node, Report::Missing { tiles, is_partial: self.nameless, all_answered: true });
             }
             Order::Start(start) if start.role != Role::Compute => self.note(node, Report::Restored),
             Order::Start(_) => [Report::Restored, Report::Ready].into_iter().for_each(|report| self.note(node, report)),
@@ -150,14 +150,19 @@ impl Stage {
         }
     }
 
-    /// A node that was slow to copy the committed save has done so.
-    pub fn copy(&mut self, node: NodeId) {
+    /// That of the node's last order to copy the committed save.
+    pub fn ticket(&self, node: NodeId) -> u64 {
         let ticket = self.actions.iter().rev().find_map(|action| match action {
             Action::Order(_, instance, Order::Backups { ticket, .. }) if instance.node == node => Some(*ticket),
             _ => None,
         });
-        let save = self.record.as_ref().and_then(Record::save);
-        self.say(node, Report::Copied { save: save.unwrap(), ticket: ticket.unwrap() });
+        ticket.unwrap()
+    }
+
+    /// A node that was slow to make that copy has done so.
+    pub fn copy(&mut self, node: NodeId) {
+        let save = self.record.as_ref().and_then(Record::save).unwrap();
+        self.say(node, Report::Copied { save, ticket: self.ticket(node) });
     }
 
     pub fn settle(&mut self) {
@@ -182,6 +187,7 @@ impl Stage {
                     pid: 1,
                     dir: "d".into(),
                     software: Vec::new(),
+                    software_of_folder: Vec::new(),
                 };
                 self.run.handle(self.now, Event::Spawned(machine, process.clone()));
                 let (latest, status) = Default::default();

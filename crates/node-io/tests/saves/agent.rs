@@ -75,7 +75,17 @@ pub fn silent_backup() -> (Peer, Receiver<Stream>) {
 
 fn from_zero() -> Start {
     let (layout, role) = (RunLayout::equal(3), Role::Compute);
-    Start { save: None, holders: Vec::new(), walked: 0, tasks: 0, announced: 0, wait_for_go: false, layout, role }
+    Start {
+        save: None,
+        holders: Vec::new(),
+        walked: 0,
+        tasks: 0,
+        first_reads: Vec::new(),
+        announced: 0,
+        wait_for_go: false,
+        layout,
+        role,
+    }
 }
 
 impl Node {

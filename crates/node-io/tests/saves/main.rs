@@ -80,7 +80,10 @@ fn a_save_that_is_out_of_reach_is_missed_by_name_until_its_holder_is_known() {
     heir.restore(&expect_saved(&owner, 1));
     heir.begin_to_write(&tiles);
     heir.begin_to_write(&tiles);
-    assert_eq!(heir.report(), Report::Missing { tiles: vec!["t0".into(), "t1".into()], all_answered: false });
+    assert_eq!(
+        heir.report(),
+        Report::Missing { tiles: vec!["t0".into(), "t1".into()], is_partial: false, all_answered: false }
+    );
     heir.order(Order::Peers(vec![backup.peer]));
     assert_eq!(heir.report(), Report::Found);
 }

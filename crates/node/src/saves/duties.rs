@@ -61,6 +61,8 @@ pub(crate) struct Duties {
     ticket: u64,
     /// The newest committed save that the own disk holds.
     committed: Option<SaveId>,
+    /// Whether the node has done without its part of the save that it was started from.
+    did_without: bool,
     /// Where that save was restored from.
     holders: Vec<NodeId>,
     first_begun: Option<u64>,
@@ -83,6 +85,7 @@ impl Duties {
             backups: Vec::new(),
             ticket: 0,
             committed: None,
+            did_without: false,
             holders: Vec::new(),
             first_begun: None,
             writing: None,
@@ -102,6 +105,7 @@ impl Duties {
         outcome: Result<Arc<Manifest>, RestoreError>,
     ) -> Result<Option<Arc<Manifest>>, RestoreError> {
         if start.tasks == 0 && matches!(outcome, Err(RestoreError::Missing { .. })) {
+            self.did_without = true;
             return Ok(None);
         }
         let manifest = outcome?;
@@ -116,6 +120,9 @@ impl Duties {
         self.first_to_backups = None;
         self.cancel(self.committed);
         self.owe_all();
+        if self.did_without && self.committed.is_none() {
+            self.due.push(Duty::Report(Report::NothingToCopy(ticket)));
+        }
     }
 
     /// A save is about to be written, and supersedes any other. Returns its manifest, with no entries yet.

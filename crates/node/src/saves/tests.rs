@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_core::control::{Report, Role, RunLayout, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_store::{Caller, StoreError};
+use ledgerline_store::{Caller, RestoreError, StoreError};
 
 use super::duties::{CopyJob, Duties, Duty};
 
@@ -27,18 +27,22 @@ fn duties(backups: &[u16]) -> Duties {
     duties
 }
 
-fn restore(duties: &mut Duties, number: u64) {
-    let start = Start {
+fn start(number: u64) -> Start {
+    Start {
         save: Some(id(number)),
         holders: vec![2],
         walked: 1,
         tasks: 1,
+        first_reads: Vec::new(),
         announced: 0,
         wait_for_go: false,
         layout: RunLayout::equal(3),
         role: Role::Compute,
-    };
-    duties.restored(&start, Ok(manifest(id(number)))).unwrap();
+    }
+}
+
+fn restore(duties: &mut Duties, number: u64) {
+    duties.restored(&start(number), Ok(manifest(id(number)))).unwrap();
 }
 
 fn write(duties: &mut Duties, number: u64) {
@@ -120,4 +124,24 @@ fn damage_on_the_own_disk_fails_the_save_and_starts_a_repair() {
     duties.written(4, Err(StoreError::Damaged));
     let failed = Report::SaveFailed(4, StoreError::Damaged.failure_of(OWNER));
     assert_eq!(duties.poll(), [Duty::Repair(id(3), vec![1, 2]), Duty::Report(failed)]);
+}
+
+#[test]
+fn a_node_that_does_without_a_part_that_has_no_task_still_answers_for_its_copies() {
+    let mut duties = Duties::new(Caller { epoch: EPOCH, node: OWNER, incarnation: 1 });
+    let lost = RestoreError::Missing { tiles: None, all_answered: true };
+    assert!(duties.restored(&Start { tasks: 0, ..start(3) }, Err(lost)).unwrap().is_none());
+    duties.backups(vec![BACKUP], 7);
+    assert_eq!(duties.poll(), [Duty::Report(Report::NothingToCopy(7))]);
+}
+
+#[test]
+fn a_copy_of_the_committed_save_that_keeps_failing_is_reported() {
+    let (mut duties, full) = (duties(&[BACKUP]), StoreError::Full("no space left".into()));
+    restore(&mut duties, 3);
+    for _ in 0..4 {
+        let [job] = jobs(&mut duties);
+        duties.copied(job, Err((BACKUP, full.clone())));
+    }
+    assert_eq!(duties.poll()[0], Duty::Report(Report::CopyFailed(full.failure_of(BACKUP))));
 }

@@ -235,6 +235,14 @@ impl Driver {
         if self.seen.lacks_manifest && !lacks_value && names.len() != had.len() {
             world.violation(format!("node {me} has lost the tiles {had:?}, and misses {names:?}"));
         }
+        // The record has the values that lead to the tiles that the node had declared before its last step.
+        let before_last = program.steps[..saved as usize].last().map_or(0, |step| step.declared);
+        let mut declared = (0..before_last as TileId).filter(|&tile| program.first_owner(tile) == me);
+        let is_committed = world.history.is_last_commit(self.seen.start.as_ref().and_then(|start| start.save));
+        let names_all = declared.all(|tile| names.contains(&name_of(tile as usize)));
+        if self.seen.lacks_manifest && !names_all && !world.history.has_lost_record && is_committed {
+            world.violation(format!("node {me} misses only {names:?}, of all the tiles that it has declared"));
+        }
         if !names.iter().all(is_own) {
             world.violation(format!("node {me} misses {names:?}, which are not its tiles of the save"));
         }

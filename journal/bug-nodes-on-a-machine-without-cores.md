@@ -1,0 +1,9 @@
+# Nodes ran on a machine with `--cores 0`
+
+Found by a model testing the operator's tools, and by one that checked clients' records. After a loss, a login host got a node and ran the user's program.
+
+The coordinator knew only each machine's free room, which is 0 for a busy machine too. Now it is told which have no cores, and chooses none
+of them. A repair still may, since it only copies files. A resumed run visits such a folder if it must, and leaves it as it would a draining machine.
+
+Test: `a_machine_without_cores_gets_no_node_but_may_hold_a_stopped_runs_copy`, and a check at each spawn in the simulator. With two working
+machines and one without cores, a run makes no save while one of the two is down.

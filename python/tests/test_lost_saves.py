@@ -1,0 +1,48 @@
+"""What a run says when every copy of its save is gone."""
+
+import json
+import shutil
+
+import pytest
+from test_environment import interrupt
+
+SCRIPT = """
+    import time
+
+    @ll.kernel
+    def step(a: ll.Update):
+        time.sleep(0.02)
+        a += 1
+
+    with ll.Flow() as flow:
+        probe = flow.tile("probe", {size}, group=0)
+        step(probe)
+        flow.read(probe)
+        tiles = [flow.tile(f"main{{n}}", 1, group=n) for n in range(8)]
+        for tile in tiles * 10_000:
+            step(tile)
+"""
+RUN = ["run", "--out", "out", "--state", "state", "--nodes", 2, "--machines", 2, "--stall-timeout", 1]
+ALL = {"probe", *(f"main{n}" for n in range(8))}
+
+
+def lose_all_disks(scene, size):
+    words = [*RUN, "--save-every", 2, scene.script(SCRIPT.format(size=size))]
+    interrupt(scene, words, ["status", "--state", "state"])
+    for disk in list(scene.folder.glob("state/*/disks-*/machine-*")):
+        shutil.rmtree(disk)
+    scene.command(*words, code=3)
+    return json.loads((scene.folder / "out/report.json").read_text())
+
+
+def test_tiles_that_come_after_a_read_are_named_although_its_value_is_on_no_disk(scene):
+    assert set(lose_all_disks(scene, 1)["missing_tiles"]) == ALL
+
+
+def test_an_error_that_may_not_name_all_tiles_says_so(scene):
+    assert "and any that come after a flow.read" in lose_all_disks(scene, 10_000)["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record keeps only 16 KiB of the values read")
+def test_known_issue_tiles_that_come_after_a_large_read_are_not_named(scene):
+    assert set(lose_all_disks(scene, 10_000)["missing_tiles"]) == ALL
