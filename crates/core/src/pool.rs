@@ -10,6 +10,7 @@ mod unused;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
@@ -20,12 +21,14 @@ const ALIGN: usize = 64;
 pub const PAGE: usize = 4 << 10;
 /// The size of a huge page.
 pub const HUGE_PAGE: usize = 2 << 20;
-/// From this size, blocks are whole pages, and so can be given back.
+/// From this size, blocks are whole pages, and so can be given back one by one.
 const WHOLE_PAGES: usize = 32 << 10;
 /// A smaller block is copied through a socket about as fast as it is mapped.
 const LENDABLE_FROM: usize = 128 << 10;
 /// This much idle memory is never given back, so that two sizes don't keep taking it from each other.
 const SLACK: usize = 16 << 20;
+/// Idle small blocks are counted each time that this much fresh memory has been taken.
+const COUNT_SMALL_EVERY: usize = 1 << 20;
 
 /// Eight sizes for each doubling, from 64 bytes to 2 GiB.
 const CLASSES: usize = 8 * 24;
@@ -137,6 +140,7 @@ impl Drop for Block {
 /// A block whose pages are not in memory yet.
 fn fresh(class: usize) -> usize {
     let size = size_of_class(class);
+    give_back_small(size);
     if size >= WHOLE_PAGES {
         give_back(size);
     }
@@ -150,6 +154,7 @@ fn fresh(class: usize) -> usize {
 fn fresh_from(source: &dyn Source, class: usize) -> Option<usize> {
     let (size, cold) = (size_of_class(class), free(true, class).lock().cold.pop());
     let address = cold.inspect(|&address| source.reclaim(address..address + size)).or_else(|| source.cut(size))?;
+    give_back_small(size);
     give_back(size);
     Some(address)
 }
@@ -176,6 +181,29 @@ fn give_back(bytes: usize) {
             excess = excess.saturating_sub(size);
         }
     }
+}
+
+/// Before `bytes` of fresh memory are taken: if small blocks of more than the slack are idle, gives back the pages that
+/// hold no live one. They share pages, so that takes them all together.
+fn give_back_small(bytes: usize) {
+    static TAKEN: AtomicUsize = AtomicUsize::new(0);
+    let classes = || (0..class_of(WHOLE_PAGES)).map(|class| (size_of_class(class), free(false, class)));
+    if TAKEN.fetch_add(bytes, Ordering::Relaxed) % COUNT_SMALL_EVERY + bytes < COUNT_SMALL_EVERY
+        || classes().map(|(size, class)| size * class.lock().warm.len()).sum::<usize>() <= SLACK
+    {
+        return;
+    }
+    let mut idle = Vec::new();
+    for (size, class) in classes() {
+        let Class { warm, cold } = &mut *class.lock();
+        idle.extend(warm.drain(..).chain(cold.drain(..)).map(|address| (address, size)));
+    }
+    idle.sort_unstable();
+    for adjacent in idle.chunk_by(|&(address, size), &(next, _)| address + size == next) {
+        let (last, size) = adjacent[adjacent.len() - 1];
+        release(adjacent[0].0..last + size);
+    }
+    idle.into_iter().for_each(|(address, size)| free(false, class_of(size)).lock().cold.push(address));
 }
 
 /// Gives the pages within `free`, which no live block has, back to the system. They then read as zeros.
