@@ -7,6 +7,7 @@ from conftest import compile_with
 
 HEAD = r"""
 #include <ledgerline.h>
+#include <fenv.h>
 #include <stdlib.h>
 #include <threads.h>
 #include <unistd.h>
@@ -118,3 +119,53 @@ int main(void) {
 def test_a_report_field_that_only_one_node_gives_fails_the_run_by_name(scene, built):
     error = scene.fail("--nodes", 2, program(built, WARNS_ON_ONE_NODE))
     assert "node 1 gives the report's field `overtopped`, and node 0 does not" in error
+
+
+OVERFLOWS = r"""
+static int solve(const ll_view *views, size_t count, const void *arg) {
+    volatile char work[1 << 30];
+    for (long at = sizeof work - 1; at >= 0; at--) work[at] = 1;
+    return work[7];
+}
+
+int main(int argc, char **argv) {
+    ll_flow *flow = ll_open();
+    if (argc > 1) ll_declare_pure(flow, solve);
+    ll_task(flow, "solve", solve, &(ll_access){ll_declare(flow, "x", 8, 0, NULL, NULL, 0), LL_UPDATE}, 1, NULL, 0);
+    return ll_close(flow);
+}
+"""
+
+
+def test_a_kernel_that_overflows_its_stack_is_named(scene, built):
+    model = ["prlimit", "--stack=8388608", program(built, OVERFLOWS)]
+    assert "task 1 (solve)" in scene.fail("--nodes", 2, *model)
+    assert "task 1 (solve)" in scene.fail("--nodes", 2, *model, "pure")
+    assert "task 1 (solve) crashed" in scene.command("run", "--out", "out", "--sequential", *model, code=1)
+
+
+TRAPS = r"""
+int feenableexcept(int);
+
+static int rise(const ll_view *views, size_t count, const void *arg) {
+    *(int *)views[0].data += 1;
+    return thrd_sleep(&(struct timespec){.tv_nsec = *(const int *)arg}, NULL) == -2;
+}
+
+int main(void) {
+    feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+    ll_flow *flow = ll_open();
+    ll_tile level = ll_declare(flow, "level", 4, 0, NULL, NULL, 0);
+    ll_tile peak = ll_declare(flow, "peak", 4, 1, NULL, NULL, 0);
+    for (int step = 0; step < 40; step++) {
+        ll_task(flow, "rise", rise, &(ll_access){level, LL_UPDATE}, 1, &(int){50000000}, sizeof(int));
+        ll_task(flow, "gauge", rise, (ll_access[]){{peak, LL_UPDATE}, {level, LL_READ}}, 2, &(int){0}, sizeof(int));
+    }
+    return ll_close(flow);
+}
+"""
+
+
+def test_a_program_that_traps_floating_point_errors_meets_none_of_the_librarys(scene, built):
+    report = scene.run("--nodes", 2, "--save-every", 0.02, program(built, TRAPS)).report
+    assert report["saves"] > 0 and report["recoveries"] == 0

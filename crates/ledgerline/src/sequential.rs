@@ -13,6 +13,7 @@ use ledgerline_core::engine::log_read;
 use ledgerline_core::job::{Job, Operand, Outputs, Writer};
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
+use ledgerline_node_io::crash;
 use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
 
 use crate::backend::{Backend, Shape};
@@ -87,6 +88,10 @@ impl Sequential {
     }
 
     pub fn from_env() -> Self {
+        // A program that runs by itself keeps its own handlers, such as a Fortran runtime's.
+        if env::var_os(ledgerline_results::START_ENV).is_some() {
+            crash::name_crashes();
+        }
         let audit = env::var(AUDIT_ENV).ok().and_then(|share| share.parse().ok()).unwrap_or(DEFAULT_AUDIT);
         let values = match env::var_os(DRY_ENV) {
             Some(earlier) => Values::Dry { stamps: Vec::new(), earlier: earlier.into() },
@@ -156,7 +161,7 @@ impl EarlyParts for Staged {
 
 fn run(runner: &mut Runner, kernel: &Kernel, job: Job) -> Result<Outputs> {
     let audited = runner.audit_is_due(kernel, &job);
-    Ok(runner.run(kernel, job, audited)?.0)
+    Ok(crash::blaming(crash::number_of(job.writer), kernel.name, || runner.run(kernel, job, audited))?.0)
 }
 
 fn value<'a>(tiles: &'a mut [Option<Arc<Buffer>>], walk: &Walk, tile: TileId) -> &'a Arc<Buffer> {

@@ -10,7 +10,7 @@
 mod codec;
 mod control;
 mod courier;
-mod crash;
+pub mod crash;
 mod disk;
 pub mod kernel;
 mod loss;

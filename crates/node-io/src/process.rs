@@ -11,7 +11,7 @@ use ledgerline_core::control::{Cores, Launch, Report};
 use ledgerline_node::{Action, Config, Disk, Findings, Gauges, Input, Node};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::kernel::{Kernel, panic_message};
+use crate::kernel::{FloatingPoint, Kernel, panic_message};
 use crate::program::Deliver;
 use crate::{WaitWrapper, control, courier, disk, pump, saves, trace};
 
@@ -208,6 +208,8 @@ impl Process {
 
     /// Runs a thread's `body`. If it panics the node exits, because the others would wait for ever.
     pub fn guarded(&self, body: impl FnOnce()) {
+        // A thread inherits the program's floating-point traps.
+        let _environment = FloatingPoint::enter(false);
         if let Err(panic) = catch_unwind(AssertUnwindSafe(body)) {
             self.agent.exit_with(Report::Broken(format!("a bug in Ledgerline: {}", panic_message(&*panic))));
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_core::control::{Cores, Pace, Report};
 use ledgerline_core::engine::Work;
-use ledgerline_core::job::{Job, Outputs, Writer};
+use ledgerline_core::job::{Job, Outputs};
 use ledgerline_core::{Buffer, Name};
 use ledgerline_node::{Input, Turn};
 
@@ -234,7 +234,7 @@ impl Process {
     }
 
     fn run(&'static self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> Timed {
-        let task = if let Writer::Task(number) = job.writer { number } else { 0 };
+        let task = crash::number_of(job.writer);
         let run = || match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
             Ok(done) => done,
             Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
