@@ -8,12 +8,13 @@ import re
 import shutil
 import signal
 import ssl
+import subprocess
 import time
 import urllib.error
 import urllib.request
 
 import pytest
-from conftest import PATIENCE, started
+from conftest import COMMAND, PATIENCE, started
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
@@ -225,3 +226,44 @@ def test_the_page_and_ps_show_an_ensembles_progress_and_its_wettest_member(clust
         expect(page.locator("#figures")).to_contain_text(re.compile(r"stored[\d.]+ million m³.*gauge inlet\d+\.\d\d m"))
     assert re.search(r"wettest member\W+high", cluster.scene.command("ps", 1))
     cluster.scene.command("cancel", 1)
+
+
+HIDE = """hidden => {
+    Object.defineProperty(document, "hidden", {value: hidden, configurable: true});
+    document.dispatchEvent(new Event("visibilitychange"));
+    return document.getElementById("trouble").hidden;
+}"""
+
+
+def test_a_connection_that_stalls_without_closing_brings_the_banner(cluster, page):
+    with subprocess.Popen([COMMAND, "web"], stdout=subprocess.PIPE, text=True) as web:
+        try:
+            page.goto(web.stdout.readline().strip())
+            expect(page.locator("#summary")).to_contain_text("3 of 3 machines up")
+            web.send_signal(signal.SIGSTOP)
+            expect(page.locator("#trouble")).to_contain_text("Not up to date")
+            web.send_signal(signal.SIGCONT)
+            expect(page.locator("#trouble")).to_be_hidden()
+        finally:
+            web.kill()
+
+
+def test_a_tab_that_comes_back_has_the_banner_until_it_has_news(cluster, page):
+    with started("web") as address:
+        page.goto(address)
+        expect(page.locator("#summary")).to_contain_text("3 of 3 machines up")
+        page.evaluate(HIDE, True)
+        expect(page.locator("#trouble")).to_contain_text("Not up to date")
+        assert not page.evaluate(HIDE, False)
+        expect(page.locator("#trouble")).to_be_hidden()
+
+
+def test_a_removed_run_is_shown_as_removed(cluster, page):
+    cluster.submit("short", nodes=3, hold_seconds=0)
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        expect(page.locator("#standing .badge")).to_have_text("complete")
+        cluster.scene.command("rm", 1)
+        expect(page.locator("#absent")).to_have_text("run 1 has been removed")
+        expect(page.locator("#run")).to_be_hidden()
+        expect(page.locator("#trouble")).to_be_hidden()

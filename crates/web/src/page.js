@@ -6,18 +6,30 @@ import { showReadout } from "./readout.js";
 import { badge, byId, bytes, count, duration, element, fill, note, number, percent, table } from "./show.js";
 
 const REFRESH_MS = 1500;
+// Longer than the server waits for a leader, so that its own message comes first.
+const ANSWER_MS = 8000;
 const EVENTS_SHOWN = 12;
 const MISSING_SHOWN = 10;
 
 // What has been learnt of the run on show.
 let known = {};
 
+// The cluster has answered, and has no such thing.
+class Absent extends Error {}
+
 async function get(path) {
-  const response = await fetch(`api/${path}`).catch(() => {
+  const lost = () => {
     throw new Error("there is no connection. Is `ledgerline web` still running?");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  };
+  const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(ANSWER_MS) }).catch(lost);
+  const text = await response.text().catch(lost);
+  if (!response.ok) throw new (response.status === 404 ? Absent : Error)(text);
+  return JSON.parse(text);
+}
+
+function say(id, text) {
+  fill(id, text);
+  byId(id).hidden = !text;
 }
 
 // A save is a share of the tasks done, and so of the progress.
@@ -129,7 +141,12 @@ async function refresh() {
   const chosen = run ?? overview.runs[0]?.run;
   showCluster(overview);
   showRuns(overview, chosen);
-  await showRun(chosen, node);
+  const absent = await showRun(chosen, node).catch((error) => {
+    if (!(error instanceof Absent)) throw error;
+    byId("run").hidden = true;
+    return error.message;
+  });
+  say("absent", absent ?? "");
 }
 
 // One refresh follows another, so a slow cluster gets no pile of requests. A hidden tab makes none.
@@ -140,12 +157,11 @@ document.addEventListener("visibilitychange", refreshNow);
 for (;;) {
   due = false;
   const trouble = document.hidden
-    ? ""
+    ? "Not up to date: this tab was hidden."
     : await refresh().then(
         () => "",
         (error) => `Not up to date: ${error.message}`,
       );
-  fill("trouble", trouble);
-  byId("trouble").hidden = !trouble;
+  say("trouble", trouble);
   if (!due) await new Promise((resolve) => setTimeout((wake = resolve), REFRESH_MS));
 }
