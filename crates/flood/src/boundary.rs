@@ -11,6 +11,7 @@ use ledgerline_flood_io::Cell;
 
 use crate::Model;
 use crate::edges::faces::{Face, Judge, Law, Opening};
+use crate::edges::notes::Reason;
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::{FILM_M, culverts, sections, weirs};
@@ -107,6 +108,8 @@ pub struct Boundary {
     pub weirs: ByRow<weirs::Crest>,
     pub openings: ByRow<Opening>,
     pub closed: ByRow<Closed>,
+    /// The rows and columns of those that are in [gaps](edges::gaps), each with its gap's bit.
+    gaps: Vec<(usize, usize, u64)>,
 }
 
 impl Boundary {
@@ -152,6 +155,7 @@ impl Boundary {
             weirs: weirs::faces(model, block, ground),
             openings: ByRow::from_iter([]),
             closed: ByRow::from_iter([]),
+            gaps: Vec::new(),
         };
         boundary.judge_outline(model, block, ground)?;
         Ok(boundary)
@@ -168,6 +172,12 @@ impl Boundary {
                 edges::notes::mark(model.scenario.terrain.grid(), side, cell, &mut tally.left);
             }
         }
+    }
+
+    /// Notes the gaps in which water has gathered, likewise.
+    pub fn note_gaps(&self, depth: impl Fn(usize, usize) -> f32, tally: &mut Tally) {
+        let gathered = self.gaps.iter().filter(|&&(row, col, _)| depth(row, col) >= edges::gaps::GATHERED_M);
+        gathered.for_each(|(.., bit)| tally.walls |= bit);
     }
 
     fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
@@ -194,7 +204,11 @@ impl Boundary {
                 Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));
                 }
-                Face::Wall(_) => {}
+                Face::Gap(bit) if ground::owns(block, row, col) => {
+                    closed.push((row, Closed { col, bit: Reason::River.bit(edge) }));
+                    self.gaps.push((row, col, bit));
+                }
+                Face::Wall(_) | Face::Gap(_) => {}
             }
         }
         (self.openings, self.closed) = (openings.into_iter().collect(), closed.into_iter().collect());

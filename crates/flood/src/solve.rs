@@ -132,7 +132,7 @@ impl Solve {
 
     /// Acts on the survey that is due. If its batch is broken, any later survey is dropped.
     pub fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
-        let Self { basin, clock, surveys, .. } = self;
+        let Self { model, basin, clock, surveys, .. } = self;
         surveys.pop_front();
         if clock.judge(survey)? == Verdict::Broken {
             surveys.clear();
@@ -143,6 +143,7 @@ impl Solve {
             }
             return Ok(Verdict::Broken);
         }
+        edges::gaps::check(model, &survey.tally, survey.time_s)?;
         basin.follow(flow, survey);
         self.close_batch(flow).map(|()| Verdict::Sound)
     }

@@ -5,7 +5,7 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
 
 use super::nodata::Search;
 use super::notes::Reason;
-use super::{FLAT_SLOPE, fitted_slope, is_row, outward, place, ring, stated, sure_slope};
+use super::{FLAT_SLOPE, fitted_slope, gaps, is_row, outward, place, ring, stated, sure_slope};
 use crate::kernel::{FILM_M, U, V};
 use crate::{GRAVITY, Model};
 
@@ -25,6 +25,8 @@ const FLAT_GAIN: f32 = 1.1;
 pub enum Face {
     /// A wall, with the reason if the scenario has it free.
     Wall(Option<Reason>),
+    /// A river's wall on a bed that falls outward, in the [gap](gaps) that has this bit.
+    Gap(u64),
     /// Not a plain wall.
     Open(Law),
 }
@@ -247,8 +249,13 @@ impl<'a> Judge<'a> {
         }
         let mut outlets = self.model.edges.outlets.iter().filter(|outlet| outlet.edge == side as usize);
         let outlet = outlets.find(|outlet| facing == side && outlet.places.contains(&place(side, cell)));
-        let slope = outlet.map_or(slope, |outlet| outlet.slope(sure_slope(&beds, self.model.cell_m())));
+        let sure = sure_slope(&beds, self.model.cell_m());
+        let (slope, falls) =
+            (outlet.map_or(slope, |outlet| outlet.slope(sure)), sure.is_some_and(|sure| sure > FLAT_SLOPE));
         Ok(match given.map_or_else(|| self.reason_to_close(cell, side, slope), |_| None) {
+            Some(Reason::River) if falls && let Some(bit) = gaps::bit_at(&self.model.edges.gaps, side, cell) => {
+                Face::Gap(bit)
+            }
             Some(reason) => Face::Wall(Some(reason)),
             None if slope > FLAT_SLOPE => Face::Open(Law::Outlet(slope as f32)),
             None => Face::Open(Law::FlatOutlet {

@@ -4,6 +4,7 @@
 //! own faces, in [`faces`].
 
 pub mod faces;
+pub mod gaps;
 mod inlets;
 mod mouths;
 pub mod nodata;
@@ -43,6 +44,7 @@ pub struct Edges {
     /// The rows and columns of the cells that each level boundary holds.
     pub levels: Vec<Vec<(usize, usize)>>,
     walls: Walls,
+    gaps: Vec<gaps::Gap>,
     outlets: Vec<Outlet>,
     /// For each side, the height under which a level's water would run out by it.
     seas_m: [Option<f64>; 4],
@@ -100,7 +102,8 @@ impl Edges {
         let outline = Outline::of(scenario)?;
         edges.outlets = outline.outlets()?;
         if scenario.edges == ledgerline_flood_io::Edges::Free {
-            let (walls, doubts) = mouths::walls(scenario)?;
+            let (walls, doubts);
+            (walls, edges.gaps, doubts) = mouths::walls(scenario)?;
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
             for level in &scenario.levels {
                 let (is_sea, top_m) = (outline.is_sea(level), level.level_m.peak());

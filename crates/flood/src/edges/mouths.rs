@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Scenario, Window};
 
+use super::gaps::{self, Gap, Valley};
 use super::nodata::{Search, Verdicts};
 use super::ring::{self, Post, Tracer};
 use super::{ALL, LEVEL_M, REACH_M, is_held, opposite, stated};
@@ -14,7 +15,7 @@ use super::{ALL, LEVEL_M, REACH_M, is_held, opposite, stated};
 /// An inflow with no more cells than this between it and the outline is a river's mouth.
 pub const NEAR_CELLS: usize = 3;
 /// Ground this far above an inflow's bed is its bank.
-const BANK_M: f64 = 2.0;
+pub const BANK_M: f64 = 2.0;
 /// The steepest slope of a river's bed between the outline and its inflow.
 const STEEPEST: f64 = 0.1;
 
@@ -29,8 +30,11 @@ pub enum Doubt {
     AtTheOutlet(Option<Post>),
 }
 
-/// The walls of a scenario's inflows, and each inflow that got none, by its place in the scenario.
-pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<(usize, Doubt)>)> {
+/// Inflows that got no wall, by their places in the scenario.
+pub type Doubts = Vec<(usize, Doubt)>;
+
+/// The walls of a scenario's inflows, the stretches of them that are in doubt, and the inflows that got none.
+pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<Gap>, Doubts)> {
     let (mut rings, mut doubts) = (Rings::default(), Vec::new());
     let (verdicts, mut tracer) = (Verdicts::default(), Tracer::new(&scenario.terrain));
     let mut search = Search::new(&scenario.terrain, &verdicts);
@@ -41,7 +45,7 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<(usize, Doubt)>)> {
         cells.retain(|(_, bed_m)| !bed_m.is_nan());
         inflows.push(rings.mouths(scenario, &cells, &mut tracer, &mut search)?);
     }
-    let mut walls = Walls::new();
+    let (mut walls, mut sure) = (Walls::new(), Walls::new());
     for (index, mouths) in inflows.iter().enumerate() {
         let mut doubt = Some(Doubt::Inside);
         for mouth in mouths {
@@ -53,8 +57,10 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<(usize, Doubt)>)> {
             let is_alone = !scenario.has_rain() && inflows.iter().all(is_beside);
             match mouth.wall(scenario, &rings.all[mouth.ring], peak_m3_s, is_alone) {
                 Ok(wall) => {
-                    let wall = wall.into_iter().filter(|post| !is_spoken_for(scenario, post));
-                    walls.extend(wall.map(|post| (post.cell.row, post.cell.col, post.side as usize)));
+                    for (post, valley) in wall.into_iter().filter(|(post, _)| !is_spoken_for(scenario, post)) {
+                        walls.extend((valley != Valley::High).then(|| key(&post)));
+                        sure.extend((valley == Valley::Own).then(|| key(&post)));
+                    }
                     doubt = None;
                 }
                 // In a corner, the river may come by the other side.
@@ -63,7 +69,16 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<(usize, Doubt)>)> {
         }
         doubts.extend(doubt.map(|doubt| (index, doubt)));
     }
-    Ok((walls, doubts))
+    let mut gaps = gaps::of(&(&walls - &sure));
+    // An inflow's line says that every arm which it crosses is its river's.
+    for (inflow, mouths) in scenario.inflows.iter().zip(&inflows) {
+        gaps.retain(|gap| !mouths.iter().any(|mouth| inflow.cells.iter().any(|&(cell, _)| gap.has(mouth.side, cell))));
+    }
+    Ok((walls, gaps, doubts))
+}
+
+fn key(post: &Post) -> (usize, usize, usize) {
+    (post.cell.row, post.cell.col, post.side as usize)
 }
 
 fn is_spoken_for(scenario: &Scenario, post: &Post) -> bool {
@@ -126,14 +141,13 @@ impl Rings {
             {
                 continue;
             }
-            let key = (cell.row, cell.col, ring::side(terrain, cell, facing, |cell| tracer.bed(cell))? as usize);
-            if !self.places.contains_key(&key) {
+            let face = (cell.row, cell.col, ring::side(terrain, cell, facing, |cell| tracer.bed(cell))? as usize);
+            if !self.places.contains_key(&face) {
                 let (ring, index) = (tracer.ring((cell, facing))?, self.all.len());
-                let keys = ring.iter().map(|post| (post.cell.row, post.cell.col, post.side as usize));
-                self.places.extend(keys.enumerate().map(|(at, key)| (key, (index, at))));
+                self.places.extend(ring.iter().enumerate().map(|(at, post)| (key(post), (index, at))));
                 self.all.push(ring);
             }
-            let (ring, at) = self.places[&key];
+            let (ring, at) = self.places[&face];
             near.push((self.all[ring][at], ring, at));
         }
         Ok(near)
@@ -151,7 +165,13 @@ struct Mouth {
 
 impl Mouth {
     /// Its side as far as a river could stand, and round each corner up to the divide, but not the way out.
-    fn wall(&self, scenario: &Scenario, ring: &[Post], peak_m3_s: f64, is_alone: bool) -> Result<Vec<Post>, Doubt> {
+    fn wall(
+        &self,
+        scenario: &Scenario,
+        ring: &[Post],
+        peak_m3_s: f64,
+        is_alone: bool,
+    ) -> Result<Vec<(Post, Valley)>, Doubt> {
         // Place 0 is the mouth from here on.
         let ring = [&ring[self.at..], &ring[..self.at]].concat();
         let lowest_of = |is_counted: &dyn Fn(&Post) -> bool| {
@@ -194,7 +214,8 @@ impl Mouth {
         let mut wall: Vec<Post> = own.map(|(_, post)| *post).collect();
         ways(&ring, way_out).iter().for_each(|way| wall.extend(self.up_to_the_divide(way)));
         wall.retain(|post| post.bed_m < self.bed_m + REACH_M);
-        Ok(wall)
+        let valleys: HashMap<_, _> = ring.iter().map(key).zip(gaps::valleys(&ring, self.bed_m)).collect();
+        Ok(wall.into_iter().map(|post| (post, valleys[&key(&post)])).collect())
     }
 
     /// Whether a way along the outline crosses no bank.

@@ -31,6 +31,9 @@ pub enum Reason {
     Hole,
 }
 
+/// So many bits of a set of walls are those of the reasons.
+pub const REASON_BITS: usize = (Reason::Hole as usize + 1) * ALL.len();
+
 impl Reason {
     /// Its bit for a side of the terrain, in a set of the walls that water reached.
     pub fn bit(self, side: Edge) -> u64 {

@@ -181,6 +181,7 @@ pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch,
     if let Some(readings) = &mut tiles.readings {
         traces.finish(model, water, readings);
     }
+    boundary.note_gaps(|row, col| tiles.records[records::at(block, records::DEPTH, row, col)], tiles.tally);
     // Water past either limit has a signal past this one.
     if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {
         tiles.tally.fault =

@@ -157,6 +157,11 @@ fn a_mouth_is_walled_across_an_island_and_along_a_ragged_margin() {
         let mut scenario = turned.scenario(3600.0, 0.035, bed);
         let first_m = (0..).map(|cell| 5.0 + 10.0 * f64::from(cell)).find(|&x| !bed(x, 65.0).is_nan()).unwrap();
         scenario.inflows = vec![turned.point(first_m + 10.0, 65.0, 200.0)];
+        // The other arm falls outward, so it may be a way out, unless the inflow's line crosses it.
+        let refusal = Run::try_model(Model::new(scenario.clone()).unwrap()).unwrap_err().to_string();
+        assert!(refusal.contains("another valley"), "{refusal}");
+        let other_m = (0..).map(|cell| 5.0 + 10.0 * f64::from(cell)).find(|&x| !bed(x, 225.0).is_nan()).unwrap();
+        scenario.inflows[0].cells.push((turned.cell(other_m + 10.0, 225.0), 1.0));
         let run = Run::of(&scenario);
         assert!(run.m3("outflow") > 0.3 * run.m3("inflow"));
         assert_eq!(left_m3(&run, turned.end), run.m3("outflow"), "{}", run.notes());

@@ -5,6 +5,7 @@ mod continuing;
 mod culverts;
 mod edges;
 mod ensembles;
+mod guessed_walls;
 mod held_sections;
 mod known_answers;
 mod ledger;

@@ -1,0 +1,105 @@
+//! Other valleys on the side where a river enters.
+//!
+//! One that is high above the river is not the river's, and gets no wall. A low one may be an arm behind an island, by
+//! which the river would run back out, or a stream's outlet. It is walled, and the run stops if water gathers there.
+
+use std::ops::Range;
+
+use ledgerline::{Result, bad_input};
+use ledgerline_flood_io::{Cell, Edge};
+use serde::{Deserialize, Serialize};
+
+use super::mouths::{BANK_M, Walls};
+use super::notes::{self, coordinates};
+use super::ring::Post;
+use super::{ALL, LEVEL_M, place};
+use crate::Model;
+use crate::tally::Tally;
+
+/// Another valley is not the river's if it is this far above the river's bed.
+const APART_M: f64 = 10.0;
+/// A narrower dip is a gully in the river's own hillside. Nearly every terrain has some.
+const LEAST_CELLS: usize = 6;
+/// Water that is this deep against a gap's wall has gathered there.
+pub const GATHERED_M: f32 = 0.5;
+
+/// Whose valley a face of the outline is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Valley {
+    /// The river's own, or none.
+    Own,
+    /// One that is in doubt.
+    Low,
+    /// Another's.
+    High,
+}
+
+/// That of each post of a ring, which starts at a river's mouth with its bed at a height.
+pub fn valleys(ring: &[Post], bed_m: f64) -> Vec<Valley> {
+    let highest = |top_m: &mut f64, post: &Post| {
+        *top_m = top_m.max(post.bed_m);
+        Some(*top_m)
+    };
+    let back_m = Vec::from_iter(ring.iter().rev().scan(ring[0].bed_m, highest));
+    let banks_m =
+        ring.iter().scan(ring[0].bed_m, highest).zip(back_m.into_iter().rev()).map(|(one, other)| one.min(other));
+    let valley = |(post, bank_m): (&Post, f64)| match post.bed_m {
+        floor_m if bank_m < bed_m + BANK_M || bank_m < floor_m + LEVEL_M => Valley::Own,
+        floor_m if floor_m < bed_m + APART_M => Valley::Low,
+        _ => Valley::High,
+    };
+    ring.iter().zip(banks_m).map(valley).collect()
+}
+
+/// A stretch of wall across a valley that is in doubt.
+#[derive(Serialize, Deserialize)]
+pub struct Gap {
+    /// The number of its side.
+    side: usize,
+    places: Range<usize>,
+}
+
+impl Gap {
+    /// Whether it is on a side, and abreast of a cell.
+    pub fn has(&self, side: Edge, cell: Cell) -> bool {
+        self.side == side as usize && self.places.contains(&place(side, cell))
+    }
+}
+
+/// The stretches that some faces make up.
+pub fn of(faces: &Walls) -> Vec<Gap> {
+    let mut places = Vec::from_iter(faces.iter().map(|&(row, col, side)| (side, place(ALL[side], Cell { row, col }))));
+    places.sort_unstable();
+    places.dedup();
+    let runs =
+        places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1).filter(|run| run.len() >= LEAST_CELLS);
+    runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1 }).collect()
+}
+
+/// The bit of a gap among a tally's walls. Very many gaps have to share them.
+fn bit(gap: usize) -> u64 {
+    1 << (notes::REASON_BITS + gap % (u64::BITS as usize - notes::REASON_BITS))
+}
+
+/// That of the gap which a cell on a side is in, if any.
+pub fn bit_at(gaps: &[Gap], side: Edge, cell: Cell) -> Option<u64> {
+    gaps.iter().position(|gap| gap.has(side, cell)).map(bit)
+}
+
+/// Refuses a flood that has gathered in a gap by a time, with the lines that settle it.
+pub fn check(model: &Model, tally: &Tally, time_s: f64) -> Result<()> {
+    let lines = |(_, gap): (usize, &Gap)| {
+        let (_, [from, to]) = coordinates(model.scenario.terrain.grid(), ALL[gap.side], &gap.places);
+        let edge = notes::name(ALL[gap.side]);
+        format!("\n\n[[boundary]]\nedge = \"{edge}\"\nkind = \"free\"\nfrom = {from:.2}\nto = {to:.2}")
+    };
+    let wet = model.edges.gaps.iter().enumerate().filter(|(gap, _)| tally.walls & bit(*gap) != 0);
+    match String::from_iter(wet.map(lines)) {
+        lines if lines.is_empty() => Ok(()),
+        lines => Err(bad_input(format!(
+            "by {time_s:.0} s, water stood {GATHERED_M} m deep against the edge that an inflow enters by, in another valley \
+             than the inflow's. The ground falls outward there. If that is a way out, add these lines at the scenario's \
+             end. If it is an arm of the river that enters, add them with kind = \"closed\":{lines}"
+        ))),
+    }
+}
