@@ -81,12 +81,16 @@ fn a_column_on_a_slope_gains_no_more_speed_than_its_fall_gives() {
     for (cell_m, slope) in
         [1.0, 5.0, 30.0].into_iter().flat_map(|cell_m| [0.0, 0.01, 0.05].map(|slope| (cell_m, slope)))
     {
-        for (column_m, edges) in [(3.0, Edges::Closed), (10.0, Edges::Closed), (10.0, Edges::Free)] {
-            let mut scenario = column(column_m, cell_m, slope, 0.03);
+        let columns = [(3.0, Edges::Closed), (10.0, Edges::Closed), (10.0, Edges::Free)];
+        for ((column_m, edges), manning) in columns.into_iter().flat_map(|it| [0.001, 0.012, 0.03].map(|n| (it, n))) {
+            let mut scenario = column(column_m, cell_m, slope, manning);
             scenario.edges = edges;
             let speed = greatest(Run::of(&scenario).map("max_speed.tif"));
             let most = front_m_s(column_m, slope * cell_m * 80.0);
-            assert!(speed < most, "{speed} m/s from {column_m} m, in cells of {cell_m} m at slope {slope}");
+            assert!(
+                speed < most,
+                "{speed} m/s from {column_m} m, in cells of {cell_m} m at slope {slope}, n {manning}"
+            );
         }
     }
 }
