@@ -11,7 +11,7 @@
 | makes a work array for each size | the first array stayed the baseline | a work array is still watched for being replaced |
 | fills aligned records | the audit compared padding | [padding is cleared](bug-padding-in-tiles.md) |
 
-New scripts showed three more: SciPy's triangulations and sparse matrices fill attributes too, `.values` makes xarray swap a lazy array for a loaded one, and the globals of a
+27 new scripts showed more: SciPy's triangulations, sparse matrices and Zarr's cached properties fill attributes too, `.values` makes xarray swap a lazy array for a loaded one, and the globals of a
 kernel inside a helper counted as the helper's. A loaded array stands for its file for as long as their checksums agree.
 
 | for libraries' objects | verdict |

@@ -14,7 +14,7 @@ and in a reshard, and the coordinator judges the merged whole.
 
 | fact | form |
 | --- | --- |
-| the values | a digest at a function's 1st, 9th, 65th call and so on, or a mark that two differed |
+| the values | a digest at a function's 1st, 9th, 65th call and so on, and 8 times a doubling if they vary, or a mark that two differed |
 | tasks change it | the count of calls before which none did |
 | who reads it | each function that was *called*, with its last call. Every start passes every call, so this needs no saving |
 | a reader ignores the changes | its name |
@@ -31,7 +31,8 @@ read is harmless, and the digests up to it are still compared.
 
 **Tests:** `python/tests/test_restarts.py`, on the same nodes and on others, and those in `coordinator/src/values.rs`.
 
-**Cost.** Some tens of bytes a variable in each manifest. A changed array fails the resumed run only at its end, and its saves then stay refused. Older manifests open with
+**Cost.** Some tens of bytes a variable in each manifest, and about 100 for each doubling of the calls if it varies. A changed array fails the resumed run only at its end, and its saves then stay refused. Older manifests open with
 no facts, so a run resumed from one is refused if an unset work array was used only by saved tasks.
 
-**What is left.** A value that differs after a resume only between the calls that have a digest.
+**What is left.** A value that differs after a resume only after the last saved call that has a digest. The first version had only the sparse digests, which left up to 7/8 of the saved calls
+uncovered. To cover all, a node would have to be told each variable's digest at every call.

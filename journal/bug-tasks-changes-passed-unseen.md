@@ -21,3 +21,12 @@ Five ways to a complete, wrong result, **found by** models testing the Python cl
 task ever writes now counts as differing, as it does in a dict.
 
 **What is left.** Frames are read at a function's 1st, 9th, 65th call and so on, and when a task is seen to change something. A plain array that is part work space and part data is not compared.
+
+The arrays among the attributes of an object that can't be pickled are compared too. These stay unseen, and `python/tests/test_known_issues.py` shows the first two:
+
+| case | why |
+| --- | --- |
+| what tasks leave in an array of over 64 MiB | A trial needs two copies of it, and to put zeros back touches pages that the script never used. That could end a correct run for lack of memory |
+| the data of a compiled object, such as a `splu` | It shows Python nothing but its class |
+| a raw address that a kernel keeps | It is a plain number |
+| masked items that a kernel stores | That is NumPy's own behaviour, and the same on any number of nodes |

@@ -115,11 +115,12 @@ def parts(value: Any, local: bool, for_saves: bool = False) -> object:
         frame = value.gi_frame
         return frame and [frame.f_lasti, dict(frame.f_locals)]
     if is_record(value):
-        return fields(value)
+        is_whole = for_saves or is_own(kind.__module__)
+        return fields(value) if is_whole else _libraries.without_cached_properties(value, fields(value))
     if isinstance(value, threading.local | contextvars.ContextVar) and not for_saves:
         return vars(value) if isinstance(value, threading.local) else [value.get(None)]
     if id(value) in _HANDLES:
-        return kind.__name__
+        return _handles_parts(value, for_saves)
     return _libraries.data_of(value, for_saves) or _pickled_parts(value, for_saves)
 
 
@@ -130,12 +131,23 @@ def _pickled_parts(value: Any, for_saves: bool) -> object:
             pickle.dumps(value, protocol=5, buffer_callback=lambda _: None)
             _DATA.add(type(value))
         reduced = [list(part) if isinstance(part, Iterator) else part for part in value.__reduce_ex__(4)[1:5]]
-        if not for_saves:
+        if not (for_saves or is_own(type(value).__module__)):
             reduced[1:2] = [_libraries.without_caches(value, reduced[1] if reduced[1:] else None)]
         return reduced
     with contextlib.suppress(TypeError):
         _HANDLES[id(value)] = value
-    return type(value).__name__
+    return _handles_parts(value, for_saves)
+
+
+def _handles_parts(value: object, for_saves: bool) -> object:
+    """Its numbers may be descriptors or ids, which differ between nodes. Its arrays are data."""
+    return type(value).__name__ if for_saves else (type(value).__name__, _arrays_in(value))
+
+
+def _arrays_in(value: object) -> dict[str, object]:
+    attributes = getattr(value, "__dict__", None)
+    items = list(attributes.items()) if type(attributes) is dict else []
+    return {name: part for name, part in items if isinstance(part, np.ndarray)}
 
 
 def _constants(code: types.CodeType) -> list[object]:
@@ -164,6 +176,8 @@ def items_of(value: Any) -> Iterator[tuple[object, object]]:
         yield from enumerate(list(value))
     elif has_fields(value):
         yield from fields(value).items()
+    elif id(value) in _HANDLES:
+        yield from _arrays_in(value).items()
 
 
 def has_fields(value: object) -> bool:

@@ -1,5 +1,6 @@
 """What the objects of some libraries hold besides their data: caches, unused room, pointers and random ids."""
 
+import functools
 import sys
 import zlib
 from collections.abc import Callable
@@ -60,8 +61,22 @@ def data_of(value: Any, for_saves: bool) -> object:
     return None
 
 
+def without_cached_properties(value: object, attributes: dict[str, Any]) -> dict[str, Any]:
+    """A library's object's attributes, less those that it works out from the others when first asked."""
+    cached = _cached_properties(type(value))  # type: ignore[arg-type]
+    return {name: part for name, part in attributes.items() if name not in cached}
+
+
+@functools.cache
+def _cached_properties(kind: type) -> set[str]:
+    members = (member for base in kind.__mro__ for member in vars(base).items())
+    return {name for name, member in members if isinstance(member, functools.cached_property)}
+
+
 def without_caches(value: object, state: object) -> object:
-    """The state that an object of pandas, xarray or SciPy pickles, less what reading it fills."""
+    """The state that a library's object pickles, less what reading it fills."""
+    if isinstance(state, dict):
+        state = without_cached_properties(value, state)
     if type(value).__module__.partition(".")[0] not in ("pandas", "xarray", "scipy"):
         return state
     # Attributes are pickled as dicts, alone or in a tuple, and an empty one may be left out.

@@ -214,7 +214,8 @@ class Reach:
                     self.places[f"{label}[{item!r}]", id(place.root)] = array
                 else:
                     self._follow(label, item)
-            if isinstance(value, (*CONTAINERS, tuple, np.ndarray)) and getattr(value, "__dict__", None):
+            is_subclass = isinstance(value, (*CONTAINERS, tuple, np.ndarray)) and is_own(type(value).__module__)
+            if is_subclass and getattr(value, "__dict__", None):
                 self._held(f"{label}.__dict__", value.__dict__, is_compared_at_once=False)
         self._follow(label, type(value) if is_record(value) else value)
 

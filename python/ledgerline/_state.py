@@ -153,6 +153,19 @@ class Watcher:
         self._subject = Subject("", body, [], [], [], [])
 
     def _at_call(self, calls: int) -> int:
+        """Gets the number of calls so far, and returns the number at which it is next due."""
+        if not calls or (calls > 1 and _is_power(calls, bits=3)):
+            self._look_around(calls)
+        # A resumed run must have the same values as far as its save, wherever in the list that was cut.
+        count = calls if self._function.calls == 1 else self._function.calls * (not calls)
+        if _process.ON_NODE and count and count == _next_mark(count - 1):
+            for variable in (outer.variable for outer in self._subject.read):
+                if variable.trail.varies() and not variable.changer:
+                    variable.note_trail(Watch.now())
+        return _next_mark(calls)
+
+    def _look_around(self, calls: int) -> None:
+        """For the 1st, 9th, 65th call and so on."""
         if not calls:
             if not State.open:
                 self.native.reset()
@@ -177,7 +190,6 @@ class Watcher:
                 outer.variable.trail.add(outer.slot.digest())
                 if _is_power(self._function.calls):
                     outer.variable.note_trail(Watch.now())
-        return max(8 * calls, 8)
 
     def _note_callers(self) -> None:
         if self._state.reads.note_callers(self._function.name, list(self._outers.values())):
@@ -341,6 +353,12 @@ def _is_plain_array(value: object) -> bool:
     return isinstance(value, np.ndarray) and not value.dtype.hasobject
 
 
-def _is_power(count: int) -> bool:
-    """Whether it is 1, 16, 256 and so on."""
-    return count.bit_count() == 1 and count.bit_length() % 4 == 1
+def _next_mark(count: int) -> int:
+    """The next number with at most four significant bits: there are 8 for each doubling."""
+    stride = 1 << max(count.bit_length() - 4, 0)
+    return (count // stride + 1) * stride
+
+
+def _is_power(count: int, bits: int = 4) -> bool:
+    """Whether it is 1, 16, 256 and so on, or a power of another power of two."""
+    return count.bit_count() == 1 and count.bit_length() % bits == 1

@@ -77,6 +77,19 @@ def test_a_value_that_differs_after_the_stop_is_refused(stopped, volume, nodes):
     assert "`volume`, which step reads, differs" in stopped.refusal(nodes)
 
 
+def test_so_is_one_that_differs_only_in_a_stretch_of_the_saved_calls(stopped):
+    stopped.begin(kernel("h += rain"), "for t in range(40):\n    rain = t + value * (20 < t < 30)\n    step(y[0])")
+    stopped.value.write_text("6000000")
+    assert "`rain`, which step reads, differs" in stopped.refusal(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no digest is kept of the last few saved calls")
+def test_known_issue_a_value_that_differs_only_in_the_last_saved_call(stopped):
+    stopped.begin(kernel("h += rain"), "for t in range(40):\n    rain = t + value * (t == 39)\n    step(y[0])")
+    stopped.value.write_text("6000000")
+    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
+
+
 @layouts
 def test_work_space_that_only_saved_tasks_used_may_differ(stopped, nodes):
     before = "work, kit = np.random.rand(1), [np.ones(1), np.random.rand(1)]"

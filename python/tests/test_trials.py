@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray
 from test_program_order import both_ways, kernel, program
 
 WORK = "work = np.zeros(8)\n"
@@ -99,6 +100,16 @@ RIGHT = {
         "h += forcing.rain.values[t]",
         EACH_DAY.format("forcing.sizes['t']"),
     ),
+    "a store that is loaded when first read": (
+        "import xarray\nforcing = xarray.open_zarr('rain.zarr', chunks=None, consolidated=False)",
+        "h += forcing.rain.values[t]",
+        EACH_DAY.format("forcing.sizes['t']"),
+    ),
+    "a masked array": (
+        DAYS + "gaps = np.ma.masked_less(days, 0)",
+        "h += gaps.filled()[1]",
+        EACH_DAY.format("len(gaps)"),
+    ),
     "an attribute that is made when needed": (
         "class Solver:\n    def solve(self, h):\n        if not hasattr(self, 'work'):\n"
         "            self.work = np.zeros(1)\n        h[:] = np.add(h, 1, out=self.work)\nsolver = Solver()",
@@ -128,10 +139,10 @@ RIGHT = {
 @pytest.mark.parametrize("case", RIGHT)
 def test_a_correct_script_completes(scene, case, way):
     before, body, block = RIGHT[case]
-    if "rain.nc" in before:
-        import xarray
-
-        xarray.Dataset({"rain": ("t", np.ones(30))}).to_netcdf("rain.nc", engine="scipy")
+    if "forcing" in before:
+        forcing = xarray.Dataset({"rain": ("t", np.ones(30))})
+        forcing.to_netcdf("rain.nc", engine="scipy")
+        forcing.to_zarr("rain.zarr", consolidated=False)
     assert (scene.run(*way.split(), program(scene, before + kernel(body), block))["y"] == 30).all()
 
 
@@ -236,6 +247,7 @@ def test_a_flag_is_found_although_the_script_has_moved_on(scene, way):
         ("scipy.interpolate.LinearNDInterpolator([[0, 0], [0, 5], [5, 0], [5, 5]], drawn)", "rain(1, 1)"),
         ("scipy.interpolate.UnivariateSpline(range(4), drawn)", "rain(1)"),
         ("scipy.spatial.KDTree(drawn[:, None])", "rain.query([0])[0]"),
+        ("scipy.interpolate.Rbf(range(4), drawn, function=lambda r: r + 1)", "rain(1)"),
         ("[drawn, np.zeros(4)]", "np.add(h, rain[0], out=rain[1])[0]"),
     ],
 )

@@ -37,6 +37,9 @@ pub struct Trail {
     digest: AtomicU64,
     /// Whether any was no address.
     has_data: AtomicBool,
+    /// The digest at the last call, or 0, and whether two calls in a row have had different ones.
+    last: AtomicU64,
+    varies: AtomicBool,
 }
 
 #[pymethods]
@@ -52,6 +55,10 @@ impl Trail {
 
     fn digest(&self) -> u64 {
         self.digest.load(Relaxed)
+    }
+
+    fn varies(&self) -> bool {
+        self.varies.load(Relaxed)
     }
 
     fn has_only_addresses(&self) -> bool {
@@ -191,7 +198,11 @@ impl Slot {
             digest = self::digest(&value, Purpose::Glance(most))?;
             self.constant.store(if is_constant(&value)? { digest } else { 0 }, Relaxed);
         }
-        self.trail.get().add(digest);
+        let trail = self.trail.get();
+        if ![0, digest].contains(&trail.last.swap(digest, Relaxed)) {
+            trail.varies.store(true, Relaxed);
+        }
+        trail.add(digest);
         Ok(())
     }
 }
