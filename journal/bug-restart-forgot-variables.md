@@ -36,3 +36,6 @@ no facts, so a run resumed from one is refused if an unset work array was used o
 
 **What is left.** A value that differs after a resume only after the last saved call that has a digest. The first version had only the sparse digests, which left up to 7/8 of the saved calls
 uncovered. To cover all, a node would have to be told each variable's digest at every call.
+
+A `functools.cache` is tried only at the list's end, since emptying it earlier could disturb the script. If only saved tasks used it, no task is left to try.
+Refusing that would refuse each correct script that uses a cache early and then loses its nodes.

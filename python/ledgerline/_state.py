@@ -8,10 +8,11 @@ Every check is made at a count of calls or of runs, and none by the clock.
 """
 
 import contextlib
+import sys
 import types
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -21,7 +22,7 @@ from ._native import Error, Session, Slot, Watch
 from ._reach import Place, Reach
 from ._reads import Reads
 from ._source import inner, name_of
-from ._trials import OWN_SHARE, Gate, Subject, Witness, refuse_overwritten
+from ._trials import OWN_SHARE, Finding, Gate, Subject, Witness, refuse_overwritten
 from ._variables import END, Baseline, Outer, Variable
 
 # Arguments up to this size are kept, to run a task again.
@@ -114,8 +115,22 @@ class State:
             outer.variable.is_read_by_script = bool(self.reads.of([outer], through_functions))
         return outer.variable.is_read_by_script
 
+    def refuse(self, finding: Finding) -> NoReturn:
+        """Fails the run. A resumed one might not make the finding again, so a node has the run's record keep it."""
+        sys.stdout.flush()
+        self.session.refuse(str(finding))
+        raise finding
+
     def finish(self) -> None:
         """Makes the last checks, and has the nodes compare the rest."""
+        try:
+            self._check_last()
+        except Finding as finding:
+            self.refuse(finding)
+        if _process.ON_NODE:
+            self._note_last()
+
+    def _check_last(self) -> None:
         for function in self.functions.values():
             if function.latest:
                 function.latest.finish()
@@ -129,7 +144,9 @@ class State:
             for witness in reversed(function.witnesses):
                 if witness.try_again(self.gate, _trials.try_hidden_state):
                     break
-        for variable in variables if _process.ON_NODE else ():
+
+    def _note_last(self) -> None:
+        for variable in self.variables.values():
             if variable.latest:
                 # The script may have used the name for something else since.
                 if variable.latest.slot.is_as_called():
@@ -155,7 +172,10 @@ class Watcher:
     def _at_call(self, calls: int) -> int:
         """Gets the number of calls so far, and returns the number at which it is next due."""
         if not calls or (calls > 1 and _is_power(calls, bits=3)):
-            self._look_around(calls)
+            try:
+                self._look_around(calls)
+            except Finding as finding:
+                self._state.refuse(finding)
         # A resumed run must have the same values as far as its save, wherever in the list that was cut.
         count = calls if self._function.calls == 1 else self._function.calls * (not calls)
         if _process.ON_NODE and count and count == _next_mark(count - 1):
@@ -228,10 +248,13 @@ class Watcher:
         subject = self._subject
         if not (subject.outers or subject.caches or subject.identities):
             return subject.body(*args)
-        if not self._pure:
-            return self._run(args)
-        with self._state.gate.enter():
-            return self._run(args)
+        try:
+            if not self._pure:
+                return self._run(args)
+            with self._state.gate.enter():
+                return self._run(args)
+        except Finding as finding:
+            self._state.refuse(finding)
 
     def _run(self, args: tuple[Any, ...]) -> Any:
         function = self._function
@@ -342,8 +365,8 @@ def _note_changed_arrays(outer: Outer) -> None:
         outer.variable.note_changed_arrays(outer.scripts.arrays, outer.slot.digests_of_arrays())
 
 
-def _for_the_script(variable: Variable) -> Error:
-    return Error(
+def _for_the_script(variable: Variable) -> Finding:
+    return Finding(
         f"{variable.changer} changes {variable.shown}, which the script reads. {OWN_SHARE}. Write the value to a "
         "tile, and use `flow.read` or a reduction"
     )

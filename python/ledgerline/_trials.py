@@ -20,6 +20,10 @@ _PLAIN = (int, float, complex, str, np.number, np.bool_)
 _LEAST_ADDRESS = 1 << 22
 
 
+class Finding(Error):
+    """Tasks have broken a rule, so the work that is saved may be wrong."""
+
+
 class Subject(NamedTuple):
     """A function's code and what it can reach."""
 
@@ -126,13 +130,13 @@ def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
                     refuse_overwritten(outer.variable)
         with _undone(subject):
             if stuck := [outer for outer in changed if not outer.undo_changes()]:
-                raise Error(
+                raise Finding(
                     f"{subject.name} reads {_listed(stuck)} in a way that can't be undone, so it may depend on that. "
                     f"{OWN_SHARE}. Pass the value in a tile, or keep work space in an array"
                 )
             without = _tasks.outcome(subject.body, args)
     if with_changes != without:
-        raise Error(f"{subject.name} depends on {_listed(changed)}. {OWN_SHARE}. Pass the value in a tile")
+        raise Finding(f"{subject.name} depends on {_listed(changed)}. {OWN_SHARE}. Pass the value in a tile")
     for outer in changed:
         outer.variable.note_cleared(subject.name)
 
@@ -149,12 +153,12 @@ def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> Non
             here = outcome()
             with _tasks.as_if_elsewhere(module, name):
                 if outcome() != here:
-                    raise Error(f"{subject.name} depends on `{module.__name__}.{name}`, which differs between nodes")
+                    raise Finding(f"{subject.name} depends on `{module.__name__}.{name}`, which differs between nodes")
         for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
             remembered = outcome()
             cache.cache_clear()
             if outcome() != remembered:
-                raise Error(
+                raise Finding(
                     f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "
                     "when it is called again. Each node has a cache of its own"
                 )
@@ -163,7 +167,7 @@ def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> Non
 def refuse_overwritten(variable: Variable) -> None:
     """Fails the run if tasks both overwrite and read the variable."""
     if variable.overwriter and variable.readers:
-        raise Error(
+        raise Finding(
             f"{variable.readers[0]} reads {variable.shown}, which {variable.overwriter} assigns or advances. "
             f"{OWN_SHARE}, and a run that depends on them is not deterministic. Pass a value in a tile, and make a "
             "random generator in the kernel, from a seed that it is given"

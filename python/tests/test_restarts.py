@@ -20,10 +20,10 @@ class Stopped:
         self.scene, self.value, self.brake = scene, elsewhere / "value", elsewhere / "brake"
         self.value.write_text("5000000")
 
-    def begin(self, before, first, nodes=2):
+    def begin(self, before, first, nodes=2, last=""):
         brake = kernel(f"time.sleep(0.05 * os.path.exists({str(self.brake)!r}))\nh += 1", "slow")
         before = f"value = int(open({str(self.value)!r}).read())\n{before}{brake}"
-        self.script = program(self.scene, before, f"{first}\nfor _ in range({STEPS}):\n    slow.map(y)")
+        self.script = program(self.scene, before, f"{first}\nfor _ in range({STEPS}):\n    slow.map(y)\n{last}")
         self.brake.touch()
         words = ["run", "--nodes", nodes, "--workers", 1, "--save-every", 0.1, "--out", "out", self.script]
         with subprocess.Popen([COMMAND, *map(str, words)]) as run:
@@ -102,3 +102,30 @@ def test_work_space_that_only_saved_tasks_used_may_differ(stopped, nodes):
 def test_first_values_keep_no_run_from_changing_to_or_from_one_node(stopped, before, after):
     stopped.begin("", "y = flow.array('z', 6, tile=1, init=np.arange(6.0))", nodes=before)
     assert stopped.result(after).tolist() == list(range(6))
+
+
+def test_a_run_that_the_audit_has_failed_is_not_resumed(stopped):
+    # The kernel is found out while the file is there, and would pass without it.
+    draw = kernel(f"h += np.random.default_rng().random() * os.path.exists({str(stopped.value.with_name('draws'))!r})")
+    stopped.begin(draw, "", last="step.map(y)")
+    stopped.value.with_name("draws").touch()
+    assert "not deterministic" in stopped.refusal(2)
+    stopped.value.with_name("draws").unlink()
+    assert "not deterministic" in stopped.refusal(2)
+    assert (stopped.scene.run("--nodes", 2, "--fresh", stopped.script)["y"] == STEPS).all()
+
+
+def test_nor_is_one_that_a_last_trial_has_failed(stopped):
+    # The cache is tried at the list's end, and only by a process that has run its kernel.
+    before = "@functools.cache\ndef draw(): return time.time()" + kernel("h += draw()")
+    stopped.begin(before, "", last="step.map(y)")
+    assert "`draw` has remembered" in stopped.refusal(2)
+    assert "the run can't be resumed" in stopped.refusal(2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cache is tried only at the end, on a task of that start"
+)
+def test_known_issue_a_cached_draw_that_only_saved_tasks_used(stopped):
+    stopped.begin("@functools.cache\ndef draw(): return time.time()" + kernel("h += draw()"), "step.map(y)")
+    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode

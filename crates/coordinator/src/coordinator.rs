@@ -208,7 +208,9 @@ impl Coordinator {
             },
             |this| this.collection.poll(&mut this.run),
         ];
-        for step in if self.run.repairs { repair } else { compute } {
+        let refuse: &[fn(&mut Self)] = &[|this| Failures::end_for_finding(&mut this.run)];
+        let steps = if self.run.record.finding.is_some() { refuse } else { compute };
+        for step in if self.run.repairs { repair } else { steps } {
             if self.run.outcome().is_none() {
                 step(self);
                 self.pass_on_changes();
@@ -563,6 +565,7 @@ impl Coordinator {
                 self.search.node_broken(run, node);
                 self.failures.no_port(run, node, &error);
             }
+            Report::NotDeterministic(error) => Failures::not_deterministic(run, error),
             Report::Failed { error, bad_input } => {
                 let cause = if bad_input { Cause::BadInput } else { Cause::Other };
                 run.end(Outcome::Failed { error, cause, missing_tiles: Vec::new() });

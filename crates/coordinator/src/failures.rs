@@ -8,6 +8,7 @@ use ledgerline_core::{NodeId, TileId};
 use crate::Time;
 use crate::clock::doubled;
 use crate::run::{Change, Destination, Run};
+use crate::{Cause, Outcome};
 
 /// The pause before a node's third restart in a row without progress. It doubles with each further one.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -68,6 +69,23 @@ impl Failures {
         }
         run.record.suspect_tasks.push(task);
         self.restart(run, node, 1, error);
+    }
+
+    /// The audit has caught a kernel. It samples, so a resumed run might not, and the record must keep the finding.
+    pub fn not_deterministic(run: &mut Run, error: String) {
+        if run.record.announced == 0 && run.record.save.is_none() {
+            return run.fail(error);
+        }
+        run.record.finding.get_or_insert(error);
+        run.outbox.record_changed();
+    }
+
+    /// Fails a run with such a finding, once that is durable.
+    pub fn end_for_finding(run: &mut Run) {
+        if let Some(finding) = run.record.finding.as_ref().filter(|_| run.outbox.is_durable()) {
+            let error = format!("{finding}. The saves may hold such work, so the run can't be resumed");
+            run.end(Outcome::Failed { error, cause: Cause::NotDeterministic, missing_tiles: Vec::new() });
+        }
     }
 
     /// The node can't go on where it is. The second time in a row, another machine's disk is tried.

@@ -181,6 +181,8 @@ pub enum Cause {
     Other,
     /// Exports that the saves rely on are gone, so the run can only start anew.
     MissingExports,
+    /// The saves may hold the work of a kernel that is not deterministic, so the run can only start anew.
+    NotDeterministic,
 }
 
 impl Outcome {
@@ -190,7 +192,7 @@ impl Outcome {
             Outcome::Complete => 0,
             Outcome::Failed { cause: Cause::BadInput, .. } => 2,
             Outcome::Failed { cause: Cause::MissingTiles | Cause::MissingExports, .. } => 3,
-            Outcome::Failed { cause: Cause::Other, .. } | Outcome::Cancelled => 1,
+            Outcome::Failed { cause: Cause::Other | Cause::NotDeterministic, .. } | Outcome::Cancelled => 1,
         }
     }
 }

@@ -58,6 +58,9 @@ pub struct Record {
     /// meanwhile. That they lack a save says nothing about whether it committed.
     #[serde(default)]
     pub(crate) doubt: Option<BTreeSet<(NodeId, MachineId)>>,
+    /// What the audit has found, once there may be saves. No later command goes on from those.
+    #[serde(default)]
+    pub(crate) finding: Option<String>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.

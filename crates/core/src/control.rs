@@ -401,4 +401,6 @@ pub enum Report {
     /// For its own agent: all that this save has is computed. Until [`Order::Seal`], it says so again and again, and
     /// writes no manifest, which a later search of the disks would adopt.
     Sealing(u64),
+    /// The audit has found a kernel that is not deterministic. The run fails, and its saves may hold such work.
+    NotDeterministic(String),
 }

@@ -275,7 +275,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
-        Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } => false,
+        Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
     }
 }
 

@@ -96,9 +96,12 @@ impl Named for Kernel {
 /// Why a job has no outputs. Each message names the task.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    /// The kernel returned an error, or failed the audit. Another try would do the same.
+    /// The kernel returned an error. Another try would do the same.
     #[error("{0}")]
     Final(String),
+    /// The kernel failed the audit.
+    #[error("{0}")]
+    NotDeterministic(String),
     /// The kernel panicked.
     #[error("{0}")]
     Panic(String),
@@ -206,7 +209,7 @@ impl Runner {
         let outputs = match catch_unwind(AssertUnwindSafe(run)) {
             Ok(Ok(Some(outputs))) => outputs,
             Ok(Ok(None)) => {
-                return Err(Failure::Final(format!(
+                return Err(Failure::NotDeterministic(format!(
                     "{} is not deterministic: two runs on the same inputs gave different bytes. A kernel must not \
                      depend on clocks, threads, addresses or state that it changes, such as a shared random generator \
                      or an open file's position, and must set all of a `fill` output",

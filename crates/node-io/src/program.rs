@@ -23,8 +23,20 @@ const BATCH: usize = 512;
 /// Calls the function that it is given, in which the program's thread sleeps or runs kernels.
 pub type WaitWrapper = fn(&mut (dyn FnMut() + Send));
 
-/// Adds to what is known of the variable with this description. Any thread may call it, also inside a kernel.
-pub type VariableLog = Box<dyn Fn(String, &Variable) + Send + Sync>;
+/// Takes what a program learns of its variables. Any thread may use it, also inside a kernel.
+pub struct VariableLog(&'static Process);
+
+impl VariableLog {
+    /// Adds to what is known of the variable with this description.
+    pub fn note(&self, what: String, variable: &Variable) {
+        self.0.lock().node.note_variable(what, variable);
+    }
+
+    /// Fails the run for good, as the audit does: tasks depend on more than their tiles.
+    pub fn refuse(&self, error: String) -> ! {
+        self.0.kernel_failed(Report::NotDeterministic(error))
+    }
+}
 
 /// Writes out a final version, given with its tile's name.
 pub(crate) type Deliver = Box<dyn Fn(Name, &str, &Buffer) -> Result<(), String> + Send + Sync>;
@@ -133,8 +145,7 @@ impl Program {
 
     /// Where the program notes what it learns of its variables.
     pub fn variable_log(&self) -> VariableLog {
-        let process = self.process;
-        Box::new(move |what, variable| process.lock().node.note_variable(what, variable))
+        VariableLog(self.process)
     }
 
     /// Has `wrapper` make each of this thread's waits. Says whether it is the first.

@@ -238,6 +238,7 @@ impl Process {
         let run = || match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
             Ok(done) => done,
             Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
+            Err(Failure::NotDeterministic(error)) => self.kernel_failed(Report::NotDeterministic(error)),
             Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
         };
         let (outputs, took, pace) = hand.meter.measure(hand.task_time, run);
@@ -247,7 +248,7 @@ impl Process {
         (outputs, took, pace)
     }
 
-    fn kernel_failed(&'static self, report: Report) -> ! {
+    pub(crate) fn kernel_failed(&'static self, report: Report) -> ! {
         self.tell(Input::KernelFailed(report));
         unreachable!("the node exits when a kernel fails")
     }

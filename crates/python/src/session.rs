@@ -388,9 +388,18 @@ impl Session {
         readers: Option<BTreeMap<String, u64>>,
         cleared: Option<String>,
     ) {
-        if let Some(note) = &self.variable_log {
+        if let Some(log) = &self.variable_log {
             let (digests, readers) = (digests.unwrap_or_default(), readers.unwrap_or_default());
-            note(what, &Variable { digests, changed_from, readers, cleared: BTreeSet::from_iter(cleared) });
+            log.note(what, &Variable { digests, changed_from, readers, cleared: BTreeSet::from_iter(cleared) });
+        }
+    }
+
+    /// On a node, ends the process and fails the run for good. Tasks may call it too.
+    fn refuse(&self, py: Python, error: String) {
+        if let Some(log) = &self.variable_log {
+            py.detach(|| {
+                log.refuse(error);
+            });
         }
     }
 

@@ -164,7 +164,7 @@ impl Launch {
         let note = match outcome {
             _ if !saves.exist() => "",
             // The same command would fail in the same way.
-            Outcome::Failed { cause: Cause::BadInput | Cause::MissingExports, .. } => {
+            Outcome::Failed { cause: Cause::BadInput | Cause::MissingExports | Cause::NotDeterministic, .. } => {
                 "\nnote: the saves are kept, and --fresh starts the run anew"
             }
             _ => "\nnote: the same command resumes the run, and --fresh starts it anew",
