@@ -10,3 +10,5 @@ pub mod link;
 pub mod node;
 mod socket;
 mod tls;
+#[cfg(feature = "agent")]
+mod unproved;

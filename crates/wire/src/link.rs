@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credentials, Role};
+use crate::unproved::Unproved;
 use crate::{frame, socket, tls};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -174,20 +175,25 @@ where
     let mut config = credentials.server_config()?;
     config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec(), b"http/1.1".to_vec()];
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
-    let mut connections = JoinSet::new();
+    let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new());
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok((socket, from)) = listener.accept().await else {
             // Descriptors have run out, most likely. Time-outs will free some.
             tokio::time::sleep(Duration::from_millis(50)).await;
             continue;
         };
         while connections.try_join_next().is_some() {}
-        let shared = shared.clone();
+        let (shared, crowded_out) = (shared.clone(), unproved.admit(from.ip()));
         connections.spawn(async move {
             let (acceptor, handle) = &*shared;
-            let (service, link) = within(ACCEPT_TIMEOUT, admit(acceptor, socket)).await?;
+            let (service, link) = tokio::select! {
+                admitted = within(ACCEPT_TIMEOUT, admit(acceptor, socket)) => admitted?,
+                _ = crowded_out => return Ok(()),
+            };
             handle(service, link).await
         });
+        // A connection that is crowded out keeps its descriptor until its task runs.
+        tokio::task::yield_now().await;
     }
 }
 
