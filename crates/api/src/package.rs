@@ -10,7 +10,7 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
-use ledgerline_files::{Pin, about, create_private};
+use ledgerline_files::{Pin, about, create_private, remove_tree};
 use ledgerline_host::{Code, Exec, Unready, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,7 @@ impl Package {
     pub fn lay_out(&self, root: &Path, store: &Store) -> Result<(Exec, Vec<Pin>), Unready> {
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| root.join(path.strip_prefix("/").expect("checked paths are absolute"));
-        let _ = fs::remove_dir_all(root);
+        remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let mut pins = Vec::new();
         for (index, file) in self.files.iter().enumerate() {

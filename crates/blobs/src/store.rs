@@ -4,14 +4,15 @@
 //! time and refers the rest to those, which pass the bytes on as they arrive. So the last machine finishes a few
 //! chunks after the first. A machine offers only bytes that are already flowing, so the tree can't have a cycle.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use ledgerline_files::{about, create_durably, if_present, sync};
+use ledgerline_files::{about, create_durably, if_present, is_damage, sync};
 use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
-use crate::{Blob, blocking, client};
+use crate::{Blob, blocking, client, hash};
 
 const FAN_OUT: usize = 2;
 /// Below this size a referral costs more than the blob.
@@ -59,6 +60,9 @@ struct Shared {
     dialer: Dialer,
     activities: Mutex<HashMap<Blob, Weak<Activity>>>,
     missed: Notify,
+    /// The files that are there but don't count: the disk won't give their bytes, or won't let a bad one go. The trouble
+    /// may pass and the copy be the last, so one stays until a sound copy replaces it or the blob is removed.
+    set_aside: Mutex<HashSet<Blob>>,
 }
 
 /// A file that is served for as long as this exists, but is not synced and does not count as held.
@@ -94,12 +98,20 @@ impl Store {
             create_durably(&whole)?;
             // The last process may have died between naming a blob and syncing that name.
             sync(&whole)?;
-            if_present(fs::remove_dir_all(&drafts))?;
-            fs::create_dir(&drafts)
+            // The folder itself stays, as a full disk would have no room to make it again.
+            let mut left = if_present(fs::read_dir(&drafts))?.into_iter().flatten();
+            left.try_for_each(|draft| fs::remove_file(draft?.path()))
         };
         prepare().map_err(about(&dir))?;
-        let (activities, missed) = Default::default();
-        Ok(Self(Arc::new(Shared { whole, drafts, address, dialer, activities, missed })))
+        let (activities, missed, set_aside) = Default::default();
+        let store = Self(Arc::new(Shared { whole, drafts, address, dialer, activities, missed, set_aside }));
+        // Each draft tries again.
+        let _ = store.drafts();
+        Ok(store)
+    }
+
+    fn drafts(&self) -> io::Result<&Path> {
+        fs::create_dir_all(&self.0.drafts).map(|()| &*self.0.drafts).map_err(about(&self.0.drafts))
     }
 
     /// Where `blob` is, if it is held. The file is read-only and executable.
@@ -110,29 +122,56 @@ impl Store {
     /// Whether a file of the right name and size is held. [`Store::verify`] also reads it.
     pub fn has(&self, blob: Blob) -> bool {
         fs::metadata(self.path(blob)).is_ok_and(|file| file.len() == blob.bytes)
+            && !self.0.set_aside.lock().contains(&blob)
     }
 
-    /// Whether `blob` is held and intact. A bad copy is removed.
+    /// Whether `blob` is held and intact. A copy with wrong bytes is removed, and an unreadable one no longer counts.
     pub async fn verify(&self, blob: Blob) -> io::Result<bool> {
         let store = self.clone();
-        blocking(move || {
-            let path = store.path(blob);
-            match if_present(Blob::of_file(&path))? {
-                Some(held) if held.hash == blob.hash => Ok(held == blob),
-                Some(_) => store.remove(blob).map(|()| store.0.missed.notify_one()).map(|()| false),
-                None => Ok(false),
+        blocking(move || store.check(blob).map_err(about(&store.path(blob)))).await
+    }
+
+    fn check(&self, blob: Blob) -> io::Result<bool> {
+        let path = self.path(blob);
+        let found = match if_present(fs::symlink_metadata(&path)) {
+            Ok(Some(found)) => found,
+            Err(error) if !is_damage(&error) => return Err(error),
+            // Such a file is not listed either.
+            _ => return Ok(false),
+        };
+        // A backup may have been restored without its files' modes.
+        if found.is_file() && found.permissions().mode() & 0o777 != stream::MODE {
+            let _ = fs::set_permissions(&path, Permissions::from_mode(stream::MODE));
+        }
+        let is_left = match if_present(File::open(&path).and_then(|file| hash::of(&file))) {
+            Ok(None) => return Ok(false),
+            Ok(Some(held)) if held.hash == blob.hash => {
+                self.0.set_aside.lock().remove(&held);
+                return Ok(held == blob);
             }
-        })
-        .await
+            Ok(Some(_)) => self.remove(blob).is_err(),
+            Err(error) if is_damage(&error) || error.kind() == ErrorKind::PermissionDenied => true,
+            Err(error) => return Err(error),
+        };
+        // It is set aside as it is listed, since the request may have had the wrong size.
+        self.0.set_aside.lock().extend(is_left.then_some(Blob { bytes: found.len(), ..blob }));
+        self.0.missed.notify_one();
+        Ok(false)
     }
 
     /// Like [`Store::verify`], but it reads the disk, and leaves nothing in the page cache.
     pub async fn scrub(&self, blob: Blob) -> io::Result<bool> {
         let path = self.path(blob);
         let uncache = move || Ok(rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?);
-        if_present(blocking(uncache.clone()).await)?;
-        let sound = self.verify(blob).await?;
-        if_present(blocking(uncache).await).map(|_| sound)
+        let _ = blocking(uncache.clone()).await;
+        let sound = self.verify(blob).await;
+        let _ = blocking(uncache).await;
+        sound
+    }
+
+    /// The blobs whose files are there but don't count, until [`Store::verify`] finds them sound.
+    pub fn set_aside(&self) -> Vec<Blob> {
+        self.0.set_aside.lock().iter().copied().collect()
     }
 
     /// Ends when a blob has turned out to be damaged, or was asked for and is absent.
@@ -155,12 +194,12 @@ impl Store {
     async fn take_in(&self, original: &Path, link: bool) -> io::Result<Offer> {
         let (store, source) = (self.clone(), original.to_owned());
         let work = move || {
-            let linked =
-                link.then(|| tempfile::Builder::new().make_in(&store.0.drafts, |to| fs::hard_link(&source, to)));
+            let drafts = store.drafts()?;
+            let linked = link.then(|| tempfile::Builder::new().make_in(drafts, |to| fs::hard_link(&source, to)));
             let draft = match linked {
                 Some(Ok(linked)) => linked.into_temp_path(),
                 _ => {
-                    let mut copy = NamedTempFile::new_in(&store.0.drafts)?;
+                    let mut copy = NamedTempFile::new_in(drafts)?;
                     io::copy(&mut File::open(&source)?, copy.as_file_mut())?;
                     copy.into_temp_path()
                 }
@@ -184,7 +223,7 @@ impl Store {
         fastrand::shuffle(&mut sources);
         let relay = (blob.bytes >= RELAYED_BYTES_MIN).then_some(self.0.address);
         client::download(&self.0.dialer, &sources, blob, relay, IDLE_TIMEOUT, |mut link| async move {
-            let draft = stream::draft(&self.0.drafts, blob).map_err(Fault::Disk)?;
+            let draft = self.drafts().and_then(|drafts| stream::draft(drafts, blob)).map_err(Fault::Disk)?;
             let (written, progress) = watch::channel(0);
             *activity.arriving.lock() = Some((draft.path().to_owned(), progress));
             let whole = stream::receive(&mut link, draft, blob, &written).await?;
@@ -195,7 +234,9 @@ impl Store {
 
     /// Deletes `blob`, if it is held.
     pub fn remove(&self, blob: Blob) -> io::Result<()> {
-        if_present(fs::remove_file(self.path(blob))).map(drop)
+        if_present(fs::remove_file(self.path(blob)))?;
+        self.0.set_aside.lock().retain(|aside| aside.hash != blob.hash);
+        Ok(())
     }
 
     /// The blobs that are held. It blocks.
@@ -206,6 +247,8 @@ impl Store {
             let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) else { continue };
             blobs.extend(entry.metadata().map(|file| Blob { hash: hash.into(), bytes: file.len() }));
         }
+        let set_aside = self.0.set_aside.lock();
+        blobs.retain(|blob| !set_aside.contains(blob));
         Ok(blobs)
     }
 
@@ -225,7 +268,7 @@ impl Store {
         if self.verify(blob).await? {
             return Ok(());
         }
-        let draft = stream::draft(&self.0.drafts, blob)?;
+        let draft = stream::draft(self.drafts()?, blob)?;
         link.send(&Reply::Go).await?;
         self.publish(stream::receive(link, draft, blob, &watch::Sender::new(0)).await?, blob).await
     }
@@ -242,7 +285,10 @@ impl Store {
                     self.0.missed.notify_one();
                     return link.send(&Reply::Absent).await;
                 }
-                Err(error) => return link.send(&Reply::Failed(error.to_string())).await,
+                Err(error) => {
+                    let _ = self.verify(blob).await;
+                    return link.send(&Reply::Failed(error.to_string())).await;
+                }
             },
         };
         let _place = match relay.map(|relay| activity.admit(relay)).transpose() {
@@ -261,7 +307,9 @@ impl Store {
 
     async fn publish(&self, draft: TempPath, blob: Blob) -> io::Result<()> {
         let path = self.path(blob);
-        blocking(move || stream::publish(draft, &path)).await
+        blocking(move || stream::publish(draft, &path)).await?;
+        self.0.set_aside.lock().retain(|aside| aside.hash != blob.hash);
+        Ok(())
     }
 
     fn activity(&self, blob: Blob) -> Arc<Activity> {

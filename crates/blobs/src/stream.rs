@@ -20,6 +20,10 @@ use crate::{Blob, blocking};
 const CHUNK_BYTES: u64 = 512 << 10;
 /// How often the disk is told to begin on a file that is arriving, so that it works while the link does.
 const WRITE_BEHIND_BYTES: u64 = 16 * CHUNK_BYTES;
+/// Of every blob's file.
+pub(crate) const MODE: u32 = 0o555;
+/// With fewer inodes left, a file system has no room, however many of its bytes are free.
+const FEWEST_FILES: u64 = 16;
 
 /// The bytes of a file system. One that tells no size has the most of both.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -35,7 +39,8 @@ impl Disk {
     pub fn of(dir: &Path) -> io::Result<Self> {
         let found = rustix::fs::statvfs(dir)?;
         let bytes = |blocks: u64| if found.f_blocks == 0 { u64::MAX } else { blocks.saturating_mul(found.f_frsize) };
-        Ok(Self { free: bytes(found.f_bavail), total: bytes(found.f_blocks) })
+        let has_inodes = found.f_files == 0 || found.f_favail >= FEWEST_FILES;
+        Ok(Self { free: if has_inodes { bytes(found.f_bavail) } else { 0 }, total: bytes(found.f_blocks) })
     }
 
     /// Whether so little is free that most writes will fail.
@@ -205,7 +210,7 @@ impl Read for Arriving {
 
 /// Syncs a finished file and gives it its name. It is read-only and executable, so a hard link to it can be run.
 pub(crate) fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
-    fs::set_permissions(&draft, Permissions::from_mode(0o555))?;
+    fs::set_permissions(&draft, Permissions::from_mode(MODE))?;
     sync(&draft)?;
     fs::rename(&draft, path)?;
     sync_parent(path)

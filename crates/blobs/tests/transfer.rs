@@ -250,3 +250,18 @@ async fn the_list_has_what_was_taken_in_and_not_removed() {
     store.remove(unwanted).unwrap();
     assert_eq!(store.list().unwrap(), [wanted]);
 }
+
+#[tokio::test]
+async fn an_unreadable_copy_does_not_count_and_stays_until_a_sound_one_replaces_it() {
+    let world = World::new();
+    let (sound, ailing, (path, blob)) = (world.agent().await, world.agent().await, world.file(1000));
+    put(&world.modeler, sound.address, &path, blob).await.unwrap();
+    // Nothing is mapped at address 0, so this reads as a bad sector does.
+    std::os::unix::fs::symlink("/proc/self/mem", ailing.store.path(blob)).unwrap();
+    assert!(!ailing.store.verify(blob).await.unwrap());
+    assert_eq!(ailing.store.list().unwrap(), []);
+    assert!(ailing.store.path(blob).is_symlink());
+    ailing.store.fetch(blob, &[sound.address]).await.unwrap();
+    assert_eq!(ailing.store.list().unwrap(), [blob]);
+    assert!(ailing.store.verify(blob).await.unwrap());
+}

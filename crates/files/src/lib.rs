@@ -30,6 +30,30 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Whether an error, as the system gave it, says that the disk can't give a file's bytes. One such as a lack of memory
+/// or of descriptors says nothing about the file.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA | libc::EILSEQ))
+}
+
+/// Removes a folder, if it is there, with all that it holds: also folders that a program has made read-only.
+pub fn remove_tree(dir: &Path) -> io::Result<()> {
+    if if_present(fs::remove_dir_all(dir)).is_ok() {
+        return Ok(());
+    }
+    let mut folders = vec![dir.to_owned()];
+    while let Some(folder) = folders.pop() {
+        let _ = fs::set_permissions(&folder, Permissions::from_mode(0o700));
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            match entry.file_type() {
+                Ok(kind) if kind.is_dir() => folders.push(entry.path()),
+                _ => drop(fs::remove_file(entry.path())),
+            }
+        }
+    }
+    if_present(fs::remove_dir_all(dir)).map(drop)
+}
+
 /// Makes a file's bytes, or the names in a folder, durable.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
