@@ -133,7 +133,8 @@ def test_the_registry_comes_back_after_most_followers_disks_were_full(cluster: S
     followers = [(leader + step) % 5 for step in (1, 2, 3)]
     for machine in followers:
         # The registry would go on in its reserve.
-        net.inside(cluster.disk(machine) / "registry/reserve").unlink()
+        for name in ("reserve", "reserve.2"):
+            net.inside(cluster.disk(machine) / "registry" / name).unlink()
         fill(cluster, net, machine)
     # Each of these adds to the registry's log, whose last page has some room left.
     admin = cluster.client("admin", patience=2)

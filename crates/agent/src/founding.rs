@@ -8,27 +8,37 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_api::{REPLY_BYTES, Reply, Request};
+use ledgerline_leader::Leader;
 use ledgerline_raft::Group;
 use ledgerline_registry::Registry;
 use ledgerline_wire::link::{Service, within};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::uplink::{ADVICE, COMPLAINT};
 use super::{Agent, log};
 
-/// How long to wait if there is nobody to ask. If this disk was wiped, a cluster that still runs can enrol it meanwhile.
+/// How long to wait if there is nobody to ask. If this disk was wiped, a cluster that still runs calls meanwhile.
 const DELAY_ALONE: Duration = Duration::from_secs(1);
+/// The same with a `--join` that names only this machine, beside which `--found` is likely to have stayed.
+const DELAY_AS_ONLY_SEED: Duration = Duration::from_secs(5);
+/// How often the leader calls the machines that are lost.
+const CALL_EVERY: Duration = Duration::from_millis(800);
 const RETRY: Duration = Duration::from_millis(100);
 const ANSWER_LIMIT: Duration = Duration::from_secs(3);
 
 /// Returns once this machine belongs to a cluster, new or old.
 pub async fn found(agent: &Agent, group: &Group<Registry>, seeds: &[SocketAddr]) -> io::Result<()> {
     log("founding a cluster, unless an agent of --join knows of one. All of them must answer first");
-    sleep(if seeds.is_empty() { DELAY_ALONE } else { Duration::ZERO }).await;
+    if seeds.is_empty() {
+        sleep(if agent.config.join.is_empty() { DELAY_ALONE } else { DELAY_AS_ONLY_SEED }).await;
+    }
     let tries = async {
         let mut complained = Instant::now();
         while agent.voters().is_empty() {
-            match join_all(seeds.iter().map(|&seed| objection(agent, seed))).await.into_iter().flatten().next() {
+            let callers = group.contacts().into_iter().map(|caller| objection(agent, caller, false));
+            let asked = seeds.iter().map(|&seed| objection(agent, seed, true)).chain(callers);
+            match join_all(asked).await.into_iter().flatten().next() {
                 None => group.found().await?,
                 Some(why) if complained.elapsed() >= COMPLAINT => {
                     log(format_args!("no cluster is founded, since {why}"));
@@ -48,14 +58,34 @@ pub async fn found(agent: &Agent, group: &Group<Registry>, seeds: &[SocketAddr])
     }
 }
 
-/// The agent is asked, and not only its member of the registry, which is empty on a machine that has never voted.
-async fn objection(agent: &Agent, seed: SocketAddr) -> Option<String> {
+/// Calls the machines that are lost, for ever. One that is back on an empty disk may know of nobody else.
+pub async fn call_the_lost(group: &Group<Registry>, leader: &Leader) -> ! {
+    let mut calls = JoinSet::new();
+    loop {
+        for address in leader.lost_machines() {
+            let group = group.clone();
+            calls.spawn(async move { group.call_on(address).await });
+        }
+        sleep(CALL_EVERY).await;
+        while calls.try_join_next().is_some() {}
+    }
+}
+
+async fn objection(agent: &Agent, other: SocketAddr, must_answer: bool) -> Option<String> {
+    match known_to(agent, other).await {
+        Ok(voters) => (!voters.is_empty()).then(|| format!("the agent at {other} knows of one. {ADVICE}")),
+        Err(error) => must_answer.then(|| format!("the agent at {other} does not answer: {error}")),
+    }
+}
+
+/// The voters that another agent knows of. The agent is asked, and not only its member of the registry, which is empty
+/// on a machine that has never voted.
+pub async fn known_to(agent: &Agent, other: SocketAddr) -> io::Result<Vec<SocketAddr>> {
     let ask = async {
-        agent.dialer.dial(seed, Service::Client).await?.call(&Request::Leader, REPLY_BYTES, ANSWER_LIMIT).await
+        agent.dialer.dial(other, Service::Client).await?.call(&Request::Leader, REPLY_BYTES, ANSWER_LIMIT).await
     };
-    match within(ANSWER_LIMIT, ask).await {
-        Ok(Reply::Elsewhere(voters)) if voters.is_empty() => None,
-        Ok(_) => Some(format!("the agent at {seed} knows of one. {ADVICE}")),
-        Err(error) => Some(format!("the agent at {seed} does not answer: {error}")),
+    match within(ANSWER_LIMIT, ask).await? {
+        Reply::Elsewhere(voters) => Ok(voters),
+        _ => Ok(vec![other]),
     }
 }

@@ -4,13 +4,16 @@
 //! while that member leads, so does this agent.
 
 mod executable;
+mod folder;
 mod founding;
 mod output;
 mod parts;
+mod revoked;
 mod room;
 mod runs;
 mod scrub;
 mod thin;
+mod turns;
 mod uplink;
 mod watchdog;
 
@@ -22,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::FutureExt;
+use futures_util::future::join_all;
 use ledgerline_api::client::{Client, resolve};
 use ledgerline_api::options::{Size, random};
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
@@ -31,26 +34,23 @@ use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_leader::{Leader, Policy, log};
 use ledgerline_raft::Group;
-use ledgerline_registry::{Profile, Registry, Revoked, machine_id};
-use ledgerline_wire::credentials::{Credentials, Role};
+use ledgerline_registry::{Profile, Registry, machine_id};
+use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::revoked::Revocations;
 use self::runs::Runs;
 
 /// How long a client's connection may stay unused.
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
 /// How long a client that seeks the leader is kept waiting, in case this agent is about to lead.
 const LEADER_WAIT: Duration = Duration::from_millis(500);
-/// How long a modeler's connection waits until this agent has the leader's list of revoked modelers.
-const REVOKED_WAIT: Duration = Duration::from_secs(5);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
-/// Where a voter notes how far its disk has got. It is in memory, so no image of the disk includes it.
-const BOOKMARKS: &str = "/dev/shm";
 
 /// How to run an agent.
 pub struct Config {
@@ -58,6 +58,8 @@ pub struct Config {
     pub name: String,
     /// Its disk.
     pub dir: PathBuf,
+    /// Where a voter notes how far its disk has got. It is in memory, so that no image of the disk includes it.
+    pub bookmarks: PathBuf,
     /// A machine's credentials.
     pub credentials: Credentials,
     /// Where the agent listens. Its nodes listen on the same interface.
@@ -94,8 +96,7 @@ pub struct Agent {
     memory: watch::Sender<Memory>,
     group: watch::Sender<Option<Group<Registry>>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
-    /// As a leader last gave it, if one has.
-    revoked: watch::Sender<Option<Revoked>>,
+    revoked: Revocations,
 }
 
 /// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
@@ -104,9 +105,13 @@ pub struct Agent {
 pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> {
     ledgerline_host::raise_descriptor_limit()?;
     let dir = std::path::absolute(&config.dir)?;
+    folder::check_files(&dir)?;
     create_durably(&dir).map_err(about(&dir))?;
     let lock = disk::lock(&dir, Duration::from_secs(2)).await?;
     let _lock = lock.with_context(|| format!("another agent is using {}", dir.display()))?;
+    folder::check_name(&dir, &config.name)?;
+    // A disk that is too full for the mark has an older one, or no room for the store either.
+    let _ = folder::mark(&dir, &config.name).inspect_err(|error| log(error));
     let listener =
         TcpListener::bind(config.listen).await.with_context(|| format!("can't listen on {}", config.listen))?;
     let dialer = Dialer::new(&config.credentials)?;
@@ -125,7 +130,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         memory: watch::Sender::new(memory.unwrap_or_default()),
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
-        revoked: watch::Sender::new(None),
+        revoked: Revocations::default(),
         config: Config { dir, ..config },
     });
     let runs = Runs::new(agent.clone(), hosting)?;
@@ -150,7 +155,9 @@ impl Agent {
     /// The agents that may lead, or know who does.
     fn seeds(&self) -> Vec<String> {
         let known = self.voters().into_iter().chain([self.profile.address]);
-        known.map(|address| address.to_string()).chain(self.config.join.iter().cloned()).collect()
+        // A leader calls the machines that it has lost, which may know of none of today's voters.
+        let callers = self.group.borrow().as_ref().map(Group::contacts).unwrap_or_default();
+        known.chain(callers).map(|address| address.to_string()).chain(self.config.join.iter().cloned()).collect()
     }
 
     fn voters(&self) -> Vec<SocketAddr> {
@@ -166,27 +173,15 @@ impl Agent {
         let (group, leader) = (self.group.borrow().clone(), self.leader.borrow().clone());
         let role = link.peer().clone();
         match (service, group, leader) {
-            (Service::Blobs, ..) => self.unless_revoked(&role, self.store.serve(link)).await,
+            (Service::Blobs, ..) => self.revoked.unless_revoked(&role, self.store.serve(link)).await,
             (Service::Client, ..) => self.serve_client(link).await,
             (Service::Http, ..) => {
-                self.unless_revoked(&role, ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE)).serve(link))
-                    .await
+                let site = ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE));
+                self.revoked.unless_revoked(&role, site.serve(link)).await
             }
             (Service::Raft, Some(group), _) => group.serve(link).await,
             (Service::Agent, _, Some(leader)) => leader.serve_agent(link).await,
             _ => Ok(()),
-        }
-    }
-
-    /// Does `work` for as long as `role` is known not to be revoked. The leader judges clients' requests by itself.
-    async fn unless_revoked(&self, role: &Role, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let mut revoked = self.revoked.subscribe();
-        let is_known = |revoked: &Option<Revoked>| revoked.is_some() || !matches!(role, Role::Modeler(_));
-        timeout(REVOKED_WAIT, revoked.wait_for(is_known).map(drop)).await?;
-        tokio::select! {
-            biased;
-            _ = revoked.wait_for(|revoked| revoked.as_ref().is_some_and(|it| it.includes(role))) => Ok(()),
-            done = work => done,
         }
     }
 
@@ -215,22 +210,23 @@ impl Agent {
         }
     }
 
-    /// Stays in session and in the registry, except while the disk hangs. The others then take the machine for lost.
+    /// Stays in session and in the registry, except while the disk hangs or fails. The others then take the machine
+    /// for lost.
     async fn take_part(self: &Arc<Self>, runs: &Arc<Runs>) -> Result<()> {
+        let (dir, silence) = (&self.config.dir, self.config.policy.silence);
         loop {
-            let probe = tokio::select! {
+            let trouble = tokio::select! {
                 result = uplink::keep(self, runs) => return result,
                 never = self.keep_member() => never,
-                probe = watchdog::until_hung(&self.config.dir, self.config.policy.silence) => probe?,
+                trouble = watchdog::until_trouble(dir, silence) => trouble?,
             };
             // The log may be on that disk.
-            let line =
-                format!("the disk of {} hangs: this machine stays out until it answers", self.config.dir.display());
+            let line = format!("the disk of {} {trouble}: this machine stays out until it answers", dir.display());
             tokio::task::spawn_blocking(|| log(line));
             runs.disconnect();
             self.leader.send_replace(None);
             self.close_member().await;
-            let _ = probe.await;
+            trouble.until_over(dir, silence).await?;
             log("the disk answers again");
         }
     }
@@ -253,24 +249,34 @@ impl Agent {
 
     async fn be_member(&self) -> io::Result<std::convert::Infallible> {
         let Profile { ref name, address, .. } = self.profile;
-        let dir = self.config.dir.join("registry");
+        let dir = self.config.dir.join(folder::REGISTRY);
         // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
         let founding = self.config.found && self.memory.borrow().cluster.is_none();
         // A member whose disk may be old waits for all seeds. A sole voter's stored address is left out: it is this
         // machine's own, and may have changed.
-        let mut seeds = Some(self.memory.borrow().voters.clone()).filter(|voters| voters.len() > 1).unwrap_or_default();
-        for seed in self.config.join.iter().filter(|_| founding || self.config.policy.voters > 1) {
+        let mut hints = self.memory.borrow().voters.clone();
+        let mut seeds = if hints.len() > 1 { hints.clone() } else { Vec::new() };
+        let mut joined = Vec::new();
+        for seed in &self.config.join {
             match resolve(seed).await {
                 Ok(found) if found.contains(&address) => {}
-                Ok(found) => seeds.extend(found.iter().min_by_key(|seed| seed.is_ipv4() != address.is_ipv4())),
+                Ok(found) => joined.extend(found.iter().min_by_key(|seed| seed.is_ipv4() != address.is_ipv4())),
                 Err(error) if founding => return Err(error),
                 Err(error) => log(error),
             }
         }
+        if founding || self.config.policy.voters > 1 {
+            seeds.extend(joined);
+        } else {
+            // A sole voter waits for nobody, but its disk may be from before the vote moved to another machine.
+            let known = join_all(joined.iter().map(|&other| founding::known_to(self, other))).await;
+            hints.extend(known.into_iter().flatten().flatten().chain(joined));
+        }
         seeds.retain(|&seed| seed != address);
-        let (id, bookmarks, trust_disk) = (machine_id(name), BOOKMARKS.into(), self.config.trust_disk);
+        let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
         let dialer = self.dialer.clone();
-        let config = ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds: seeds.clone() };
+        let config =
+            ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds: seeds.clone(), hints };
         let group = Group::open(config).await?;
         self.group.send_replace(Some(group.clone()));
         let found = async { if founding { founding::found(self, &group, &seeds).await } else { Ok(()) } };
@@ -286,7 +292,10 @@ impl Agent {
             }
             if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
                 self.leader.send_replace(Some(leader.clone()));
-                let led = leader.lead().await;
+                let led = tokio::select! {
+                    led = leader.lead() => led,
+                    never = founding::call_the_lost(group, &leader) => never,
+                };
                 self.leader.send_replace(None);
                 led?;
             }

@@ -4,6 +4,7 @@
 //! room back, and its run's coordinator moves the node or fails the run.
 
 use std::fs;
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use ledgerline_blobs::Disk;
 pub const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A run that has written less is never to blame, however little room it found.
 const LEAST_BYTES: u64 = 1 << 20;
+const LEAST_FILES: u64 = 256;
 
 /// A run's working folder on this machine.
 #[derive(Clone)]
@@ -23,38 +25,55 @@ pub struct Workplace {
     pub run: RunId,
     pub dir: PathBuf,
     /// What the folder took, and what the disk had free, once the inputs were laid out.
-    laid_out: u64,
-    free: u64,
+    laid_out: Room,
+    free: Room,
+}
+
+/// A disk is full when it runs out of either.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    bytes: u64,
+    files: u64,
 }
 
 impl Workplace {
     /// Takes note of a folder in which no program has run yet. It blocks.
-    pub fn new(run: RunId, dir: PathBuf, disk: Disk) -> Self {
-        Self { run, laid_out: size_of(&dir), dir, free: disk.free }
+    pub fn new(run: RunId, dir: PathBuf) -> io::Result<Self> {
+        let inodes = rustix::fs::statvfs(&dir)?;
+        let files = if inodes.f_files == 0 { u64::MAX } else { inodes.f_favail };
+        Ok(Self { run, laid_out: size_of(&dir), free: Room { bytes: Disk::of(&dir)?.free, files }, dir })
+    }
+
+    /// What the program has written, if that takes over half of the room that it found.
+    fn excess(&self) -> Option<Room> {
+        let (now, Self { laid_out, free, .. }) = (size_of(&self.dir), self);
+        let (bytes, files) = (now.bytes.saturating_sub(laid_out.bytes), now.files.saturating_sub(laid_out.files));
+        (bytes > LEAST_BYTES.max(free.bytes / 2) || files > LEAST_FILES.max(free.files / 2))
+            .then_some(Room { bytes, files })
     }
 }
 
 /// The run that has written the most, of those whose own files take over half of the room that they found, and what
 /// to tell its owner. It blocks.
 pub fn culprit(workplaces: &[Workplace], machine: &str) -> Option<(RunId, String)> {
-    let written = workplaces.iter().map(|it| (size_of(&it.dir).saturating_sub(it.laid_out), it));
-    let (bytes, place) = written.filter(|(bytes, it)| *bytes > LEAST_BYTES.max(it.free / 2)).max_by_key(|it| it.0)?;
+    let written = workplaces.iter().filter_map(|place| Some((place.excess()?, place)));
+    let (Room { bytes, files }, place) = written.max_by_key(|(room, _)| (room.bytes, room.files))?;
     let why = format!(
-        "the disk of {machine} is full, and the program has written {} of files into its working folder there. \
-         Have it write less, and export what you want to keep",
+        "the disk of {machine} is full, and the program has written {} into its working folder there, in {files} \
+         file(s). Have it write less, and export what you want to keep",
         ByteSize(bytes)
     );
     Some((place.run, why))
 }
 
-fn size_of(root: &Path) -> u64 {
-    let (mut bytes, mut folders) = (0, vec![root.to_owned()]);
+fn size_of(root: &Path) -> Room {
+    let (mut room, mut folders) = (Room::default(), vec![root.to_owned()]);
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
             let Ok(found) = entry.metadata() else { continue };
-            bytes += found.blocks() * 512;
+            room = Room { bytes: room.bytes + found.blocks() * 512, files: room.files + 1 };
             folders.extend(found.is_dir().then(|| entry.path()));
         }
     }
-    bytes
+    room
 }

@@ -15,7 +15,7 @@ use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
-use ledgerline_files::{about, create_durably};
+use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::thin::Thinner;
+use super::turns::Turns;
 use super::{Agent, executable, log, parts};
 
 /// The pause before asking where a file is again.
@@ -45,9 +46,10 @@ pub struct Runs {
 #[derive(Default)]
 struct State {
     hosted: HashMap<RunId, Hosted>,
-    /// A late order for a run that has ended must not bring it back.
+    /// A late order for a run that has ended must not bring it back. That holds for one session, since a registry
+    /// that is put back may give the number to another run.
     closed: HashSet<RunId>,
-    /// The tidying after a run that may be resumed, which must be over before it is laid out again.
+    /// The tidying after a run, which must be over before its number is laid out again.
     stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
     /// Whether the one timer that releases held reports is set. There must be only one, or each would keep restarting
@@ -68,6 +70,7 @@ struct Hosted {
     spec: Arc<Spec>,
     repairs: bool,
     processes: HashMap<NodeId, (Process, LatestReports)>,
+    turns: Turns,
     workplace: Option<Workplace>,
     output: Output,
     /// Whether the timer that releases held output is set.
@@ -114,6 +117,7 @@ impl Runs {
         }
         let _ = uplink.send(Up::Inventory(inventory.into_iter().collect(), files));
         state.uplink = Some(uplink);
+        state.closed.clear();
     }
 
     pub fn disconnect(&self) {
@@ -139,7 +143,8 @@ impl Runs {
                 runs.note(run, event);
             }
         });
-        let prepare = self.prepare(run, spec.clone(), repairs, sources);
+        let turns = Turns::default();
+        let prepare = self.prepare(run, spec.clone(), repairs, sources, turns.clone());
         // It stays listed: if the run is closed before that tidying is over, the next opening must wait for it too.
         let prepare = join_all(state.stopping.get(&run).cloned()).then(|_| prepare).boxed().shared();
         let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
@@ -152,6 +157,7 @@ impl Runs {
                 spec,
                 repairs,
                 processes,
+                turns,
                 workplace: None,
                 output,
                 releasing_output: false,
@@ -166,9 +172,9 @@ impl Runs {
         match (self.state.lock().hosted.get_mut(&run), command) {
             (Some(hosted), _) => {
                 if matches!(command, Command::Spawn { .. }) {
-                    hosted
-                        .nodes
-                        .prepare_again_if_failed(|| self.prepare(run, hosted.spec.clone(), hosted.repairs, Vec::new()));
+                    hosted.nodes.prepare_again_if_failed(|| {
+                        self.prepare(run, hosted.spec.clone(), hosted.repairs, Vec::new(), hosted.turns.clone())
+                    });
                 }
                 hosted.nodes.obey(command);
             }
@@ -221,26 +227,25 @@ impl Runs {
 
     pub fn close(&self, run: RunId, keep: Keep) {
         let mut state = self.state.lock();
-        let dead = state.hosted.remove(&run).map(|hosted| hosted.nodes.dismiss());
+        let (dead, turns) = state.hosted.remove(&run).map(|hosted| (hosted.nodes.dismiss(), hosted.turns)).unzip();
         let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
         // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
+            turns.iter().for_each(Turns::close);
             if keep != Keep::Saves {
-                let _ =
-                    [Some(dir), (keep == Keep::Nothing).then_some(logs)].map(|dir| dir.map(std::fs::remove_dir_all));
+                let _ = [Some(&dir), (keep == Keep::Nothing).then_some(&logs)].map(|dir| dir.map(|it| remove_tree(it)));
                 return;
             }
-            let _ = std::fs::remove_dir_all(dir.join("files"));
+            let _ = remove_tree(&dir.join("files"));
             ledgerline_host::folders(&dir)
                 .into_iter()
                 .for_each(|node| _ = std::fs::remove_file(ledgerline_host::node_dir(&dir, node).join(PART_FILE)));
         };
         let closing = futures_util::future::join(join_all(earlier), join_all(dead)).then(|_| blocking(tidy));
         let closing = self.hosting.spawn(closing).map(drop).boxed().shared();
-        match keep {
-            Keep::Saves => drop(state.stopping.insert(run, closing)),
-            Keep::Logs | Keep::Nothing => drop(state.closed.insert(run)),
-        }
+        state.stopping.retain(|_, tidying| tidying.clone().now_or_never().is_none());
+        state.stopping.insert(run, closing);
+        state.closed.extend((keep != Keep::Saves).then_some(run));
     }
 
     /// Tells the leader which of a stopped run's nodes have a folder here. None has a process.
@@ -318,6 +323,7 @@ impl Runs {
         spec: Arc<Spec>,
         repairs: bool,
         sources: Vec<Vec<SocketAddr>>,
+        turns: Turns,
     ) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
         let runs = Arc::downgrade(self);
@@ -337,15 +343,15 @@ impl Runs {
                     }
                 });
             stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE).try_collect::<()>().await?;
-            blocking(move || {
+            let lay_out = move || {
                 create_durably(&dir).map_err(about(&dir))?;
                 claim(&dir, &logs, &spec).map_err(about(&dir))?;
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
                 let laid_out =
                     if repairs { Ok((copier(), Vec::new())) } else { spec.package.lay_out(&files, &agent.store) };
-                let (exec, pins) = laid_out.inspect_err(|_| drop(std::fs::remove_dir_all(&files)))?;
-                let workplace = Workplace::new(run, files, Disk::of(&dir)?);
+                let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                let workplace = Workplace::new(run, files)?;
                 if let Some(runs) = runs.upgrade() {
                     runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));
                 }
@@ -356,8 +362,10 @@ impl Runs {
                 let silence = agent.config.policy.silence;
                 let (staging, unshown) = Default::default();
                 Ok(Arc::new(Setup { exec, pins, logs, staging, secret, nodes, cores, settings, silence, unshown }))
-            })
-            .await
+            };
+            blocking(move || turns.while_open(lay_out))
+                .await
+                .unwrap_or(Err(Unready::Machine("the run has stopped".into())))
         };
         prepare.boxed().shared()
     }
@@ -393,7 +401,8 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
     let (deadline, mut client) = (Instant::now() + patience, None);
     loop {
         let Err(error) = executable::fetch(&agent.store, blob, &sources).await else { return Ok(()) };
-        if ledgerline_host::is_disk_trouble(&error) {
+        // These two are all that sources can cause. Any other error is this machine's own.
+        if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::Other) {
             return Err(error.into());
         }
         if client.is_some() {

@@ -15,7 +15,7 @@ const BYTES_A_SECOND: f64 = 10e6;
 pub async fn for_ever(agent: &Agent) -> ! {
     sleep(FIRST_PAUSE).await;
     loop {
-        for blob in agent.files().await {
+        for blob in [agent.store.set_aside(), agent.files().await].concat() {
             match agent.store.scrub(blob).await {
                 Ok(true) => {}
                 Ok(false) => log(format_args!("the file {blob} is damaged or gone")),

@@ -99,9 +99,14 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
     let heard = Notify::new();
     let obey = async {
         runs.connect(up.clone(), agent.files().await).await;
+        let mut has_list = false;
         loop {
             for message in session::hear(&mut from).await? {
+                has_list |= matches!(message, Down::Revoked(_));
                 obey(agent, runs, &up, message).await;
+            }
+            if has_list {
+                agent.revoked.renew();
             }
             heard.notify_one();
         }
@@ -144,7 +149,11 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
 
 async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<Up>, message: Down) {
     match message {
-        Down::Voters(voters) => remember(agent, |memory| memory.voters = voters),
+        Down::Voters(voters) => {
+            // A former voter follows them, to drop what they erase.
+            agent.group.borrow().iter().for_each(|group| group.hint(&voters));
+            remember(agent, |memory| memory.voters = voters);
+        }
         Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),
         Down::Close(run, keep) => runs.close(run, keep),
@@ -156,7 +165,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
             let _ = deleted.inspect_err(|error| log(format_args!("can't delete a file: {error}")));
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
-        Down::Revoked(revoked) => _ = agent.revoked.send_replace(Some(revoked)),
+        Down::Revoked(revoked) => agent.revoked.set(revoked),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Notices a disk that hangs. It gives no error, and its agent would go on sending heartbeats while every run that
-//! touches the machine waits for it. It also notices a folder that is emptied under its agent.
+//! touches the machine waits for it. It also notices a disk that has died, whose copies would go on counting, and a
+//! folder that is emptied under its agent.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -7,6 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -19,13 +21,58 @@ const SHORTEST_LIMIT: Duration = Duration::from_secs(20);
 /// A device that writes less than this within the limit is as good as hung.
 const PROGRESS_BYTES: u64 = 256 << 10;
 
-/// Writes and syncs a file in `dir` after each `silence`, until one hangs. Returns that write, still under way.
+/// What is wrong with a disk.
+pub enum Trouble {
+    /// This write is still under way.
+    Hangs(JoinHandle<io::Result<()>>),
+    Fails(io::Error),
+}
+
+impl Trouble {
+    /// Returns once the disk of `dir` works again. It fails if that is another disk.
+    pub async fn until_over(self, dir: &Path, silence: Duration) -> io::Result<()> {
+        let mut outcome = match self {
+            Self::Hangs(probe) => probe.await?,
+            Self::Fails(error) => Err(error),
+        };
+        while outcome.is_err_and(|error| is_failure(&error)) {
+            sleep(silence).await;
+            let path = dir.join(PROBE_FILE);
+            outcome = spawn_blocking(move || write(&path, false, &watch::Sender::new(false))).await?;
+            if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                return Err(emptied(dir));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl std::fmt::Display for Trouble {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Hangs(_) => write!(f, "hangs"),
+            Self::Fails(error) => write!(f, "fails ({error})"),
+        }
+    }
+}
+
+/// A full disk still has its copies, and a process that is short of memory or descriptors says nothing of its disk.
+fn is_failure(error: &io::Error) -> bool {
+    let harmless = [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::MFILE, Errno::NFILE];
+    Errno::from_io_error(error).is_none_or(|errno| !harmless.contains(&errno))
+}
+
+fn emptied(dir: &Path) -> io::Error {
+    io::Error::other(format!("{} has been emptied or replaced under its agent: start the agent again", dir.display()))
+}
+
+/// Writes and syncs a file in `dir` after each `silence`, until that hangs or fails.
 ///
 /// On a slow disk any step that changes the file can wait for minutes behind a save: even a `write` waits for the file
 /// system's journal. That is no hang, for as long as the device goes on writing.
 ///
 /// It fails if the file vanishes. Other files may be gone too, and only a restart checks them all.
-pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<io::Result<()>>> {
+pub async fn until_trouble(dir: &Path, silence: Duration) -> io::Result<Trouble> {
     // The time is counted in steps, so that a pause of this whole process is not taken for the disk's.
     let step = (silence * LIMIT_IN_SILENCES).max(SHORTEST_LIMIT) / LIMIT_IN_SILENCES;
     let folder = dir.to_owned();
@@ -44,17 +91,14 @@ pub async fn until_hung(dir: &Path, silence: Duration) -> io::Result<JoinHandle<
                 continue;
             };
             match outcome? {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    let why = "has been emptied or replaced under its agent: start the agent again";
-                    return Err(io::Error::other(format!("{} {why}", dir.display())));
-                }
-                // Any other error shows that the disk responds. Saves report such errors themselves.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(emptied(dir)),
+                Err(error) if is_failure(&error) => return Ok(Trouble::Fails(error)),
                 outcome => exists |= outcome.is_ok(),
             }
             sleep(silence).await;
             continue 'probing;
         }
-        return Ok(probe);
+        return Ok(Trouble::Hangs(probe));
     }
 }
 

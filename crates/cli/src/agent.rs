@@ -19,9 +19,12 @@ use crate::signals::{self, Stop};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// This machine's folder, on a local disk, for saves, files and the registry
+    /// This machine's folder, on a local disk, for saves, files and the registry. At first it must be new or empty
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    /// Where a voter keeps its bookmark, for a cluster whose folders never outlive their agents
+    #[arg(long, hide = true, default_value = "/dev/shm")]
+    bookmarks: PathBuf,
     /// The machines' credentials file
     #[arg(long, value_name = "FILE")]
     credentials: PathBuf,
@@ -137,6 +140,7 @@ async fn configure(args: Args) -> Result<Config> {
             format!("{host}:{}", listen.port())
         }),
         dir: args.dir,
+        bookmarks: args.bookmarks,
         credentials,
         listen,
         advertise,

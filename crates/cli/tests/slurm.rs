@@ -101,6 +101,14 @@ fn the_job_ends_with_the_commands_exit_code() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+fn the_voters_bookmarks_go_with_the_jobs_scratch_folders() {
+    let scene = Scene::new();
+    sbatch(&scene, "--nodes=2 --mem=1G", "find tmp | grep ledgerline-voter-").says(0, &[]);
+    assert_eq!(scene.names("tmp"), [""; 0]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
     let scene = Scene::new();
     sbatch(&scene, "--nodes=2 --mem=1G", "./ledgerline submit --nodes 2 sleep 9999").says(1, &["before run 1"]);

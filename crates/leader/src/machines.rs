@@ -160,6 +160,14 @@ impl Live {
 }
 
 impl Leader {
+    /// Where the machines that are lost were last reached.
+    pub fn lost_machines(&self) -> Vec<std::net::SocketAddr> {
+        self.with(|live, registry| {
+            let lost = registry.members().filter(|(id, _)| live.members.get(id).is_some_and(Member::is_lost));
+            lost.map(|(_, machine)| machine.profile.address).collect()
+        })
+    }
+
     pub(super) fn voters(&self) -> Vec<Voter> {
         self.group.status().borrow().voters.clone()
     }

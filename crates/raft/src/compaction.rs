@@ -38,8 +38,8 @@ pub(crate) async fn keep_short<M: Machine>(
         if lingering > covered && is_purged || disk.command_bytes(covered.map_or(0, |last| last + 1)) > bound {
             let _ = raft.trigger().snapshot().await;
         } else if let Some(covered) = covered.filter(|_| lingering.is_some() || disk.command_bytes(0) > bound) {
-            let damaged = dir.join(crate::file::DAMAGED);
-            tokio::task::spawn_blocking(|| std::fs::remove_file(damaged));
+            let dir = dir.to_owned();
+            tokio::task::spawn_blocking(move || crate::file::discard_damaged(&dir));
             let _ = raft.trigger().purge_log(covered).await;
         }
     }

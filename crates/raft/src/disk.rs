@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::net::SocketAddr;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -26,7 +27,7 @@ pub(crate) enum Trust {
     Unsound,
     /// It looks sound, as an old image would too. Its machine has rebooted, so there is no bookmark.
     InDoubt,
-    /// It would be in doubt, but the admin says that it is no image.
+    /// It is in doubt or a copy, but the admin says that it is no image.
     Vouched,
     /// It has reached its bookmark, has recovered since it was opened, or has a new Raft id.
     Proven,
@@ -45,6 +46,8 @@ pub(crate) struct Summary {
     pub purged: Option<LogId>,
     pub membership: Option<Membership>,
     pub bytes: u64,
+    /// Where it has found members that are not at their stored addresses.
+    pub moved: Vec<SocketAddr>,
 }
 
 pub(crate) fn random_id() -> io::Result<RaftId> {
@@ -107,7 +110,12 @@ impl Disk {
     pub fn open<M: Machine>(dir: &Path, machine: u64, bookmark: Bookmark, vouched: bool) -> io::Result<Self> {
         let loaded = file::load(dir, &bookmark).map_err(about(dir))?;
         let mut state = State::read::<M>(&loaded, machine).map_err(about(dir))?;
-        if vouched && state.trust == Trust::InDoubt {
+        let is_sole_voter = state.log.membership().is_some_and(|membership| membership.voter_ids().eq([state.id]));
+        if let Some(error) = loaded.unreadable.filter(|_| is_sole_voter) {
+            // Nobody else has the rest, and the disk may yet give it.
+            return Err(about(dir)(error));
+        }
+        if vouched && loaded.is_whole && state.trust != Trust::Proven {
             state.trust = Trust::Vouched;
         }
         // Until the first write is in place, the bookmark admits the old file too, but only if that was proven.
@@ -130,6 +138,7 @@ impl Disk {
             purged,
             membership: log.membership(),
             bytes: log.bytes(),
+            moved: Vec::new(),
         }
     }
 

@@ -1,8 +1,11 @@
 //! The handle through which an agent uses its group.
 
 use std::io;
+use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use ledgerline_wire::link::Link;
 use tokio::sync::{Mutex, watch};
@@ -36,7 +39,7 @@ impl<M: Machine> Group<M> {
         let local = Arc::new(Local::new(config, disk));
         let (mut task, running) = (JoinSet::new(), local.clone());
         task.spawn(async move {
-            let Err(error) = running.run().await;
+            let Err(error) = AssertUnwindSafe(running.run()).catch_unwind().await.unwrap_or(Err("it panicked".into()));
             running.status.send_replace(Status { stopped: Some(error.to_string()), ..Status::default() });
         });
         Ok(Self { local, task: Arc::new(Mutex::new(task)) })
@@ -94,6 +97,21 @@ impl<M: Machine> Group<M> {
             Some(replica) => replica.peek(look),
             None => look(&M::default()),
         }
+    }
+
+    /// The agents whose members have called this one, and its [hints](Config::hints).
+    pub fn contacts(&self) -> Vec<SocketAddr> {
+        self.local.network.contacts.lock().iter().copied().collect()
+    }
+
+    /// Adds to the [hints](Config::hints).
+    pub fn hint(&self, agents: &[SocketAddr]) {
+        self.local.network.contacts.lock().extend(agents);
+    }
+
+    /// Makes this member one of the [contacts](Group::contacts) of the one at `address`, if there is one.
+    pub async fn call_on(&self, address: SocketAddr) {
+        self.local.network.ask(address).await;
     }
 
     /// Follows the leadership and the membership.

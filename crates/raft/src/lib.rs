@@ -25,6 +25,7 @@ use ledgerline_wire::link::Dialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use file::owner;
 pub use group::Group;
 
 /// The replicated state. It is held in memory, and snapshots are its serialised form.
@@ -73,6 +74,8 @@ pub struct Config {
     pub dialer: Dialer,
     /// Other agents, which may know the group better than this disk does. If no voter can vouch for it, all must answer.
     pub seeds: Vec<SocketAddr>,
+    /// Agents that are asked like the seeds, but never waited for.
+    pub hints: Vec<SocketAddr>,
 }
 
 /// What one member knows of its group.
@@ -106,6 +109,11 @@ pub enum Error {
     /// This member can't serve the request, now or later.
     #[error("the registry has stopped on this machine: {0}")]
     Stopped(String),
+}
+
+/// Writes a line to standard error, which may be a file on a full disk.
+fn say(line: impl fmt::Display) {
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{line}\n").as_bytes());
 }
 
 /// A command or reply in the form of `encoding.rs`, which keeps the log and the network free of type parameters.

@@ -63,12 +63,11 @@ fn settings() -> openraft::Config {
 impl<M: Machine> Local<M> {
     pub fn new(mut config: Config, disk: Disk) -> Self {
         config.seeds.retain(|&seed| seed != config.address);
+        let own = Member { id: config.id, address: config.address };
+        let network = Network::new(own, config.dialer.clone(), disk.clone());
+        network.contacts.lock().extend(&config.hints);
         Self {
-            network: Network::new(
-                Member { id: config.id, address: config.address },
-                config.dialer.clone(),
-                disk.clone(),
-            ),
+            network,
             running: watch::Sender::new(None),
             status: watch::Sender::default(),
             changing_voters: Mutex::default(),
@@ -209,9 +208,9 @@ impl<M: Machine> Local<M> {
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         loop {
             let (caller, request): (Member, _) = link.recv(MESSAGE_LIMIT).await?;
-            self.network.callers.lock().insert(caller.address);
+            self.network.called_by(caller);
             match request {
-                Request::Summary => reply(&mut link, Some(self.disk.summary())).await?,
+                Request::Summary => reply(&mut link, Some(self.network.summary())).await?,
                 Request::Log => reply(&mut link, Some(self.disk.log())).await?,
                 Request::Raft { machine, group, .. } if machine != self.config.id || !self.disk.join(group) => {
                     return Err(io::Error::other("the request is for another machine, or another group"));

@@ -1,6 +1,6 @@
 //! Requests between members, one at a time on each link.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,8 +64,10 @@ pub(crate) struct Network {
     idle: Arc<Mutex<HashMap<SocketAddr, Vec<Link>>>>,
     /// The members whose last call from Raft failed.
     refusals: Arc<Mutex<HashMap<RaftId, Refusal>>>,
-    /// The members that have called. An old disk may know of none of them.
-    pub callers: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    /// The members that have called, and the hints. An old disk may know of none of them.
+    pub contacts: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    /// Where members have answered that were not at their stored addresses, which only a leader can change.
+    moved: Arc<Mutex<BTreeMap<Member, SocketAddr>>>,
     /// Signalled when the disk's group calls.
     pub called: Arc<Notify>,
     /// Signalled when a call is for this machine, but for a disk that it no longer has.
@@ -74,8 +76,28 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(own: Member, dialer: Dialer, disk: Disk) -> Self {
-        let (idle, refusals, callers, called, called_by_former_id) = Default::default();
-        Self { own, dialer, disk, idle, refusals, callers, called, called_by_former_id }
+        let (idle, refusals, contacts, moved, called, called_by_former_id) = Default::default();
+        Self { own, dialer, disk, idle, refusals, contacts, moved, called, called_by_former_id }
+    }
+
+    pub fn called_by(&self, caller: Member) {
+        self.contacts.lock().insert(caller.address);
+        self.moved.lock().remove(&caller);
+    }
+
+    /// Takes note of where a member has answered.
+    pub fn found(&self, member: Member, address: SocketAddr) {
+        self.moved.lock().insert(member, address);
+    }
+
+    /// What this member tells those that ask.
+    pub fn summary(&self) -> Summary {
+        let moved = self.moved.lock().iter().filter(|&(member, &at)| at != member.address).map(|(_, &at)| at).collect();
+        Summary { moved, ..self.disk.summary() }
+    }
+
+    pub fn address_of(&self, member: &Member) -> SocketAddr {
+        self.moved.lock().get(member).copied().unwrap_or(member.address)
     }
 
     pub async fn ask(&self, address: SocketAddr) -> Option<Summary> {
@@ -147,7 +169,7 @@ impl Client {
     async fn send<T: DeserializeOwned>(&self, rpc: Rpc) -> Result<T, Unreachable<Types>> {
         let group = self.network.disk.group().expect("Raft starts only on a disk that belongs to a group");
         let request = Request::Raft { machine: self.target.id, id: self.id, group, rpc: Box::new(rpc) };
-        let reply = self.network.call(self.target.address, &request, 0).await;
+        let reply = self.network.call(self.network.address_of(&self.target), &request, 0).await;
         let mut refusals = self.network.refusals.lock();
         match reply {
             Ok(_) => refusals.remove(&self.id),

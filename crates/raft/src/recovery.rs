@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::network::Network;
-use crate::{Config, Membership, RaftId, Status, Vote};
+use crate::{Config, Member, Membership, RaftId, Status, Vote, file, say};
 
 /// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
 const GRACE: Duration = Duration::from_secs(10);
@@ -81,12 +81,15 @@ impl Recovery<'_> {
                 return Ok(());
             }
             if verdict == Verdict::Wait && since.elapsed() >= GRACE && !std::mem::replace(&mut explained, true) {
-                eprintln!(
-                    "the registry waits for the agents at {:?}. Only they can show that this disk was not put back from \
-                     an older image. Bring them back. If they are gone for good and this disk was not put back, restart \
-                     this agent once with --trust-disk",
+                let remedy = match self.config.trust_disk {
+                    false => "and this disk was not put back, restart this agent once with --trust-disk",
+                    true => "then start agents of their names on empty folders, on any machines",
+                };
+                say(format_args!(
+                    "the registry waits for the agents at {:?}. Only they can show that no disk is damaged or was put \
+                     back from an older image. Bring them back. If they are gone for good {remedy}",
                     answers.silent
-                );
+                ));
             }
             sleep(RETRY).await;
         }
@@ -101,10 +104,10 @@ impl Recovery<'_> {
             let answers = self.ask().await;
             match answers.vacancy() {
                 Some(Vacancy { id, is_safe }) if is_safe || self.config.trust_disk => return (id, answers),
-                Some(_) if !std::mem::replace(&mut explained, true) => eprintln!(
+                Some(_) if !std::mem::replace(&mut explained, true) => say(
                     "the registry waits, because most of its voters have lost their disks, this one among them. Bring \
                      one of those disks back. To go on from the disks that are left, which may lack the last \
-                     submissions, restart this agent once with --trust-disk"
+                     submissions, restart this agent once with --trust-disk",
                 ),
                 _ => {}
             }
@@ -115,6 +118,8 @@ impl Recovery<'_> {
     /// Returns once this member has no vote, and holds entries that the others have purged. Nobody sends it the commands
     /// that [erase](crate::Machine::erases) things, so it copies a newer log instead.
     ///
+    /// Its questions also find the voters that have new addresses, without which no leader may be possible.
+    ///
     /// It can't just delete its log, which may be the only one to tell a voter with an old disk that the voters changed.
     pub async fn until_outdated(&self, status: watch::Receiver<Status>) -> (RaftId, Answers) {
         loop {
@@ -124,6 +129,8 @@ impl Recovery<'_> {
             }
             let answers = self.ask().await;
             if !answers.is_voter() && answers.best().is_some_and(|(_, best)| best.purged > answers.own.purged) {
+                let dir = self.config.dir.clone();
+                tokio::task::spawn_blocking(move || file::discard_damaged(&dir));
                 return (answers.own.id, answers);
             }
         }
@@ -160,24 +167,35 @@ impl Recovery<'_> {
         self.disk.restore(id, log).await.map(|()| true)
     }
 
-    /// Asks the seeds, the callers, and the members of the newest membership that any answer shows.
+    /// Asks the seeds, the contacts, the members of the newest membership that any answer shows, and those that have moved.
     async fn ask(&self) -> Answers {
         let own = self.disk.summary();
         let mut heard = BTreeMap::from([(own.machine, (self.config.address, own.clone()))]);
         let mut asked = BTreeSet::from([self.config.address]);
-        let mut answered = asked.clone();
+        let mut answered = BTreeSet::from([Member { id: own.machine, address: self.config.address }]);
         loop {
             let memberships = heard.values().filter_map(|(_, answer)| answer.membership.as_ref());
             let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
             let unheard = membership.nodes().filter(|(_, member)| !heard.contains_key(&member.id));
             let needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).chain(self.config.seeds.clone()).collect();
-            let next = &(&needed | &self.network.callers.lock()) - &asked;
+            let mut others = self.network.contacts.lock().clone();
+            others.extend(heard.values().flat_map(|(_, answer)| &answer.moved));
+            let next = &(&needed | &others) - &asked;
             if next.is_empty() {
-                return Answers { own, heard, membership, silent: Vec::from_iter(&needed - &answered) };
+                let mut silent = &needed - &answered.iter().map(|member| member.address).collect();
+                for (_, member) in membership.nodes() {
+                    let Some(&(address, _)) = heard.get(&member.id) else { continue };
+                    self.network.found(*member, if answered.contains(member) { member.address } else { address });
+                    // A seed may be the former address of a member, unless another that is silent has it too.
+                    if membership.nodes().all(|(_, it)| it.address != member.address || heard.contains_key(&it.id)) {
+                        silent.remove(&member.address);
+                    }
+                }
+                return Answers { own, heard, membership, silent: Vec::from_iter(silent) };
             }
             for (&address, answer) in next.iter().zip(join_all(next.iter().map(|&it| self.network.ask(it))).await) {
                 if let Some(answer) = answer.filter(|it| it.group.is_none_or(|group| Some(group) == own.group)) {
-                    answered.insert(address);
+                    answered.insert(Member { id: answer.machine, address });
                     heard.entry(answer.machine).or_insert((address, answer));
                 }
             }
@@ -212,15 +230,18 @@ impl Answers {
     fn verdict(&self, trust_disk: bool) -> Verdict {
         use Trust::{InDoubt, Proven, Unsound, Vouched};
         let configs = || self.membership.get_joint_config().iter();
-        // Even if one of the disks in doubt is an old image, every majority includes another disk that has answered and
-        // is up to date.
-        let is_witnessed = configs().all(|voters| {
-            let sound = self.count(voters, &[Proven, Vouched]) + self.count(voters, &[InDoubt]).saturating_sub(1);
-            2 * sound >= voters.len()
-        });
+        // Whether every majority includes a disk that has answered and is up to date, if this many of those in doubt
+        // are old images.
+        let is_witnessed_despite = |images: usize| {
+            configs().all(|voters| {
+                let sound = self.count(voters, &[InDoubt]).saturating_sub(images);
+                2 * (self.count(voters, &[Proven, Vouched]) + sound) >= voters.len()
+            })
+        };
         let is_dispensable = configs().all(|voters| 2 * self.count(voters, &[Proven]) > voters.len());
         // Without witnesses the membership itself may be old, and a seed may know of a newer one.
-        let is_complete = self.all_members_answered() && (is_witnessed || trust_disk || self.silent.is_empty());
+        let is_complete =
+            self.all_members_answered() && (is_witnessed_despite(1) || trust_disk || self.silent.is_empty());
         if !self.is_voter() {
             if is_dispensable || self.all_members_answered() { Verdict::NewId } else { Verdict::Wait }
         } else if is_complete && self.membership.voter_ids().count() == 1 {
@@ -230,7 +251,7 @@ impl Answers {
         } else if is_dispensable {
             // The silent voter may still count on a promise of the old id's. A new id has made none.
             Verdict::NewId
-        } else if is_witnessed {
+        } else if is_witnessed_despite(usize::MAX) {
             Verdict::KeepId(GRACE)
         } else {
             Verdict::Wait
@@ -254,7 +275,6 @@ impl Answers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Member;
 
     /// One letter for each voter, of which the first is asking: `p` proven, `v` vouched for, `d` in doubt, `u` unsound,
     /// `e` emptied, `-` silent. A `?` at the end is a silent seed.
@@ -279,13 +299,14 @@ mod tests {
     }
 
     #[test]
-    fn no_majority_rests_on_one_disk_that_may_be_old() {
-        let cases: [(Verdict, &[&str]); 5] = [
+    fn no_majority_rests_on_disks_that_may_be_old() {
+        let cases: [(Verdict, &[&str]); 6] = [
             (Verdict::KeepId(Duration::ZERO), &["upp", "uup", "ddd", "ddd?", "dde", "de"]),
             (Verdict::KeepId(LISTEN), &["d", "v?"]),
-            (Verdict::KeepId(GRACE), &["u", "vp-", "vv-", "dddd-", "ddpp-"]),
+            (Verdict::KeepId(GRACE), &["u", "vp-", "vv-", "vvvd-", "vppd-"]),
             (Verdict::NewId, &["uppp-", "dppp-"]),
             (Verdict::Wait, &["d?", "dde?", "d--", "up-", "dp-", "dd-", "de-", "upp--", "dpp--", "uupp-", "uddd-"]),
+            (Verdict::Wait, &["dddd-", "ddpp-"]),
         ];
         for (verdict, all) in cases {
             all.iter().for_each(|letters| assert_eq!(answers(letters).verdict(false), verdict, "{letters}"));

@@ -77,7 +77,7 @@ impl<M: Machine> Local<M> {
         match membership.get_joint_config().iter().rev().flatten().copied().find(is_its) {
             Some(id) if !self.is_lost(id) => Ok(id),
             _ => {
-                let answer = self.network.ask(machine.address).await;
+                let answer = self.network.ask(self.network.address_of(machine)).await;
                 answer.filter(|answer| answer.machine == machine.id).map(|answer| answer.id).ok_or(Error::Unknown)
             }
         }

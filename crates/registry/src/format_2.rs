@@ -177,6 +177,7 @@ mod tests {
         std::fs::write(dir.path().join("raft.log"), stored).unwrap();
         let credentials = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
         let config = Config {
+            hints: Vec::new(),
             id: crate::machine_id("m0"),
             address: ([127, 0, 0, 1], 0).into(),
             dir: dir.path().into(),

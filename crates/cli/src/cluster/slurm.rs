@@ -252,6 +252,7 @@ pub async fn task() -> Result<()> {
     let Size { cores, memory } = allotted_size(briefing.memory.get(&name).copied());
     let mut agent = Command::new(std::env::current_exe()?);
     agent.arg("agent").arg("--dir").arg(scratch.path().join("agent")).arg("--credentials").arg(credentials);
+    agent.arg("--bookmarks").arg(scratch.path());
     agent.args([format!("--name={name}"), format!("--listen={}", briefing.addresses[&name])]);
     agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
     agent.arg(format!("--join={}", briefing.seeds().join(","))).args(&briefing.policy);

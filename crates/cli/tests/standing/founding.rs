@@ -10,25 +10,20 @@ fn wipe(cluster: &StandIn, machines: &[usize]) {
     machines.iter().for_each(|&machine| fs::remove_dir_all(&cluster.machines[machine].dir).unwrap());
 }
 
-fn until_whole(cluster: &StandIn, voters: usize) {
-    let wanted = [cluster.machines.len(), voters];
-    wait_for("all machines", || (["up", "voter"].map(|flag| cluster.count_machines(flag)) == wanted).then_some(()));
-}
-
 /// The last of the old agents tells the new ones of its cluster, and calls them for their votes.
 #[test]
 fn a_cluster_is_founded_anew_once_the_last_disk_of_the_old_one_is_emptied() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 3, "");
     (0..3).for_each(|machine| cluster.restart(machine));
-    until_whole(&cluster, 3);
+    cluster.until_whole(3);
     wipe(&cluster, &[0, 1]);
     (0..2).for_each(|machine| cluster.restart(machine));
     cluster.until_said(0, "most of its voters have lost their disks");
     cluster.until_said(0, &format!("the agent at {} knows of one", cluster.machines[2].address));
     wipe(&cluster, &[2]);
     cluster.restart(2);
-    until_whole(&cluster, 3);
+    cluster.until_whole(3);
 }
 
 #[test]
@@ -36,7 +31,7 @@ fn no_second_cluster_is_founded_while_an_agent_without_a_vote_remembers_the_firs
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 2, "--voters 1");
     (0..2).for_each(|machine| cluster.restart(machine));
-    until_whole(&cluster, 1);
+    cluster.until_whole(1);
     wait_for("it to be remembered", || cluster.machines[1].dir.join("cluster").exists().then_some(()));
     wipe(&cluster, &[0]);
     cluster.restart(0);
@@ -45,5 +40,43 @@ fn no_second_cluster_is_founded_while_an_agent_without_a_vote_remembers_the_firs
     cluster.ask("admin", "cluster status --patience 1").says(1, &["no leader"]);
     wipe(&cluster, &[1]);
     cluster.restart(1);
-    until_whole(&cluster, 1);
+    cluster.until_whole(1);
+}
+
+#[test]
+fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 4, "--voters 3 --replace-voter 1");
+    let founder = cluster.machines[0].address.to_string();
+    for machine in 0..4 {
+        let words = &mut cluster.machines[machine].command;
+        let join = words.iter().position(|word| word == "--join").unwrap();
+        words[join + 1].clone_from(&founder);
+        cluster.restart(machine);
+    }
+    cluster.until_whole(3);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    wipe(&cluster, &[0]);
+    let is_replaced = |view: &serde_json::Value| view["up"] == false && view["voter"] == false;
+    let first = || cluster.json("admin", "cluster status --json")["machines"][0].clone();
+    wait_for("its vote to move", || is_replaced(&first()).then_some(()));
+    cluster.restart(0);
+    cluster.until_said(0, "in session with the leader");
+    let view = cluster.json("admin", &format!("cluster status --json --cluster {founder}"));
+    assert_eq!(view["revoked"], serde_json::json!(["ben"]));
+}
+
+/// The second machine joins the old cluster before that is emptied. Nothing tells it that those voters are gone for good.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+    wipe(&cluster, &[1]);
+    cluster.restart(1);
+    cluster.until_said(1, "in session with the leader");
+    wipe(&cluster, &[0]);
+    cluster.restart(0);
+    cluster.until_said(0, "knows of one");
+    assert_eq!(cluster.ask("admin", "cluster status --patience 1").code, Some(0), "known issue: no cluster is founded");
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod copies;
+mod cut_off;
 mod deletion;
 mod deploying;
 mod faults;
@@ -10,6 +11,8 @@ mod full_disks;
 mod hosting;
 mod machines;
 mod network;
+mod no_room;
+mod own_folder;
 mod privacy;
 mod proof;
 mod recount;

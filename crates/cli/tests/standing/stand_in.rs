@@ -20,7 +20,7 @@ pub struct Machine {
     pub address: SocketAddr,
     pub dir: PathBuf,
     pub pid: u32,
-    command: Vec<String>,
+    pub command: Vec<String>,
 }
 
 /// Dropping it ends the agents.
@@ -84,6 +84,19 @@ impl<'a> StandIn<'a> {
         Self::on_loopback(scene, count, "", |number, all| {
             format!("--join {} {} {options}", all.join(","), found(number))
         })
+    }
+
+    /// Like [`StandIn::founding`], once all are up and the votes are given out.
+    pub fn founded(scene: &'a Scene, count: usize, options: &str) -> Self {
+        let mut cluster = Self::founding(scene, count, options);
+        (0..count).for_each(|machine| cluster.restart(machine));
+        cluster.until_whole(if options.contains("--voters 1") { 1 } else { count });
+        cluster
+    }
+
+    pub fn until_whole(&self, voters: usize) {
+        let wanted = [self.machines.len(), voters];
+        wait_for("all machines", || (["up", "voter"].map(|flag| self.count_machines(flag)) == wanted).then_some(()));
     }
 
     /// `options` is given an agent's number, and the addresses of all.

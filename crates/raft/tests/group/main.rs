@@ -2,6 +2,7 @@
 
 mod faults;
 mod support;
+mod upsets;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -137,8 +138,8 @@ async fn a_voter_restored_from_a_disk_image_waits_for_the_voter_that_remembers()
 }
 
 #[tokio::test]
-async fn after_a_reboot_of_all_with_one_lost_five_voters_go_on_and_three_need_their_disks_vouched_for() {
-    let comes_back = async |voters: usize, vouched: bool| {
+async fn after_a_reboot_of_all_with_one_lost_the_others_go_on_once_their_disks_are_vouched_for() {
+    let comes_back = async |voters: usize| {
         let cluster = Cluster::new(voters, voters).await;
         cluster.push(1).await;
         for id in 0..voters {
@@ -146,11 +147,11 @@ async fn after_a_reboot_of_all_with_one_lost_five_voters_go_on_and_three_need_th
             cluster.reboot(id);
         }
         for id in 1..voters {
-            cluster.start_with(id, &[], vouched).await;
+            cluster.start_with(id, &[], true).await;
         }
         assert_eq!(cluster.list().await, [1]);
     };
-    tokio::join!(comes_back(5, false), comes_back(3, true));
+    tokio::join!(comes_back(5), comes_back(3));
 }
 
 #[tokio::test]

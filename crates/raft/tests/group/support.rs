@@ -110,6 +110,12 @@ impl Cluster {
         self.runtime(id).spawn(async move { link::serve(inner, &credentials, handle).await });
     }
 
+    /// Moves a stopped member's machine to another port. Cuts don't apply to it there.
+    pub async fn change_address(&mut self, id: usize) {
+        self.add_host().await;
+        self.hosts.swap_remove(id);
+    }
+
     fn runtime(&self, id: usize) -> &Runtime {
         self.hosts[id].runtime.as_ref().unwrap()
     }
@@ -157,6 +163,7 @@ impl Cluster {
             trust_disk,
             dialer: Dialer::new(&self.credentials).unwrap(),
             seeds: seeds.iter().map(|&seed| self.hosts[seed].address).collect(),
+            hints: Vec::new(),
         };
         let group = self.runtime(id).spawn(Group::open(config)).await.unwrap().unwrap();
         let (mut status, leaders) = (group.status(), self.leaders.clone());

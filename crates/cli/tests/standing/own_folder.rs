@@ -1,0 +1,136 @@
+//! What an agent makes of its `--dir`: somebody else's, renamed, restored, failing, or littered by a program.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
+
+use crate::stand_in::StandIn;
+use crate::support::{List, Run, Scene, wait_for};
+
+/// Starts an agent that is expected to refuse its folder.
+fn refusal(scene: &Scene, cluster: &StandIn, options: &str, words: &[&str]) {
+    let line = format!("agent --found --credentials cluster/machine.pem --listen {}", cluster.machines[0].address);
+    let mut agent = Run::start(scene, scene.command(&format!("{line} {options}")));
+    let said = wait_for("its first line", || Some(agent.output()).filter(|said| said.contains('\n')));
+    assert!(!said.contains("listens on"), "{said}");
+    agent.wait().says(1, words);
+}
+
+fn copy(scene: &Scene, from: &str, to: &str) {
+    assert!(Command::new("cp").arg("-a").args([from, to].map(|it| scene.path(it))).status().unwrap().success());
+}
+
+fn put_back(scene: &Scene, backup: &str, dir: &str) {
+    fs::remove_dir_all(scene.path(dir)).and_then(|()| fs::rename(scene.path(backup), scene.path(dir))).unwrap();
+}
+
+#[test]
+fn a_folder_with_other_files_is_refused_and_left_as_it_is() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 1, "");
+    fs::create_dir_all(scene.path("data/runs/1")).unwrap();
+    fs::write(scene.path("data/runs/1/calibration.csv"), "a year's work").unwrap();
+    let state = || (scene.files("data"), fs::metadata(scene.path("data")).unwrap().permissions());
+    let before = state();
+    refusal(&scene, &cluster, "--dir data", &["holds other files", "\"runs\""]);
+    assert_eq!(state(), before);
+
+    // The top of a new disk will do, and so will the folder once something else has come to be in it.
+    fs::create_dir_all(scene.path("cluster/m0/lost+found")).unwrap();
+    for _ in 0..2 {
+        cluster.restart(0);
+        cluster.until_whole(1);
+        fs::write(scene.path("cluster/m0/notes"), "").unwrap();
+        cluster.kill(&[0]);
+    }
+}
+
+#[test]
+fn a_voter_under_another_name_is_told_its_own() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 2, "");
+    cluster.kill(&[0]);
+    refusal(&scene, &cluster, "--dir cluster/m0 --name m0.example.org", &["--name m0."]);
+}
+
+#[test]
+fn a_machine_whose_disk_fails_is_out_until_it_works_again() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 3, "--silence 2");
+    let (probe, other) = (scene.path("cluster/m2/probe"), scene.path("cluster/m2/other"));
+    // It can't be opened for writing while it leads to a folder.
+    symlink(".", &other).and_then(|()| fs::rename(&other, &probe)).unwrap();
+    wait_for("it to be out", || (cluster.count_machines("up") == 2).then_some(()));
+    fs::write(&other, "").and_then(|()| fs::rename(&other, &probe)).unwrap();
+    cluster.until_whole(3);
+}
+
+#[test]
+fn a_sole_voter_from_before_the_vote_moved_follows_the_real_leader() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 3, "--voters 1");
+    cluster.kill(&[0]);
+    copy(&scene, "cluster/m0", "backup");
+    cluster.restart(0);
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    cluster.kill(&[0]);
+    put_back(&scene, "backup", "cluster/m0");
+    let log = || fs::read(scene.path("cluster/m0/registry/raft.log")).unwrap();
+    let old = log();
+    cluster.restart(0);
+    // The file is first written once the member has decided whose log to go on from.
+    let recovered = wait_for("its disk to recover", || Some(log()).filter(|now| *now != old));
+    assert!(String::from_utf8_lossy(&recovered).contains("Revoke"), "it went on from its own log");
+    cluster.until_whole(1);
+    assert_ne!(cluster.leader(), 0);
+}
+
+#[test]
+fn a_number_that_a_restored_registry_gives_out_again_runs_on_an_agent_that_has_closed_it() {
+    let (scene, list) = (Scene::new(), List::ring(4, 64, 2));
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 2");
+    cluster.kill(&[0]);
+    copy(&scene, "cluster/m0", "backup");
+    let submit = format!("submit --nodes 4 --out out {}", scene.tasks(&list));
+    for is_first in [true, false] {
+        cluster.restart(0);
+        cluster.until_whole(1);
+        cluster.ask("ana", &submit).right(&list);
+        cluster.ask("ana", "rm 1").says(0, &[]);
+        let is_gone = |kind| !scene.path(&format!("cluster/m1/{kind}/1")).exists();
+        wait_for("its folders to go", || ["runs", "logs"].into_iter().all(is_gone).then_some(()));
+        cluster.kill(&[0]);
+        if is_first {
+            put_back(&scene, "backup", "cluster/m0");
+        }
+    }
+}
+
+#[test]
+fn programs_run_from_a_store_that_was_restored_without_modes() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 2));
+    let cluster = StandIn::up(&scene, "--machines 2 --cores 1");
+    let submit = format!("submit --nodes 2 --out out {}", scene.tasks(&list));
+    cluster.ask("ana", &submit).right(&list);
+    for file in cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap()) {
+        fs::set_permissions(file.unwrap().path(), fs::Permissions::from_mode(0o644)).unwrap();
+    }
+    cluster.ask("ana", &submit).right(&list);
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_read_only_folder_of_the_programs_blocks_neither_resume_nor_rm() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 100));
+    let as_a_user = ["unshare", "--map-user=1000", "--map-group=1000"].map(String::from);
+    let cluster = StandIn::up_within(&scene, &as_a_user, "--machines 2 --cores 1");
+    scene.model("model", &list, 20, "mkdir unpacked; touch unpacked/table; chmod 555 unpacked");
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+    wait_for("a save", || (cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() > Some(0)).then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "resume 1 --out out").right(&list);
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("its folders to go", || cluster.machines.iter().all(|it| !it.dir.join("runs/1").exists()).then_some(()));
+}
