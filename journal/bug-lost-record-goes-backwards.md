@@ -17,7 +17,7 @@ other node starts.
 
 The doubt is in the record, since the first try replaces the evidence: it names other machines, and makes an empty folder for each missing one.
 I first stored the nodes that *had* a folder. The simulator then stopped a run with no disk harmed, because one machine had been away at that
-moment. So the record lists the folders that were made since.
+moment. So the record lists the folders that were made since, until the run goes on in them. Three of 40,000 fresh seeds showed that last condition.
 
 ## Cost, and what is left
 

@@ -137,7 +137,9 @@ impl DiskSearch {
     }
 
     pub fn spawning(&mut self, run: &mut Run, node: NodeId, machine: MachineId) {
-        if !self.sure && !self.old_folders.contains(&(node, machine)) {
+        if self.has_seen_enough && !run.repairs {
+            self.old_folders.insert((node, machine));
+        } else if !self.sure && !self.old_folders.contains(&(node, machine)) {
             self.new_folders.insert((node, machine));
             run.record.doubt.iter_mut().for_each(|folders| _ = folders.insert((node, machine)));
         }
@@ -387,6 +389,11 @@ impl DiskSearch {
             None => {}
         }
         (self.has_seen_enough, self.unchecked) = (true, false);
+        if !run.repairs {
+            // The run goes on in these folders, so from now on they do show whether a save was finished.
+            self.old_folders.append(&mut self.new_folders);
+            run.record.doubt.iter_mut().for_each(BTreeSet::clear);
+        }
         self.note_holders(run);
         if let (Some(save), true) = (run.record.save, take(&mut self.relocated)) {
             self.return_to_folders_with(run, save);

@@ -171,7 +171,9 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     // Safety comes before room: if the run spans too few machines, some save has two copies on one.
     let shared = run.machines_of_keepers(|other| other != node);
     let too_narrow = shared.len() < run.machines_needed();
-    let best = run.hosts.with_cores().min_by_key(|&(id, host)| {
+    // Only the program can name the tiles that are out of reach. On a machine without cores it runs no task.
+    let has_to_name = run.record.save.is_some() && run.hosts.with_cores().next().is_none();
+    let best = run.hosts.connected().filter(|(_, host)| !host.has_no_cores || has_to_name).min_by_key(|&(id, host)| {
         (
             !host.accepts_nodes(run.now()),
             Some(id) == home,

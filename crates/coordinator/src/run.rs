@@ -10,7 +10,7 @@ use ledgerline_core::stamp::scramble;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::Clock;
-use crate::hosts::Hosts;
+use crate::hosts::{Host, Hosts};
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
 use crate::record::{Assignment, add_counters};
@@ -283,8 +283,14 @@ impl Run {
 
     /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
     pub fn has_elsewhere(&self, node: NodeId) -> bool {
+        let is_better = |host: &Host| host.accepts_nodes(self.now()) || self.lacks_cores(node);
         (self.record.save.is_none() || self.keepers() > 1)
-            && self.hosts.iter().any(|(id, host)| Some(id) != self.machine_of(node) && host.accepts_nodes(self.now()))
+            && self.hosts.with_cores().any(|(id, host)| Some(id) != self.machine_of(node) && is_better(host))
+    }
+
+    /// Whether the node is on a machine that runs no tasks.
+    pub fn lacks_cores(&self, node: NodeId) -> bool {
+        self.machine_of(node).is_some_and(|machine| self.hosts[machine].has_no_cores)
     }
 
     /// Makes the node's machine the last choice for a while.

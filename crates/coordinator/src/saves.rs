@@ -41,6 +41,15 @@ fn bytes_sent(run: &Run) -> u64 {
     run.nodes.ids().map(|node| run.nodes[node].status.counters.backup_bytes).sum()
 }
 
+/// A node's last status may be older than its cut. If it were lost now, nobody would count the tasks in between.
+fn count_saved_tasks(run: &mut Run, ack: &Ack) {
+    let mut status = run.nodes[ack.node].status.clone();
+    let unreported = ack.tasks.saturating_sub(status.counters.tasks_done);
+    status.counters.tasks_done += unreported;
+    status.counters.tasks_executed += unreported;
+    run.set_status(ack.node, status);
+}
+
 /// The seconds that the slowest node would need to redo a second of the run, with all the run's cores of a machine.
 fn replay_time(run: &Run) -> f64 {
     let micros = run.record.ran_for.unwrap_or_default().as_micros().max(1) as f64;
@@ -330,6 +339,9 @@ impl Saves {
             return run.fail(format!(
                 "the save has {before} tasks, and its resharded copy {tasks}. Resume on {nodes} nodes. {ADVICE}"
             ));
+        }
+        if !resharded {
+            acks.iter().for_each(|ack| count_saved_tasks(run, ack));
         }
         run.use_save(save, run.layout().clone(), &acks);
         for node in run.nodes.ids() {

@@ -183,7 +183,7 @@ impl Stall {
     /// What the run waits for and what to do about it, if it is stalled.
     pub fn reason(&self, run: &Run, search: &DiskSearch, partition: &Partition) -> Option<String> {
         // Before its first poll a run has heard of no machine, which is no stall.
-        if self.since.is_some() && has_no_machine(run) {
+        if self.since.is_some() && has_no_machine(run) && self.lacks.is_empty() {
             return Some("no machine is left to run the nodes, so all tiles are out of reach. Bring one back".into());
         }
         if self.lacks.is_empty() {
@@ -210,5 +210,10 @@ impl Stall {
 }
 
 fn has_no_machine(run: &Run) -> bool {
-    run.nodes.tally.of(Phase::Unplaced) > 0 && run.hosts.with_cores().next().is_none()
+    // A node on a machine without cores first finds out which tiles it lacks.
+    let is_stuck = |node| match run.nodes[node].phase {
+        Phase::Unplaced => run.record.save.is_none() || run.hosts.connected().next().is_none(),
+        phase => phase >= Phase::Missing && run.lacks_cores(node) || run.record.save.is_none() && run.lacks_cores(node),
+    };
+    run.hosts.with_cores().next().is_none() && run.nodes.ids().any(is_stuck)
 }

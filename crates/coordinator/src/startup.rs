@@ -129,7 +129,7 @@ fn start(run: &mut Run, node: NodeId) {
 }
 
 fn role(run: &Run, node: NodeId) -> Role {
-    if run.repairs || !run.is_in_layout(node) {
+    if run.repairs || !run.is_in_layout(node) || run.lacks_cores(node) {
         Role::Serve
     } else if run.is_resharding() {
         let sources = run.nodes.ids().filter(|&source| run.assignment(source).tasks > 0).collect();

@@ -132,9 +132,6 @@ impl World {
     }
 
     fn spawn(&mut self, index: usize, instance: Instance, borrowed_workers: u32) {
-        if !self.has_cores(index) {
-            self.violation(format!("node {} is started on a machine without cores", instance.node));
-        }
         if let Some(older) = self.machines[index].child(instance.node) {
             self.kill(index, older);
         }

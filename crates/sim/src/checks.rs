@@ -48,8 +48,8 @@ pub struct History {
     was_out_of_sight: bool,
     /// The last save of which a node has done without its part. That part has no task, and gets no new copies.
     done_without: Option<SaveId>,
-    /// Whether the registry has ever lost its true record, and with it the first values of `flow.read`.
-    pub has_lost_record: bool,
+    /// How often the registry has lost its true record, and with it the first values of `flow.read`.
+    pub records_lost: u32,
     /// Whether the last node to miss its save needed a value that nobody had, before it met any of its tiles.
     pub names_are_lost: bool,
     /// Every version sent as an input, with its receiver.
@@ -341,7 +341,7 @@ impl World {
         };
         if view.short_of_copies > 0 {
             let has_rot = self.history.harmed.values().any(|&time| time == Micros::MAX);
-            if view.error.is_some() || has_rot {
+            if view.error.is_some() || has_rot || self.conditions.coordinator.save_every == SaveEvery::Never {
                 self.history.troubled_at = self.clock.now;
             } else if self.clock.now > self.history.troubled_at + REPAIR_TIME {
                 self.violation(format!("the lost copies of save {} are not made again", save.number));
@@ -540,11 +540,14 @@ impl World {
         let destroyed = self.machines.iter().filter(|machine| machine.away_until == Micros::MAX).count();
         let (history, disks) = (&self.history, self.all_disks());
         let is_lost = |manifest: &Arc<Manifest>| {
-            history.is_hit(manifest.node, manifest.save) && !hold(&disks, manifest.node, manifest.save)
+            manifest.disks.iter().any(|&disk| history.is_hit(disk, manifest.save))
+                && !hold(&disks, manifest.node, manifest.save)
         };
+        // A record that is put back may date from an earlier doubt, and disown folders that have been used since.
+        let may_lack_folder = destroyed > 0 || history.records_lost > 1;
         let has_no_older = history.confirmed == 0 || destroyed > 0;
         destroyed >= self.conditions.coordinator.machines.into()
-            || has_no_older && record.save().map_or(destroyed > 0, |save| history.manifests_of(save).any(is_lost))
+            || has_no_older && record.save().map_or(may_lack_folder, |save| history.manifests_of(save).any(is_lost))
     }
 
     fn has_too_few_machines(&self) -> bool {

@@ -377,7 +377,7 @@ impl World {
             self.depose(target.until - self.clock.now)
         }
         self.history.unseen_without_record.get_or_insert_default();
-        self.history.has_lost_record = true;
+        self.history.records_lost += 1;
     }
 
     fn lose_registry(&mut self, target: Target) {

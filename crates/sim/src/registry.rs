@@ -175,10 +175,13 @@ impl World {
 
     fn act(&mut self, action: Action) {
         // A process that only serves redoes no task, and may have been started just to name its tiles.
-        if let Action::Order(_, _, Order::Start(Start { save, ref role, .. })) = action
+        if let Action::Order(machine, _, Order::Start(Start { save, ref role, .. })) = action
             && *role != Role::Serve
         {
             self.check_start(save);
+            if !self.has_cores(machine as usize) {
+                self.violation("a node is to run tasks on a machine without cores".into());
+            }
         }
         match action {
             Action::Persist(record) => {

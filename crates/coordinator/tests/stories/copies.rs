@@ -232,3 +232,19 @@ fn a_repair_ends_although_a_part_without_tasks_is_lost_for_good() {
     stage.say(1, Report::NothingToCopy(stage.ticket(1)));
     assert_eq!(stage.view().state, State::Complete);
 }
+
+#[test]
+fn with_only_a_machine_without_cores_left_nodes_name_their_tiles_there_and_run_no_task() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.happen(Event::MachineUp(Machine { id: 7, has_no_cores: true, ..Machine::default() }));
+    stage.save(5);
+    stage.doomed = vec![0];
+    (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
+    stage.wait(20);
+    assert_eq!((stage.view().state, stage.view().missing_tiles), (State::Stalled, vec!["depth-0".into()]));
+    assert_eq!(stage.nodes[&1].start.as_ref().unwrap().role, Role::Serve);
+    stage.doomed.clear();
+    (8..10).for_each(|id| stage.happen(spare(id)));
+    stage.wait(20);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![8, 9]));
+}

@@ -179,3 +179,15 @@ fn known_issue_a_run_whose_record_and_machines_are_all_out_of_sight_starts_from_
     stage.wait(100);
     assert_eq!(starts(&stage), [], "known issue");
 }
+
+#[test]
+fn folders_that_a_search_has_made_count_once_the_run_has_gone_on_in_them() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    elect(&mut stage, None, 2, &[(0, &[0]), (1, &[])]);
+    stage.work(5);
+    stage.wait(1);
+    stage.own_parts = vec![part(stage.announced().unwrap(), 2, 0, 5)];
+    let record = stage.record.clone();
+    elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+    assert_eq!(starts(&stage), [None]);
+}

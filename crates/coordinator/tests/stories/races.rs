@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::*;
 use ledgerline_core::control::{Mark, Order, Report, WalkEnd};
+use ledgerline_core::manifest::Ack;
 
 use crate::stage::Stage;
 
@@ -24,6 +25,23 @@ fn a_save_that_the_last_task_overtakes_is_abandoned_and_the_one_before_stays() {
     });
     assert_eq!(Vec::from_iter(abandoned), [(committed, begun + 1)]);
     assert_eq!(stage.view().tasks_saved, 10);
+}
+
+#[test]
+fn saved_tasks_count_as_executed_although_their_node_is_lost_before_its_next_status() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.work(3);
+    stage.wait(1);
+    let (save, layout) = (stage.announced().unwrap(), Some(stage.layout()));
+    for node in 0..2 {
+        let (disks, layout) = (vec![node, 1 - node], layout.clone());
+        stage.note(
+            node,
+            Report::Saved(Ack { save, node, disks, layout, prefix: 5, walked: 5, tasks: 5, heard: vec![] }),
+        );
+    }
+    (0..2).for_each(|machine| stage.run.handle(stage.now, Event::MachineLost(machine)));
+    assert_eq!(stage.view().counters.tasks_executed, 10);
 }
 
 /// The disk that stays carries what has been found so far. The store's tests show how two damaged folders add up.

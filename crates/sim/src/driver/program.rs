@@ -239,8 +239,9 @@ impl Driver {
         let before_last = program.steps[..saved as usize].last().map_or(0, |step| step.declared);
         let mut declared = (0..before_last as TileId).filter(|&tile| program.first_owner(tile) == me);
         let is_committed = world.history.is_last_commit(self.seen.start.as_ref().and_then(|start| start.save));
+        let has_searched = world.history.records_lost > 0 || world.tally.get("saves chosen by the disks") > 0;
         let names_all = declared.all(|tile| names.contains(&name_of(tile as usize)));
-        if self.seen.lacks_manifest && !names_all && !world.history.has_lost_record && is_committed {
+        if self.seen.lacks_manifest && !names_all && !has_searched && is_committed {
             world.violation(format!("node {me} misses only {names:?}, of all the tiles that it has declared"));
         }
         if !names.iter().all(is_own) {
