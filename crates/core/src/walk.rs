@@ -128,15 +128,17 @@ pub(crate) struct Use {
     pub bytes: u32,
     pub owner: NodeId,
     pub mode: Mode,
+    /// The running hash just after the version's writer or declaration.
+    pub walk: u64,
 }
 
 /// One thing that the walk has found for this node.
 #[derive(Debug)]
 pub(crate) enum Op<K> {
     /// The node owns a new tile, which starts as zeros and then what `recipe` writes.
-    Declare { tile: TileId, bytes: u32, recipe: Option<K>, lane: Lane },
+    Declare { tile: TileId, bytes: u32, recipe: Option<K>, lane: Lane, walk: u64 },
     /// The node's own task. It has no kernel if the restored save includes it.
-    Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K>, lane: Lane },
+    Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K>, lane: Lane, walk: u64 },
     /// A `flow.read`. It is `logged` if the restored save includes it.
     Read { position: Position, input: Use, logged: bool },
     /// Another node reads one of this node's versions.
@@ -250,6 +252,8 @@ pub struct Walk {
     skips_nothing: bool,
     tiles: Vec<TileState>,
     groups: Vec<u64>,
+    /// For each tile, [`Use::walk`] of its current version.
+    written_by: Vec<u64>,
     moves: Moves,
     /// See [`Walk::let_shifts_split_groups`].
     split: Option<Split>,
@@ -315,6 +319,7 @@ impl Walk {
             skips_nothing: false,
             tiles: Vec::new(),
             groups: Vec::new(),
+            written_by: Vec::new(),
             moves: Moves::default(),
             split: None,
             delivered: Vec::new(),
@@ -395,9 +400,11 @@ impl Walk {
         }
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
+        let walk = self.running_hash();
+        self.written_by.push(walk);
         if owner == self.me {
             self.delivered.push(tile);
-            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane });
+            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane, walk });
         }
         batch.reached.tiles = count;
         Ok(tile)
@@ -460,7 +467,14 @@ impl Walk {
             }
             let kernel = (!self.is_saved(position)).then(kernel);
             let uses = first..batch.uses.len();
-            batch.ops.push(Op::Task { position, number: self.tasks, uses, kernel, lane: batch.lane });
+            batch.ops.push(Op::Task {
+                position,
+                number: self.tasks,
+                uses,
+                kernel,
+                lane: batch.lane,
+                walk: self.running_hash(),
+            });
         } else {
             for used in batch.uses[first..].iter().filter(|used| used.owner == self.me && !used.mode.is_output()) {
                 batch.ops.push(Op::Owe { name: used.name, reader: runner, position });
@@ -657,6 +671,9 @@ impl Walk {
         }
         let runner = runner.ok_or(WalkError::NoOutput)?;
         self.list_hash = absorb(self.list_hash, hash);
+        for access in step.accesses.iter().filter(|access| access.mode.is_output()) {
+            self.written_by[access.tile as usize] = self.running_hash();
+        }
         self.position += 1;
         self.tasks = number;
         Ok(runner)
@@ -670,12 +687,19 @@ impl Walk {
     #[inline]
     fn used(&self, Access { tile, mode }: Access) -> Result<Use, WalkError> {
         let state = self.state(tile)?;
-        Ok(Use { name: Name { tile, version: state.version }, bytes: state.bytes(), owner: state.owner, mode })
+        let (name, walk) = (Name { tile, version: state.version }, self.written_by[tile as usize]);
+        Ok(Use { name, bytes: state.bytes(), owner: state.owner, mode, walk })
     }
 
     /// Whether the restored save includes this node's own `position`. Positions must be asked for in order.
     fn is_saved(&mut self, position: Position) -> bool {
         position <= self.saved_walked && self.saved_pending.pop_if(|pending| *pending == position).is_none()
+    }
+
+    /// The hash of the walk so far, without the placement.
+    #[inline(always)]
+    fn running_hash(&self) -> u64 {
+        self.list_hash ^ self.data_hash ^ self.values_hash
     }
 
     fn walk_hash(&self) -> u64 {
@@ -692,7 +716,7 @@ impl Walk {
 
     fn publish<K>(&self, batch: &mut Batch<K>) {
         let (position, hash, tasks, tiles) = (self.position, self.walk_hash(), self.tasks, self.tiles());
-        let (list_hash, lacking) = (Some(self.list_hash ^ self.data_hash ^ self.values_hash), self.lacking());
+        let (list_hash, lacking) = (Some(self.running_hash()), self.lacking());
         batch.reached = Reached { position, hash, list_hash, lacking, tasks, tiles, ended: false };
     }
 }

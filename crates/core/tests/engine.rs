@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_core::control::{Role, RunLayout, Start};
-use ledgerline_core::engine::{Action, Config, Message, Pin, Route, Work};
+use ledgerline_core::engine::{Action, Config, Fault, Message, Pin, Route, Work};
 use ledgerline_core::job::View;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::walk::{Batch, Group, Lane, Step, Walk};
@@ -291,4 +291,29 @@ fn versions_kept_for_replay_go_to_the_disk_and_are_dropped_only_if_it_is_full_or
     let full = keep_many(|engine, pin| assert!(engine.spill_failed(pin)));
     let hung = keep_many(|_, _| {});
     assert!([full, hung].iter().all(|engine| engine.replay_is_broken() && engine.replay_bytes() == 0));
+}
+
+#[test]
+fn nothing_comes_of_a_version_from_another_walk_even_if_its_writer_and_first_reader_are_lost() {
+    for is_odd in [false, true] {
+        let mut cluster = Cluster::new(3, 8);
+        let accesses = [Access { tile: 0, mode: Mode::Update }];
+        for (me, Node { walk, batch, .. }) in cluster.nodes.iter_mut().enumerate() {
+            let add = if is_odd && me == 0 { 9 } else { 1 };
+            walk.task(Step { fingerprint: add.into(), accesses: &accesses }, batch, || add).unwrap();
+        }
+        cluster.task(0, &[0], 1);
+        cluster.task(0, &[1], 2);
+        for Node { walk, batch, engine } in &mut cluster.nodes {
+            walk.end(batch).unwrap();
+            engine.apply(batch);
+        }
+        cluster.run_workers();
+        let last = &mut cluster.nodes[2].engine;
+        assert_eq!(last.is_computed(), !is_odd);
+        last.cut(1);
+        assert_eq!(matches!(last.poll_action(), Some(Action::Save { .. })), !is_odd);
+        last.reset(1);
+        assert_eq!(matches!(last.poll_action(), Some(Action::Fault(Fault::OtherWalk(1, _)))), is_odd);
+    }
 }

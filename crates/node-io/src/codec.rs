@@ -43,8 +43,8 @@ const STARTED: u16 = 10;
 #[derive(Debug)]
 pub enum Frame {
     Message(Message),
-    /// A [`Message::Have`] with this stamp, whose bytes are in the sender's memory.
-    Lent(Name, u64, Loan),
+    /// A [`Message::Have`] with this stamp and hash of the walk, whose bytes are in the sender's memory.
+    Lent(Name, u64, Loan, u64),
     /// The sender has finished with the loan of this number.
     Returned(u32),
 }
@@ -70,6 +70,8 @@ struct Header {
     extra: u64,
     /// The payload's digest, a loan, or a handover's position and save number.
     digest: [u8; 16],
+    /// For a version, the hash of its sender's walk.
+    walk: u64,
 }
 
 impl Header {
@@ -120,14 +122,14 @@ impl Outbox {
     /// Adds a message. A pin goes to `done` once its buffer is no longer needed.
     pub fn push(&mut self, frame: Frame, mut pin: Option<Pin>, done: &mut Vec<Pin>) {
         let (mut header, payload) = match frame {
-            Frame::Lent(name, stamp, loan) => {
-                (Header { extra: stamp, digest: bytemuck::cast(loan), ..Header::about(LENT, name) }, None)
+            Frame::Lent(name, stamp, loan, walk) => {
+                (Header { extra: stamp, digest: bytemuck::cast(loan), walk, ..Header::about(LENT, name) }, None)
             }
             Frame::Returned(loan) => (Header { kind: RETURNED, number: loan.into(), ..Header::default() }, None),
-            Frame::Message(Message::Have(name, buffer)) => {
+            Frame::Message(Message::Have(name, buffer, walk)) => {
                 let history = self.history.as_mut();
                 let Packing { packed, kept } = history.map(|past| past.send(name.tile, &buffer)).unwrap_or_default();
-                let header = Header { extra: buffer.stamp(), detail: kept.into(), ..Header::about(HAVE, name) };
+                let header = Header { extra: buffer.stamp(), detail: kept.into(), walk, ..Header::about(HAVE, name) };
                 match packed {
                     Some(packed) => {
                         done.extend(pin.take());
@@ -252,7 +254,7 @@ impl Inbox {
 
     /// A header or a payload is whole. Returns the message, unless its payload is still to come.
     fn finish_part(&mut self) -> io::Result<Option<Frame>> {
-        let Header { check, kind, detail, payload: size, tile, number, extra, digest } = self.header;
+        let Header { check, kind, detail, payload: size, tile, number, extra, digest, walk } = self.header;
         let payload = self.payload.take();
         if payload.is_none() && (check != self.header.checksum() || size as usize > MAX_TILE_BYTES) {
             return Err(damaged());
@@ -263,7 +265,7 @@ impl Inbox {
         }
         let name = Name { version: number, tile };
         Ok(Some(Frame::Message(match (kind, payload) {
-            (LENT, None) => return Ok(Some(Frame::Lent(name, extra, bytemuck::cast(digest)))),
+            (LENT, None) => return Ok(Some(Frame::Lent(name, extra, bytemuck::cast(digest), walk))),
             (RETURNED, None) => return Ok(Some(Frame::Returned(number as u32))),
             (PACKED, Some(payload)) => {
                 let is_sound = |version: &Buffer| both(version.digest().0, payload.digest().0) == digest;
@@ -292,7 +294,7 @@ impl Inbox {
 
     fn have(&mut self, name: Name, version: Buffer, kept: u16) -> io::Result<Message> {
         self.history.receive(name.tile, &version, kept == 1).ok_or_else(damaged)?;
-        Ok(Message::Have(name, Arc::new(version)))
+        Ok(Message::Have(name, Arc::new(version), self.header.walk))
     }
 }
 
@@ -325,11 +327,11 @@ mod tests {
         let name = Name { version: 1 << 40, tile: 9 };
         let have = |size: usize| {
             let bytes: Vec<u8> = (0..size).map(|index| (index % 251) as u8).collect();
-            Message::Have(name, Arc::new(Buffer::copy_of(&bytes, 77)))
+            Message::Have(name, Arc::new(Buffer::copy_of(&bytes, 77)), 5)
         };
         let steps = |last: u8| {
             let bytes = [&[0; 500][..], &[7; 490], &[last; 10]].concat();
-            Message::Have(Name { tile: 10, ..name }, Arc::new(Buffer::copy_of(&bytes, 78)))
+            Message::Have(Name { tile: 10, ..name }, Arc::new(Buffer::copy_of(&bytes, 78)), 6)
         };
         let progress = Message::Progress { prefix: 1 << 33, save: 4 };
         vec![
@@ -345,7 +347,7 @@ mod tests {
     }
 
     fn describe(message: &Message) -> String {
-        let digest = if let Message::Have(_, buffer) = message { Some(Digest::of(buffer.bytes())) } else { None };
+        let digest = if let Message::Have(_, buffer, _) = message { Some(Digest::of(buffer.bytes())) } else { None };
         format!("{message:?} {digest:?}")
     }
 
@@ -380,7 +382,7 @@ mod tests {
 
     #[test]
     fn a_version_of_zeros_takes_little_room() {
-        let zeros = Message::Have(Name { version: 1, tile: 2 }, Arc::new(Buffer::zeros(32 << 10, 3)));
+        let zeros = Message::Have(Name { version: 1, tile: 2 }, Arc::new(Buffer::zeros(32 << 10, 3)), 0);
         assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 4 + 1024);
     }
 

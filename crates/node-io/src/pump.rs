@@ -249,7 +249,8 @@ impl Process {
             let mut state = self.lock();
             sockets.done.drain(..).for_each(|pin| state.node.handle_link(LinkEvent::Sent(pin)));
             for event in sockets.events.drain(..) {
-                if let (Some(trace), LinkEvent::Received(peer, _, Message::Have(name, buffer))) = (&self.trace, &event)
+                if let (Some(trace), LinkEvent::Received(peer, _, Message::Have(name, buffer, _))) =
+                    (&self.trace, &event)
                 {
                     trace.arrival(*name, *peer, buffer.bytes().len());
                 }

@@ -92,8 +92,8 @@ impl Sockets {
     /// Queues a message. [`Sockets::write_queued`] sends it.
     pub fn queue(&mut self, token: Token, message: Message, pin: Option<Pin>) {
         let lent = match &message {
-            Message::Have(name, buffer) => {
-                self.loans.lend(token, buffer).map(|loan| Frame::Lent(*name, buffer.stamp(), loan))
+            Message::Have(name, buffer, walk) => {
+                self.loans.lend(token, buffer).map(|loan| Frame::Lent(*name, buffer.stamp(), loan, *walk))
             }
             _ => None,
         };
@@ -175,10 +175,12 @@ impl Sockets {
         let mut deliver = |frame| {
             let message = match frame {
                 Frame::Message(message) => message,
-                Frame::Lent(name, stamp, loan) => Message::Have(name, Arc::new(self.loans.borrow(token, loan, stamp)?)),
+                Frame::Lent(name, stamp, loan, walk) => {
+                    Message::Have(name, Arc::new(self.loans.borrow(token, loan, stamp)?), walk)
+                }
                 Frame::Returned(number) => return self.loans.returned(token, number),
             };
-            if let Message::Have(_, version) = &message {
+            if let Message::Have(_, version, _) = &message {
                 hold.arrived(version.bytes().len());
             }
             self.events.push(LinkEvent::Received(*peer, token, message));

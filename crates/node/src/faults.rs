@@ -28,6 +28,11 @@ pub(crate) fn explain(fault: Fault<impl Named>, &Config { me, memory, .. }: &Con
              the one that was saved. {SAME_CALLS}",
             name.version, name.tile
         ),
+        Fault::OtherWalk(peer, name) => format!(
+            "the nodes walk different lists. Node {peer} sent node {me} a value of tile {} that came of other calls, \
+             made by task {}. {SAME_CALLS}",
+            name.tile, name.version
+        ),
         Fault::WrongSize(peer, name) => format!(
             "the nodes' walks differ: nodes {me} and {peer} declared tile {} with different sizes. {SAME_CALLS}",
             name.tile

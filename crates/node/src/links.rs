@@ -77,7 +77,7 @@ impl Links {
         if !link.takes(&message) {
             return pin;
         }
-        if let Message::Have(_, buffer) = &message {
+        if let Message::Have(_, buffer, _) = &message {
             self.transfers += 1;
             self.transfer_bytes += buffer.bytes().len() as u64;
         }

@@ -134,6 +134,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.versions[key].awaited = false;
             self.unpin(key);
         }
+        if self.foreign.is_some() {
+            return;
+        }
         let cut = self.tasks_of_cut();
         self.cuts.uncommitted.drain(..self.cuts.uncommitted.len().saturating_sub(1));
         self.cuts.uncommitted.push((number, cut.heard.clone()));

@@ -12,10 +12,16 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         for op in batch.ops.drain(..) {
             match op {
                 _ if self.halted => {}
-                Op::Declare { tile, bytes, recipe, lane } => self.declare(tile, bytes, recipe, lane),
-                Op::Task { position, number, uses, kernel, lane } => {
+                Op::Declare { tile, bytes, recipe, lane, walk } => {
+                    self.declare(tile, bytes, recipe, lane);
+                    self.note_writer(Name { tile, version: 0 }, walk);
+                }
+                Op::Task { position, number, uses, kernel, lane, walk } => {
                     let kind = kernel.map(|kernel| Kind::Kernel { number, kernel: Some(kernel), lane });
-                    self.take_in(position, kind, &batch.uses[uses]);
+                    self.take_in(position, kind, &batch.uses[uses.clone()]);
+                    for used in batch.uses[uses].iter().filter(|used| used.mode.is_output()) {
+                        self.note_writer(Name { tile: used.name.tile, version: number }, walk);
+                    }
                 }
                 Op::Read { position, input, logged } => self.read(position, input, logged),
                 Op::Owe { name, reader, position } => self.owe(name, reader, position),
@@ -147,7 +153,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     pub(super) fn copy_of(&mut self, used: &Use) -> Key {
         let found = self.versions.find(used.name);
-        found.unwrap_or_else(|| self.versions.insert(used.name, used.bytes, used.owner, State::Unasked))
+        let key = found.unwrap_or_else(|| self.versions.insert(used.name, used.bytes, used.owner, State::Unasked));
+        self.versions[key].walk = used.walk;
+        key
     }
 
     fn add_task(&mut self, position: Position, kind: Kind<K>, uses: &[Use]) {

@@ -18,6 +18,7 @@ mod reads;
 mod records;
 mod schedule;
 mod transfers;
+mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -132,6 +133,8 @@ pub enum Fault<K> {
     NotInSave(Name),
     /// A peer sent a version with another size than this walk declared.
     WrongSize(NodeId, Name),
+    /// A peer sent a version that came of another walk than this one.
+    OtherWalk(NodeId, Name),
 }
 
 /// One node's protocol state.
@@ -150,6 +153,8 @@ pub struct Engine<K, S> {
     /// How many [`Pin`]s the driver holds.
     lent: usize,
     actions: VecDeque<Action<K, S>>,
+    /// The first version that came of another walk, and its sender. From then on the node takes no cut and never finishes.
+    foreign: Option<(NodeId, Name)>,
     /// Set by a fault, after which nothing more starts.
     halted: bool,
 }
@@ -174,6 +179,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             cuts: cuts::Cuts::new(restored, announced),
             lent: 0,
             actions: VecDeque::new(),
+            foreign: None,
             halted: false,
             config,
         }
@@ -216,7 +222,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Whether the walk has ended and all of this node's tasks have finished.
     pub fn is_computed(&self) -> bool {
-        self.reached.ended && self.tasks.earliest().is_none() && self.schedule.running.is_empty()
+        let is_done = self.reached.ended && self.tasks.earliest().is_none() && self.schedule.running.is_empty();
+        is_done && self.foreign.is_none()
     }
 
     /// Whether nothing will happen here until the walk goes on or a message arrives.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::read_log::{ReadLog, place_in_log};
 use super::records::Kind;
+use super::witness::VOUCHED;
 use super::{Engine, Message};
 use crate::walk::Use;
 use crate::{Buffer, Name, NodeId, Position, Rule};
@@ -70,7 +71,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     pub(super) fn wanted_from_log(&mut self, name: Name, child: NodeId, offset: u64) {
         match self.reads.log.value(offset as usize) {
             Some((stamp, bytes)) => {
-                self.transfers.say(child, Message::Have(name, Arc::new(Buffer::copy_of(bytes, stamp))));
+                let value = Arc::new(Buffer::copy_of(bytes, stamp));
+                self.transfers.say(child, Message::Have(name, value, self.testimony(VOUCHED)));
             }
             None => {
                 self.reads.wanted.push((name, child, offset));

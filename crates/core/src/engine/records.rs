@@ -59,6 +59,8 @@ pub(super) struct Version<K, S> {
     pub owner: NodeId,
     pub state: State,
     pub stamp: u64,
+    /// The running hash of this node's walk at its writer.
+    pub walk: u64,
     pub data: Option<Arc<Buffer>>,
     pub backing: Backing<K, S>,
     /// Its index in the list of versions in memory.
@@ -148,6 +150,7 @@ impl<K, S> Versions<K, S> {
             owner,
             state,
             stamp: 0,
+            walk: super::witness::VOUCHED,
             data: None,
             backing: Backing::None,
             resident_at: 0,

@@ -30,8 +30,8 @@ pub enum Route {
 pub enum Message {
     /// The sender has reserved room for these versions, which may not exist yet.
     Want(Route, Vec<Name>),
-    /// A version that was wanted.
-    Have(Name, Arc<Buffer>),
+    /// A version that was wanted, and the running hash of the sender's walk at its writer.
+    Have(Name, Arc<Buffer>, u64),
     /// The sender has started all its tasks up to `prefix`, and has taken its cut for save number `save`.
     Progress {
         /// See [`Engine::prefix`].
@@ -150,7 +150,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// About how many bytes of tiles [`Engine::poll_messages`] would hand out, going by the newest few.
     pub fn bytes_to_send(&self) -> u64 {
-        let size = |message: &Message| if let Message::Have(_, buffer) = message { buffer.bytes().len() } else { 0 };
+        let size = |message: &Message| if let Message::Have(_, buffer, _) = message { buffer.bytes().len() } else { 0 };
         self.transfers.outbox.iter().rev().take(4).map(|(_, message, _)| size(message) as u64).sum()
     }
 
@@ -182,7 +182,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 self.transfers.links[usize::from(peer)].active = true;
                 names.into_iter().for_each(|name| self.wanted(name, peer, route));
             }
-            Message::Have(name, buffer) => self.arrived(peer, name, buffer),
+            Message::Have(name, buffer, walk) => self.arrived(peer, name, buffer, walk),
             Message::Progress { prefix, save } => {
                 // Rule 7: the reader's cut may still need versions that this watermark would free.
                 if self.config.rules.on(Rule::CutBeforeProgress) {
@@ -213,6 +213,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// The link to `peer` has broken or could not be opened, or the peer has restarted. Whatever was on the link
     /// is taken as lost: this node forgets the peer's wants, and repeats its own.
     pub fn reset(&mut self, peer: NodeId) {
+        self.testify();
         let link = &mut self.transfers.links[usize::from(peer)];
         let active = std::mem::take(&mut link.active);
         link.wants.clear();
@@ -371,10 +372,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     pub(super) fn serve(&mut self, key: Key) {
         let version = &mut self.versions[key];
         let Some(buffer) = version.data.as_ref().filter(|_| !version.wanted_by.is_empty()).cloned() else { return };
-        let name = version.name;
+        let (name, walk) = (version.name, version.walk);
         for peer in std::mem::take(&mut version.wanted_by) {
             let pin = self.lend(key);
-            self.transfers.outbox.push((peer, Message::Have(name, buffer.clone()), Some(pin)));
+            self.transfers.outbox.push((peer, Message::Have(name, buffer.clone(), self.testimony(walk)), Some(pin)));
         }
     }
 
@@ -447,7 +448,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.transfers.want(peer, route, name);
     }
 
-    fn arrived(&mut self, peer: NodeId, name: Name, buffer: Arc<Buffer>) {
+    fn arrived(&mut self, peer: NodeId, name: Name, buffer: Arc<Buffer>, walk: u64) {
         // A name has one value, so it doesn't matter who sent it, and a second copy is simply dropped.
         let awaited = |&key: &Key| matches!(self.versions[key].state, State::Asked(_));
         let Some(key) = self.versions.find(name).filter(awaited) else { return };
@@ -455,6 +456,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         if size != buffer.bytes().len() as u64 {
             return self.fault(Fault::WrongSize(peer, name));
         }
+        self.compare_writer(key, peer, walk);
         self.memory.in_flight -= size;
         self.memory.charge(size);
         self.hold(key, buffer);

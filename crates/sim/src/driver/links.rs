@@ -46,7 +46,7 @@ impl Driver {
     }
 
     fn send(&mut self, world: &mut World, conn: Conn, mut message: Message, pin: Option<Pin>) {
-        if let Message::Have(name, buffer) = &mut message {
+        if let Message::Have(name, buffer, _) = &mut message {
             world.check_value(*name, buffer, "on the network");
             world.history.transfers.push((*name, self.links.open[&conn].0));
             if self.program.owner(*name) != self.me.node {
@@ -94,7 +94,7 @@ impl Driver {
 
     pub(super) fn receive(&mut self, conn: Conn, message: Message) {
         if let Some(&(peer, _)) = self.links.open.get(&conn) {
-            if let Message::Have(_, buffer) = &message {
+            if let Message::Have(_, buffer, _) = &message {
                 self.seen.buffers.push(Arc::downgrade(buffer));
             }
             self.node.handle_link(LinkEvent::Received(peer, conn, message));
