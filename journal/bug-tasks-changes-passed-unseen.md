@@ -1,6 +1,6 @@
 # What tasks left in variables passed unseen
 
-Five ways to a complete, wrong result, **found by** models testing the Python client, the engine and the clients. The tests are in `python/tests/test_trials.py`.
+Six ways to a complete, wrong result, **found by** models testing the Python client, the engine and the clients. The tests are in `python/tests/test_trials.py`.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -8,6 +8,7 @@ Five ways to a complete, wrong result, **found by** models testing the Python cl
 | One kernel gathered a maximum in an array, and another divided by its node's own | A work array is not looked at after its first change. The next reader's first look took the tasks' later changes for the script's, and made them the baseline | An array that tasks change gets a new baseline only with a new object. Other names for it share the baseline |
 | The same in a pandas table, an `array.array`, a ctypes value or a `threading.local` | The change was seen but could not be undone, so the trials with and without it agreed | The undoing is checked by digest. If it failed, the trial gets an unpickled copy, and without one the run is refused |
 | A `cached_property` had another value on each node | Any attribute with `__get__` was skipped | Its entry in the object's `__dict__` is a variable. The script may read it too |
+| So had a Numba helper that reads a changing global | Each node compiles it at its own first use, and freezes the value | The values at a task that compiles it are compared between nodes and starts. Refusing any later change to the global would refuse a helper that is made anew for each value |
 | Unseeded rain in a DataFrame or an interpolator was never compared | Filling an inner cache marked the whole object as changed | The arrays inside a variable are compared by themselves, as they were at first, unless tasks change those very arrays |
 
 ## What failed, or was rejected

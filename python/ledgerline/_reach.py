@@ -155,6 +155,8 @@ class Reach:
         # The libraries that it uses, and the names of their functions that it holds in variables.
         self.libraries: set[str] = set()
         self.caches: dict[int, Any] = {}
+        # Its functions that Numba compiles.
+        self.dispatchers: dict[int, Any] = {}
         self._assigned: set[str] = set()
         self._inside, self._skipped = inside, skipped
         self._seen: dict[int, object] = {}
@@ -292,6 +294,8 @@ class Reach:
             self._follow(label, wrapped)
             if hasattr(value, "cache_clear"):
                 self.caches[id(value)] = value
+            elif hasattr(value, "overloads") and hasattr(value, "py_func"):
+                self.dispatchers[id(value)] = value
 
     def _function(self, function: types.FunctionType) -> None:
         code = function.__code__

@@ -18,6 +18,7 @@ import numpy as np
 
 from . import _process, _processor, _tasks, _trials
 from ._contents import CONTAINERS, OWN_PACKAGES, is_own
+from ._frozen import Frozen
 from ._native import Error, Session, Slot, Watch
 from ._reach import Place, Reach
 from ._reads import Reads
@@ -59,6 +60,7 @@ class State:
         self.watchers: weakref.WeakSet[Watcher] = weakref.WeakSet()
         self.inside: dict[str, list[object]] = {}
         self.samples: set[str] = set()
+        self.frozen: dict[int, Frozen] = {}
         self.reads = Reads(frame)
         self.gate = Gate()
         self._by_code: dict[object, _Function] = {}
@@ -167,6 +169,7 @@ class Watcher:
         at_call = weakref.WeakMethod(self._at_call)
         self.native = Watch(lambda calls: (at_call() or int)(calls))
         self._outers: dict[Slot, Outer] = {}
+        self._frozen: list[Frozen] = []
         self._subject = Subject("", body, [], [], [], [])
 
     def _at_call(self, calls: int) -> int:
@@ -236,6 +239,8 @@ class Watcher:
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
         self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities)
         self.native.set_slots(list(self._outers))
+        found = reach.dispatchers.items() if _process.ON_NODE and not self._pure else ()
+        self._frozen = [state.frozen.setdefault(key, Frozen(dispatcher, state.session)) for key, dispatcher in found]
         for name in _processor.functions_used(reach.attributes, reach.libraries) if compare else ():
             if name not in state.samples:
                 state.samples.add(name)
@@ -262,6 +267,7 @@ class Watcher:
         due, changed = self.native.before(run)
         for slot in changed:
             self._changed_meanwhile(self._outers[slot])
+        versions = [(frozen, frozen.versions()) for frozen in self._frozen]
         if not self._pure:
             if self._wants_a_witness(run) and _tasks.size(args) <= _LARGEST_WITNESS:
                 function.witnesses[1:] = [Witness(self._subject, args)]
@@ -270,6 +276,8 @@ class Watcher:
                     _trials.try_changes(self._subject, args, self._state.gate)
                 function.doubtful_runs += 1
         returned = self._subject.body(*args)
+        for frozen, count in versions:
+            frozen.note_since(count)
         if due:
             for slot in Watch.after(due):
                 self._changed_by_a_task(self._outers[slot])

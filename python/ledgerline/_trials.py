@@ -109,8 +109,12 @@ class Witness:
 def _if_plain(outer: Outer) -> object:
     """The value, if it is a number that is no address, or text."""
     value = outer.slot.value()
-    may_be_address = isinstance(value, int) and value >= _LEAST_ADDRESS and not value % 8
-    return value if isinstance(value, _PLAIN) and not may_be_address else None
+    return value if isinstance(value, _PLAIN) and not may_be_address(value) else None
+
+
+def may_be_address(value: object) -> bool:
+    """Whether it is a large whole number, and aligned."""
+    return isinstance(value, int) and value >= _LEAST_ADDRESS and not value % 8
 
 
 def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:

@@ -257,3 +257,18 @@ def test_a_cache_or_work_space_hides_no_data_that_differs(scene, made, used):
     )
     error = scene.fail("--nodes", 2, program(scene, before, EACH_DAY.format(9)))
     assert "the variable `rain`" in error and "differs between nodes" in error
+
+
+RATE = "import numba\ndef rate(): return n\n"
+
+
+def test_nodes_may_not_compile_a_helper_with_different_values(scene):
+    script = program(
+        scene, RATE + "fast = numba.njit(rate)" + kernel("h += fast()"), "for n in range(6):\n    step(y[n])"
+    )
+    assert "the variable `n`, as Numba has compiled it into `rate`" in scene.fail("--nodes", 2, script)
+
+
+def test_a_helper_may_be_compiled_anew_for_each_value(scene):
+    block = "for n in range(6):\n    fast = numba.njit(rate)\n    step(y[n])"
+    assert scene.run("--nodes", 2, program(scene, RATE + kernel("h += fast()"), block))["y"].tolist() == list(range(6))
