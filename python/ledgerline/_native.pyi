@@ -22,6 +22,7 @@ __all__ = [
     "Watch",
     "__version__",
     "fail_compiled_kernel",
+    "without_mirror",
 ]
 
 DEFAULT_OUT: str
