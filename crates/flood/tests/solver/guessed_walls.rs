@@ -68,7 +68,11 @@ fn a_second_outlet_on_the_side_of_the_mouth_is_not_dammed_unasked() {
 #[should_panic(expected = "known issue")]
 fn known_issue_water_leaves_through_a_building_that_is_cut_out_at_the_border() {
     let turned = Turned::each(60, 12, 10.0)[0];
-    let bed = |x: f64, y: f64| if (300.0..330.0).contains(&x) && y < 30.0 { f64::NAN } else { -0.001 * x };
+    let bed = |x: f64, y: f64| match y {
+        ..30.0 if (300.0..330.0).contains(&x) => f64::NAN,
+        10.0..110.0 => -0.001 * x,
+        _ => 5.0,
+    };
     let mut scenario = turned.scenario(3600.0, 0.035, bed);
     scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
     scenario.sections = vec![Section { name: "below".into(), faces: turned.faces(&[[500.0, 0.0], [500.0, 120.0]]) }];

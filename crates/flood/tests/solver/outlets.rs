@@ -102,3 +102,43 @@ fn a_current_along_a_free_edge_stays_inside() {
         assert_within(turned.map(&Run::of(&scenario), "depth.tif")(1400.0, 12.0), 0.96889, 0.002);
     }
 }
+
+/// A lake, a shower and culverts, all against a ragged outline on a bed that falls one way or is flat.
+fn ragged_shore(slope: f64, has_river: bool) -> Scenario {
+    let (rows, cols) = (50, 70);
+    let is_out = move |Cell { row, col }: Cell| {
+        let notch = |at: usize, row: usize| (6.0 * noise(Cell { row, col: at / 2 })) as usize;
+        col + 1 + notch(row, 1) + row / 3 > cols || row + 1 + notch(col, 2) > rows || row < notch(col, 3) + col / 9
+    };
+    let bed = move |cell: Cell| if is_out(cell) { f64::NAN } else { -slope * (10 * cell.col + 3 * cell.row) as f64 };
+    let grid = Grid::new(rows, cols, 10.0);
+    let mut scenario = scenario(grid, 900.0, bed);
+    let depth_m = move |cell: Cell| if cell.row > 20 { (0.3 - 400.0 * slope - bed(cell)).max(0.0) } else { 0.0 };
+    scenario.initial = Initial::Depth(Raster::from_fn(grid, depth_m));
+    (scenario.edges, scenario.rain, scenario.output_every_s) = (Edges::Free, vec![rain(0.0, 200.0)], 50.0);
+    let to_the_shore = |row: usize| {
+        let col = (0..cols).rfind(|&col| !is_out(Cell { row, col })).unwrap();
+        culverts::culvert([Cell { row: 25, col: 20 + row }, Cell { row, col }], None)
+    };
+    scenario.culverts = (15..25).map(to_the_shore).collect();
+    if has_river {
+        scenario.inflows = vec![inflow(30, 30, &[(0.0, 0.0), (600.0, 40.0)])];
+    }
+    same_bits::metered(scenario)
+}
+
+#[test]
+fn a_ragged_shore_has_the_same_bits_in_any_blocks_and_vectors() {
+    for (slope, has_river) in [(0.0, false), (0.0, true), (0.004, false), (0.004, true)] {
+        let mut scenario = ragged_shore(slope, has_river);
+        scenario.solver.block = Some(400);
+        let scalar = Model::new(scenario.clone()).unwrap().with_level(ledgerline_flood::Level::fallback());
+        let whole = Run::try_model(scalar).unwrap();
+        whole.assert_balanced();
+        assert!(whole.m3("outflow") > 0.0);
+        for (block, steps) in [(16, 8), (19, 8), (23, 16)] {
+            (scenario.solver.block, scenario.solver.steps_per_task) = (Some(block), Some(steps));
+            same_bits::assert_same(&whole, &Run::of(&scenario), &["culverts.csv"], &format!("blocks of {block}"));
+        }
+    }
+}

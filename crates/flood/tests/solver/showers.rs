@@ -16,14 +16,19 @@ fn catchment(turned: Turned, side_slope: f64, manning: f64) -> Scenario {
     scenario
 }
 
+/// With the usual steps and with short ones.
+fn peaks_m3_s(mut scenario: Scenario) -> [f64; 2] {
+    [None, Some(0.1)].map(|max_dt_s| {
+        scenario.solver.max_dt_s = max_dt_s;
+        greatest(Run::of(&scenario).rows("sections.csv").iter().map(|row| row[1].abs()))
+    })
+}
+
 #[track_caller]
 fn assert_same_peak(mut scenario: Scenario, burst: Rain, burst_s: f64) {
     scenario.rain = vec![burst, rain(burst_s, 0.0)];
-    let peaks_m3_s = [None, Some(0.1)].map(|max_dt_s| {
-        scenario.solver.max_dt_s = max_dt_s;
-        greatest(Run::of(&scenario).rows("sections.csv").iter().map(|row| row[1].abs()))
-    });
-    assert_within(peaks_m3_s[0], peaks_m3_s[1], 0.02);
+    let [usual_m3_s, short_m3_s] = peaks_m3_s(scenario);
+    assert_within(usual_m3_s, short_m3_s, 0.02);
 }
 
 #[test]
@@ -51,4 +56,15 @@ fn a_burst_on_ground_that_soaks_peaks_as_in_short_steps() {
         (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);
         assert_same_peak(scenario, rain(0.0, 100.0), 200.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rain_that_only_just_tops_the_film_peaks_by_the_length_of_one_step() {
+    let turned = Turned::each(40, 21, 30.0)[0];
+    let mut scenario = turned.scenario(300.0, 0.013, |x, y| 0.2 * (y - 315.0).abs() - 0.02 * x);
+    scenario.sections = vec![Section { name: "outlet".into(), faces: turned.faces(&[[1200.0, 0.0], [1200.0, 630.0]]) }];
+    (scenario.rain, scenario.output_every_s) = (vec![rain(0.0, 100.0), rain(40.0, 0.0)], 0.5);
+    let [usual_m3_s, short_m3_s] = peaks_m3_s(scenario);
+    assert!((usual_m3_s / short_m3_s - 1.0).abs() < 0.02, "known issue: {usual_m3_s} m³/s for {short_m3_s}");
 }

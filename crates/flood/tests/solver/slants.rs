@@ -49,3 +49,21 @@ fn a_drowned_weir_at_a_slant_holds_a_river_back_no_more_than_a_square_one() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_river_that_leaves_at_a_slant_is_drawn_down_unless_its_outlet_is_the_lowest() {
+    let (sin, cos) = 30_f64.to_radians().sin_cos();
+    let turned = Turned::each(70, 120, 5.0)[0];
+    let [lowest_m, second_m] = [0.0, -9.0].map(|ditch_m| {
+        let bed = move |x: f64, y: f64| {
+            let across = (y - 120.0) * cos - x * sin;
+            let floor_m = if y > 560.0 { 6.0 + ditch_m } else { (4.0 * (across / 50.0).powi(2)).min(6.0) };
+            floor_m - 0.002 * (x * cos + (y - 120.0) * sin)
+        };
+        let mut scenario = turned.scenario(2000.0, 0.03, bed);
+        scenario.inflows = vec![turned.point(0.0, 120.0, 100.0)];
+        turned.map(&Run::of(&scenario), "depth.tif")(342.0, 120.0 + 342.0 * sin / cos)
+    });
+    assert!(second_m > 0.93 * lowest_m, "known issue: it is {second_m} m deep, for {lowest_m} m");
+}
