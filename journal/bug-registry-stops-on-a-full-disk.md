@@ -18,3 +18,5 @@ files' number as for their size. `drafts` is emptied and kept. The tests are in 
 | **Two spare files, used only on a full disk** | chosen |
 
 **Cost.** The reserve is 10 MiB for a small registry, up from 9. On a full disk each rewrite writes about that much. The format is unchanged, since zeros read as a torn tail.
+
+The first version counted inodes through a run's working folder, which a repair never makes, so every repair failed. The new tests all passed. The script for the dead disk showed it.

@@ -37,11 +37,11 @@ struct Room {
 }
 
 impl Workplace {
-    /// Takes note of a folder in which no program has run yet. It blocks.
-    pub fn new(run: RunId, dir: PathBuf) -> io::Result<Self> {
-        let inodes = rustix::fs::statvfs(&dir)?;
+    /// Takes note of a folder in which no program has run yet, on the disk of `disk`. A repair never makes it. It blocks.
+    pub fn new(run: RunId, dir: PathBuf, disk: &Path) -> io::Result<Self> {
+        let inodes = rustix::fs::statvfs(disk)?;
         let files = if inodes.f_files == 0 { u64::MAX } else { inodes.f_favail };
-        Ok(Self { run, laid_out: size_of(&dir), free: Room { bytes: Disk::of(&dir)?.free, files }, dir })
+        Ok(Self { run, laid_out: size_of(&dir), free: Room { bytes: Disk::of(disk)?.free, files }, dir })
     }
 
     /// What the program has written, if that takes over half of the room that it found.

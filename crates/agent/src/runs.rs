@@ -351,7 +351,7 @@ impl Runs {
                 let laid_out =
                     if repairs { Ok((copier(), Vec::new())) } else { spec.package.lay_out(&files, &agent.store) };
                 let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
-                let workplace = Workplace::new(run, files)?;
+                let workplace = Workplace::new(run, files, &dir)?;
                 if let Some(runs) = runs.upgrade() {
                     runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));
                 }

@@ -37,8 +37,12 @@ fn connections_that_prove_nothing_do_not_use_up_an_agents_descriptors() {
     cluster.restart(0);
     cluster.until_whole(1);
     let idle = Vec::from_iter((0..400).map(|_| TcpStream::connect(cluster.machines[0].address).unwrap()));
+    let (mut most, late) = (0, &idle[300]);
+    late.set_nonblocking(true).unwrap();
+    wait_for("it to be closed", || {
+        most = most.max(std::fs::read_dir(format!("/proc/{}/fd", cluster.machines[0].pid)).unwrap().count());
+        late.peek(&mut [0]).is_ok().then_some(())
+    });
+    assert!(most < 150, "it held {most} descriptors");
     assert_eq!(cluster.runs(), 0);
-    // Without a bound, the agent would hold all the descriptors that it may until these connections time out.
-    let held = std::fs::read_dir(format!("/proc/{}/fd", cluster.machines[0].pid)).unwrap().count();
-    assert!(held < 120, "{held} descriptors for {} idle connections", idle.len());
 }
