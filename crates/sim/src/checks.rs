@@ -533,21 +533,26 @@ impl World {
         }
     }
 
-    /// Whether the record is in doubt, and what faults have destroyed may have been a save that counted, for all that
+    /// Whether what faults have destroyed may have been a save that counted, for all that
     /// the leader can know.
     fn may_have_lost_a_save(&self) -> bool {
-        let Some(record) = self.registry.records.last().filter(|record| record.is_in_doubt()) else { return false };
+        let Some(record) = self.registry.records.last() else { return false };
         let destroyed = self.machines.iter().filter(|machine| machine.away_until == Micros::MAX).count();
         let (history, disks) = (&self.history, self.all_disks());
         let is_lost = |manifest: &Arc<Manifest>| {
             manifest.disks.iter().any(|&disk| history.is_hit(disk, manifest.save))
                 && !hold(&disks, manifest.node, manifest.save)
         };
+        let has_lost_part = record.save().map(|save| history.manifests_of(save).any(is_lost));
+        let may_hide_part = destroyed >= self.conditions.coordinator.machines.into();
+        if !record.is_in_doubt() {
+            // An old record would look the same, and its save that the search found may have been called saved.
+            return may_hide_part && !history.is_last_commit(record.save()) && has_lost_part == Some(true);
+        }
         // A record that is put back may date from an earlier doubt, and disown folders that have been used since.
         let may_lack_folder = destroyed > 0 || history.records_lost > 1;
         let has_no_older = history.confirmed == 0 || destroyed > 0;
-        destroyed >= self.conditions.coordinator.machines.into()
-            || has_no_older && record.save().map_or(may_lack_folder, |save| history.manifests_of(save).any(is_lost))
+        may_hide_part || has_no_older && has_lost_part.unwrap_or(may_lack_folder)
     }
 
     fn has_too_few_machines(&self) -> bool {
