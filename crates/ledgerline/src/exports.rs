@@ -15,6 +15,7 @@ use serde_json::Value;
 
 use crate::arg::fold_bytes;
 use crate::flow::early::EarlyFile;
+use crate::ranges::Ranges;
 use crate::spool::Spool;
 use crate::{Arg, Result};
 
@@ -81,6 +82,8 @@ pub(crate) struct Exports {
     files: Vec<(Arc<str>, u64, Range<u64>)>,
     contents: Arc<Mutex<Spool>>,
     fields: Vec<(String, Value)>,
+    /// On node 0, where all nodes' exports and the program's own bytes go.
+    ranges: Ranges,
     /// The files of the [`Flow::export_now`](crate::Flow::export_now) that is being made.
     pub now: Option<BTreeMap<Arc<str>, EarlyFile>>,
     /// Those of earlier ones, and how many bytes each was given.
@@ -89,8 +92,8 @@ pub(crate) struct Exports {
 
 impl Exports {
     pub fn of(node: NodeId, disk: Option<&Path>) -> Self {
-        let (names, tiles, files, fields, now, whole) = Default::default();
-        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields, now, whole }
+        let (names, tiles, files, fields, ranges, now, whole) = Default::default();
+        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields, ranges, now, whole }
     }
 
     /// Checks a file's name the first time that it is used.
@@ -118,7 +121,11 @@ impl Exports {
     pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         let name = self.name(file)?;
         let rows = Rows::of(walk, tile, rows, file)?;
-        walk.note(rows.fingerprint(tile, file, offset));
+        let fingerprint = rows.fingerprint(tile, file, offset);
+        walk.note(fingerprint);
+        if self.node == 0 {
+            self.ranges.add(&name, offset, rows, fingerprint);
+        }
         if walk.delivers(tile) {
             self.tiles.entry(tile).or_default().push((name, offset, rows));
         }
@@ -127,10 +134,12 @@ impl Exports {
 
     pub fn write(&mut self, walk: &mut Walk, file: &str, offset: u64, bytes: Vec<u8>) -> Result<()> {
         let name = self.name(file)?;
-        walk.note(fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0));
+        let fingerprint = fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0);
+        walk.note(fingerprint);
         if let Some(now) = &mut self.now {
             now.entry(name).or_default().write(offset, bytes);
         } else if self.node == 0 {
+            self.ranges.add(&name, offset, Rows::whole(0, bytes.len()), fingerprint);
             let place =
                 self.contents.lock().append(&bytes).with_context(|| format!("can't keep the bytes of {file}"))?;
             self.files.push((name, offset, place));
@@ -147,6 +156,11 @@ impl Exports {
 
     pub fn fields(&self) -> &[(String, Value)] {
         &self.fields
+    }
+
+    /// Refuses a finished list that writes a byte of a file twice. Only node 0 can tell.
+    pub fn check_disjoint(&self) -> Result<()> {
+        self.ranges.check_disjoint()
     }
 
     /// Whether the program has asked for any file.

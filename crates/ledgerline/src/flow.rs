@@ -86,7 +86,7 @@ impl Flow {
     /// The first half of closing. It returns once this process has run all its tasks.
     pub(crate) fn end(&mut self, outcome: Result<()>) -> Result<()> {
         let finished = self.error.take().map_or(outcome, Err).and_then(|()| self.snapshots.check(&self.walk));
-        let finished = finished.and_then(|()| self.early.check());
+        let finished = finished.and_then(|()| self.early.check()).and_then(|()| self.exports.check_disjoint());
         if finished.is_ok() {
             self.compare_report();
         }

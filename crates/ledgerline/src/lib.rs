@@ -34,6 +34,7 @@ mod outbox;
 mod patches;
 mod placement;
 pub mod plan;
+mod ranges;
 pub mod raw;
 mod reduce;
 mod screen;
