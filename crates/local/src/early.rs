@@ -59,12 +59,12 @@ impl EarlyParts {
         Some(kept.inspect(|(part, ..)| _ = self.numbers.remove(part)).map(|(_, machine, answer)| (machine, answer)))
     }
 
-    /// Sets about making the copies that are gone, once for each save. What fails is tried again with the next.
+    /// Sets about making the copies that are gone or damaged, once for each save. What fails is tried again with the next.
     pub fn mend(&mut self, save: Option<SaveId>) {
         if self.mending.as_ref().is_none_or(|(last, task)| *last != save && task.is_finished()) {
             let (disks, folders) = (self.disks.clone(), self.folders.clone());
-            let mend = move || all(&disks).iter().for_each(|copies| _ = spread(&copies[0], &folders));
-            self.mending = Some((save, tokio::task::spawn_blocking(mend)));
+            let mend_all = move || all(&disks).iter().for_each(|copies| _ = mend(copies, &folders));
+            self.mending = Some((save, tokio::task::spawn_blocking(mend_all)));
         }
     }
 
@@ -97,17 +97,23 @@ fn keep(from: &Path, to: &Path, folders: &[PathBuf]) -> io::Result<()> {
         return sync(&folders[0]);
     }
     results::check_part(from, drop)?;
-    spread(from, &folders[1..])?;
+    spread(from, &folders[1..], |to| !to.exists())?;
     create_durably(&folders[0])?;
     sync(from).and_then(|()| fs::rename(from, to)).map_err(about(from))?;
     sync(&folders[0])
 }
 
-/// Gives a synced copy of `part` to each of the folders that has none.
-fn spread(part: &Path, folders: &[PathBuf]) -> io::Result<()> {
+/// Replaces the copies that are gone or can't be read through, from one that can.
+fn mend(copies: &[PathBuf], folders: &[PathBuf]) -> io::Result<()> {
+    let sound = Vec::from_iter(copies.iter().filter(|copy| results::check_part(copy, drop).is_ok()));
+    sound.first().map_or(Ok(()), |part| spread(part, folders, |to| !sound.iter().any(|copy| *copy == to)))
+}
+
+/// Gives a synced copy of `part` to each of the folders whose own `is_wanted`.
+fn spread(part: &Path, folders: &[PathBuf], is_wanted: impl Fn(&Path) -> bool) -> io::Result<()> {
     for folder in folders {
         let to = folder.join(part.file_name().unwrap_or_default());
-        if !to.exists() {
+        if is_wanted(&to) {
             // A part may be mended while it is still being kept.
             let draft = to.with_extension(format!("draft-{:?}", std::thread::current().id()));
             let copy = create_durably(folder).and_then(|()| fs::copy(part, &draft)).and_then(|_| sync(&draft));
@@ -128,4 +134,24 @@ pub(super) fn show_ready(parts: &[Vec<PathBuf>], out: &Folder) -> String {
         Ok((out.show_ready(&intake)?, trouble))
     };
     out.describe_ready(show())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_copy_is_mended_and_never_copied() {
+        let disks = tempfile::tempdir().unwrap();
+        let folders = ["early", "early-2", "early-3"].map(|name| disks.path().join(name));
+        let [damaged, sound, _] = folders.each_ref().map(|folder| folder.join("1"));
+        folders.iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        let writer = results::PartWriter::create(&sound, 0, None).unwrap();
+        writer.piece("frame", 0, &[7; 1000]).and_then(|()| writer.finish()).unwrap();
+        let (right, mut wrong) = (fs::read(&sound).unwrap(), fs::read(&sound).unwrap());
+        wrong[500] ^= 1;
+        fs::write(&damaged, wrong).unwrap();
+        mend(&[damaged, sound], &folders).unwrap();
+        assert!(folders.iter().all(|folder| fs::read(folder.join("1")).unwrap() == right));
+    }
 }

@@ -38,8 +38,8 @@ use ledgerline_host::{Exec, HostedNodes, Machine, Setup};
 
 /// How often the caller is shown the run's state.
 const GLIMPSE: Duration = Duration::from_millis(200);
-/// The launcher holds a socket, a pipe and a process handle for each node, and more for those that it is starting.
-const DESCRIPTORS_PER_NODE: u64 = 3;
+/// The launcher holds two sockets, a pipe and a process handle for each node, and more for those that it is starting.
+const DESCRIPTORS_PER_NODE: u64 = 4;
 
 /// What to run.
 pub struct Request {

@@ -1,6 +1,6 @@
 //! Puts the parts' pieces in their places as they are read, and checks that they make one whole result.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
@@ -57,8 +57,9 @@ pub(crate) fn checksum(pieces: &[Piece]) -> Checksum {
 #[derive(Debug)]
 pub struct Intake {
     files: StagedFiles,
-    /// A hash of each piece that is in the folder, also from parts that were then given up.
-    settled: Mutex<HashSet<u64>>,
+    /// A hash of each piece that is in the folder, also from parts that were then given up, and the CRC of what was last
+    /// written there.
+    settled: Mutex<HashMap<u64, u32>>,
     hasher: RandomState,
     /// What the early parts hold.
     early: Mutex<Gathered>,
@@ -94,7 +95,7 @@ impl Intake {
                 PartEntry::Piece { file, span, staged } => {
                     let checksum = reader.settle(&self.files, &file, span, staged)?;
                     if span.bytes > 0 {
-                        self.settled.lock().insert(self.hasher.hash_one((&file, span)));
+                        self.settled.lock().insert(self.hasher.hash_one((&file, span)), checksum.crc32);
                     }
                     part.files.entry(file).or_default().push((span, checksum.crc32));
                 }
@@ -109,9 +110,16 @@ impl Intake {
         Ok(Part { node, contents: part })
     }
 
-    /// Like [`Intake::read`], for an early part. A run has any number, and those of work that was redone repeat pieces.
-    pub fn read_early(&self, path: &Path, bytes: impl Read) -> Result<()> {
-        self.read(path, bytes).map(|part| self.early.lock().add(part.contents))
+    /// Takes an early part that has been read, once it is known to be the run's. A run has any number, and those of work
+    /// that was redone repeat pieces.
+    pub fn add_early(&self, part: Part) {
+        self.early.lock().add(part.contents);
+    }
+
+    /// Whether no part that was given up has written other bytes in the places of these pieces.
+    fn has_in_place(&self, file: &String, pieces: &[Piece]) -> bool {
+        let settled = self.settled.lock();
+        pieces.iter().all(|(span, crc32)| settled.get(&self.hasher.hash_one((file, *span))) == Some(crc32))
     }
 
     /// Reads each early part from the first of its copies that is sound. A part with none is left out, since its tasks
@@ -120,9 +128,9 @@ impl Intake {
         let read = |copies: &Vec<PathBuf>| {
             let mut trouble = None;
             for path in copies {
-                match File::open(path).at(path).and_then(|file| self.read_early(path, file)) {
+                match File::open(path).at(path).and_then(|file| self.read(path, file)) {
                     Err(error) if error.is_about(path) => trouble = Some(error),
-                    read => return read.map(|()| None),
+                    read => return read.map(|part| self.add_early(part)).map(|()| None),
                 }
             }
             Ok(trouble)
@@ -133,7 +141,7 @@ impl Intake {
     /// The files of which the early parts have every byte, once.
     pub(crate) fn ready_files(&self) -> Vec<String> {
         let mut early = self.early.lock().clone();
-        early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
+        early.files.retain(|file, spans| check_disjoint(file, spans).is_ok() && self.has_in_place(file, spans));
         early.files.keys().filter(|file| early.is_whole(file)).cloned().collect()
     }
 
@@ -151,7 +159,8 @@ impl Intake {
         if let Some(file) = all.whole.keys().find(|file| !all.is_whole(file)) {
             return Err(Error::Lost(file.clone()));
         }
-        if self.settled.lock().len() > all.files.values().map(Vec::len).sum() {
+        let has_strays = self.settled.lock().len() > all.files.values().map(Vec::len).sum();
+        if has_strays || !all.files.iter().all(|(file, pieces)| self.has_in_place(file, pieces)) {
             return Err(Error::Misfit(
                 "a part that was given up left bytes that are not the run's. Fetch it again".into(),
             ));

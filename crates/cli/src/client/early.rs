@@ -53,7 +53,7 @@ pub(super) async fn get_missing(
     let get = |(part, mut sources): (Blob, Vec<_>)| {
         sources.sort_by_key(|source| slow.borrow().contains(source));
         let intake = intake.clone();
-        let take_in = move |bytes: &mut dyn Read| intake.read_early(Path::new("an early part of the results"), bytes);
+        let take_in = move |bytes: &mut dyn Read| intake.read(Path::new("an early part of the results"), bytes);
         async move {
             let began = Instant::now();
             let read = ledgerline_blobs::read(dialer, &sources, part, silence, take_in).await;
@@ -64,7 +64,11 @@ pub(super) async fn get_missing(
     let (mut gets, mut trouble) = (stream::iter(held).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
     while let Some((part, result)) = gets.next().await {
         match result {
-            Ok(read) => _ = arrived.insert(read.map(|()| part).context("can't write the results")?),
+            Ok(read) => {
+                // Only here is the copy known to have the part's hash.
+                intake.add_early(read.context("can't write the results")?);
+                arrived.insert(part);
+            }
             Err(error) => trouble = Some(error),
         }
     }
