@@ -4,7 +4,7 @@
 //! run's own and starts the program in the mirror of the submitter's working folder, so relative paths still work.
 
 use std::collections::HashSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -15,8 +15,8 @@ use ledgerline_host::{Code, Exec, Unready, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
-/// The most files that a package may have.
-pub const MAX_FILES: usize = 10_000;
+/// The most files that a package may have: its program and 10,000 inputs.
+pub const MAX_FILES: usize = 10_001;
 
 /// In [`Package::env`], the variables that the submitter has left to each machine, with commas between them. The nodes of
 /// a package without it, from an earlier release, get all of their agent's.
@@ -62,6 +62,8 @@ pub enum Arg {
     Text(OsString),
     /// The machine's own path to this one of [`Package::files`].
     File(u32),
+    /// This text and then this path. An absolute one becomes the machine's own path to that file or folder.
+    Path(OsString, PathBuf),
 }
 
 /// `path` made absolute, without `.` or `..`. Symbolic links are not followed, so relative positions are kept.
@@ -101,6 +103,12 @@ impl Package {
             check_path(path)?;
             if folders.contains(path.as_path()) || !seen.insert(path) {
                 return Err(format!("{path:?} is given twice, or as both a file and a folder"));
+            }
+        }
+        for arg in &self.args {
+            match arg {
+                Arg::Path(_, path) if path.is_absolute() => check_path(path)?,
+                _ => {}
             }
         }
         if let Some(python) = &self.python {
@@ -157,12 +165,16 @@ impl Package {
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
-                pins.push(Pin::copy(&place)?);
+                if !self.may_be_output(&file.path) {
+                    pins.push(Pin::copy(&place)?);
+                }
             }
         }
         let argument = |arg: &Arg| match arg {
             Arg::Text(text) => text.clone(),
             Arg::File(index) => mirror(&self.files[*index as usize].path).into(),
+            Arg::Path(before, path) if path.is_relative() => [before, path.as_os_str()].join(OsStr::new("")),
+            Arg::Path(before, path) => [before, root.as_os_str(), path.as_os_str()].join(OsStr::new("")),
         };
         if let Some(python) = self.python.as_ref().filter(|python| !python.is_file()) {
             let why = "is not on every machine. --python must name a Python that they all have at that path";
@@ -175,6 +187,11 @@ impl Package {
             command.env_remove(name);
         }
         Ok((Exec::of(&command), pins))
+    }
+
+    /// Whether an argument such as `--log=FILE` names it. Nothing but the program writes to a machine's own copy.
+    fn may_be_output(&self, file: &Path) -> bool {
+        self.args.iter().any(|arg| matches!(arg, Arg::Path(_, path) if self.folder.join(path) == file))
     }
 
     /// This machine's variables that the source in `files` mentions, and that were not set for the submitter.
@@ -203,6 +220,9 @@ fn check_path(path: &Path) -> Result<(), String> {
     let mut steps = path.components();
     let is_normal = steps.next() == Some(Component::RootDir) && steps.all(|step| matches!(step, Component::Normal(_)));
     let bytes = path.as_os_str().as_encoded_bytes();
+    if path.to_str().is_none() {
+        return Err(format!("{path:?} can't be sent to a cluster, as its name is not UTF-8: rename it"));
+    }
     if !is_normal || bytes.len() > 2048 || bytes.contains(&0) {
         return Err(format!(
             "{path:?} can't be a run's file: give an absolute path of up to 2,048 bytes, without `..`"

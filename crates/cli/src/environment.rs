@@ -84,6 +84,11 @@ pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
 }
 
 impl Named {
+    #[cfg(test)]
+    pub fn holding_back_all() -> Self {
+        Self { env: Vec::new(), no_env: set_variables().collect() }
+    }
+
     /// What the nodes of a program with these `files` get. It says what it has settled without being told.
     pub fn for_nodes(&self, files: &[PathBuf]) -> Result<Vec<(String, String)>> {
         if let Some(name) = self.env.iter().find(|name| self.no_env.contains(name)) {

@@ -12,12 +12,21 @@ use walkdir::WalkDir;
 
 /// The files in the script's folder that it imports, directly or through each other.
 pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
-    let root = script.parent().context("a script is in a folder")?;
+    // Python looks beside a link's target, and a cluster's copy of the script lies where the link does.
+    let target = if script.is_symlink() { script.canonicalize()? } else { script.into() };
+    let roots = BTreeSet::from_iter([script, &target].into_iter().filter_map(Path::parent));
     let (mut found, mut unread) = (BTreeSet::new(), vec![script.to_owned()]);
     while let Some(file) = unread.pop() {
         let text = std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
-        for module in imports(&String::from_utf8_lossy(&text)).iter().flat_map(|name| files_of(root, name)) {
-            if module != script && found.insert(module.clone()) && is_python(&module) {
+        let files_of = |name: &String| {
+            let rest = name.trim_start_matches('.');
+            match name.len() - rest.len() {
+                0 => roots.iter().flat_map(|root| files_of(root, name)).collect(),
+                dots => file.ancestors().nth(dots).map_or(Vec::new(), |package| files_of(package, rest)),
+            }
+        };
+        for module in imports(&String::from_utf8_lossy(&text)).iter().flat_map(files_of).collect::<Vec<_>>() {
+            if module != script && module != target && found.insert(module.clone()) && is_python(&module) {
                 unread.push(module);
             }
         }
@@ -25,7 +34,7 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
     Ok(found)
 }
 
-/// The dotted names in a file's absolute imports. `from a import b` gives `a.b`, since `b` may be a module.
+/// The dotted names in a file's imports, relative ones with their leading dots. `from a import b` gives `a.b`, since `b` may be a module.
 fn imports(text: &str) -> Vec<String> {
     let text = text.trim_start_matches('\u{feff}').replace("\\\r\n", " ").replace("\\\n", " ");
     let code = text.lines().flat_map(|line| line.split('#').take(1));
@@ -35,6 +44,7 @@ fn imports(text: &str) -> Vec<String> {
         let Some((before, list)) = statement.split_once("import ") else { continue };
         let prefix = match before.split_whitespace().collect::<Vec<_>>()[..] {
             [] => String::new(),
+            ["from", dots] if dots.ends_with('.') => dots.into(),
             ["from", package] => format!("{package}."),
             _ => continue,
         };
@@ -78,7 +88,9 @@ mod tests {
                       from loose import (  # Both.\n\tthree as y,\n    four,\n)\nprint('import unused')";
         let wanted = [
             ("loose/four.py", ""),
-            ("loose/one.py", ""),
+            ("loose/near.py", "from . import sibling"),
+            ("loose/one.py", "from .near import rate"),
+            ("loose/sibling.py", ""),
             ("loose/three.py", ""),
             ("maps/__init__.py", "from . import a"),
             ("maps/a.py", "def f():\n    import units"),
@@ -93,5 +105,9 @@ mod tests {
         }
         let found = own_modules(&root.path().join("model.py")).unwrap();
         assert_eq!(Vec::from_iter(found), wanted.map(|(name, _)| root.path().join(name)));
+
+        let link = root.path().join("ledgerline/link.py");
+        std::os::unix::fs::symlink("../model.py", &link).unwrap();
+        assert_eq!(own_modules(&link).unwrap().len(), wanted.len());
     }
 }

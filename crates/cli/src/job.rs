@@ -1,5 +1,6 @@
 //! What to run: `tasks FILE`, `flood SCENARIO` or a user's own program, checked and made into one command line.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::PermissionsExt;
@@ -12,7 +13,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
 use ledgerline_host::{Exec, is_python};
-use ledgerline_results::{Provenance, RELEASE, Source, Start};
+use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
 use ledgerline_tasks::List;
 
 use crate::exit::{self, bad_input};
@@ -31,6 +32,8 @@ pub struct Job {
     pub args: Vec<OsString>,
     /// The files that it reads. For a user's program, these are the arguments that name files, and a script's own modules.
     pub inputs: Vec<PathBuf>,
+    /// The files that its arguments name after a `=`. The program may read them, or else write them.
+    pub option_files: Vec<PathBuf>,
     /// The environment variables that the user says it reads, beyond those that it mentions.
     pub variables: Vec<String>,
     /// Which of the command's own programs it is, if any.
@@ -85,6 +88,25 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
         }
     }
 
+    /// Refuses an option of the subcommand `A` that has been put after a script which has no word of it.
+    pub fn check_options<A: clap::Args>(&self) -> Result<()> {
+        let ours = A::augment_args(clap::Command::new("ledgerline"));
+        let given = self.args.iter().filter_map(|arg| arg.to_str()?.strip_prefix("--")?.split('=').next());
+        let mut given = given.filter(|name| ours.get_arguments().any(|option| option.get_long() == Some(name)));
+        let is_mentioned = |name: &str| {
+            let scripts = [&self.program].into_iter().chain(&self.inputs).filter(|file| is_python(file));
+            let mut sources = scripts.flat_map(std::fs::read).map(|it| String::from_utf8_lossy(&it).replace('_', "-"));
+            sources.any(|source| source.contains(name))
+        };
+        match given.find(|name| is_python(&self.program) && !is_mentioned(name)) {
+            None => Ok(()),
+            Some(name) => Err(bad_input(format!(
+                "--{name} goes before the script's name, since all that follows that is the script's own. \
+                 If the script does take --{name}, mention it there, as in a comment"
+            ))),
+        }
+    }
+
     /// Describes the job that `words` named to its output folder. `hashes` are of its program and all its inputs.
     pub fn start(&self, words: &[OsString], hashes: &[(PathBuf, [u8; 32])]) -> Result<Start> {
         let mut hashes = hashes.to_vec();
@@ -133,11 +155,14 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
         }
         (None, _) => {
             let program = std::path::absolute(find(first)?)?;
-            let mut inputs: Vec<_> = rest.iter().map(PathBuf::from).filter(|path| path.is_file()).collect();
-            if is_python(&program) {
-                inputs.extend(own_modules(&program).map_err(bad_input)?);
+            let (mut inputs, mut option_files) = (Vec::new(), Vec::new());
+            for (before, file) in rest.iter().filter_map(|arg| path_in(arg)).filter(|(_, path)| path.is_file()) {
+                if before.is_empty() { &mut inputs } else { &mut option_files }.push(file.to_owned());
             }
-            Ok(Job { program, args: rest.to_vec(), inputs, variables: Vec::new(), built_in: None })
+            let scripts = [&program].into_iter().chain(&inputs).chain(&option_files).filter(|file| is_python(file));
+            let modules: Result<Vec<_>> = scripts.map(|script| own_modules(&std::path::absolute(script)?)).collect();
+            inputs.extend(BTreeSet::from_iter(modules.map_err(bad_input)?.into_iter().flatten()));
+            Ok(Job { program, args: rest.to_vec(), inputs, option_files, variables: Vec::new(), built_in: None })
         }
     }
 }
@@ -163,7 +188,7 @@ fn flood(path: &Path) -> Result<Job> {
 fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
     let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
-    Ok(Job { program, args, inputs, variables: Vec::new(), built_in: Some(which) })
+    Ok(Job { program, args, inputs, option_files: Vec::new(), variables: Vec::new(), built_in: Some(which) })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -1,12 +1,14 @@
 //! Checks the states that a flood continues against the checksums of the run that kept them.
 
+use std::path::Path;
+
 use anyhow::Result;
 use ledgerline_flood::io::{KeptState, Scenario};
-use ledgerline_results::{Checksum, Report};
+use ledgerline_results::{Checksum, EARLIER_FOLDER, REPORT_FILE, Report, Status};
 
 use crate::exit::bad_input;
 
-/// Refuses a state with a file that has changed. A damaged number would otherwise pass for water.
+/// Refuses a state unless a complete run vouches for each file. A damaged number would otherwise pass for water.
 pub fn check(scenario: &Scenario) -> Result<()> {
     let members = scenario.members.iter().map(|member| &member.scenario);
     let mut states = Vec::from_iter(members.chain([scenario]).filter_map(|it| it.continue_from.as_ref()));
@@ -17,19 +19,29 @@ pub fn check(scenario: &Scenario) -> Result<()> {
 
 fn check_state(state: &KeptState) -> Result<()> {
     let results = state.results().canonicalize()?;
-    // A member's report is the ensemble's. A state that was copied without one can't be checked.
-    let Some((out, report)) = results.ancestors().take(2).find_map(|out| Some((out, Report::read(out).ok()?))) else {
-        return Ok(());
+    let refusal = |why: String| Err(bad_input(format!("`continue_from`: {why}")));
+    // A member's report is the ensemble's. While a run continues in place, the report that has the state is aside.
+    let complete = |dir: &Path| Report::read(dir).ok().filter(|report| report.status == Status::Complete);
+    let report_of = |out: &Path| complete(out).or_else(|| complete(&out.join(EARLIER_FOLDER)));
+    let Some((out, report)) = results.ancestors().take(2).find_map(|out| Some((out, report_of(out)?))) else {
+        return refusal(format!(
+            "{} has no readable {REPORT_FILE} of a complete run, so its state can't be checked. Copy or fetch that too",
+            results.display()
+        ));
     };
     let own = results.strip_prefix(out)?;
-    let names = state.result_names().map(|name| own.join(name).to_string_lossy().into_owned());
-    let known = Vec::from_iter(names.filter_map(|name| report.checksums.get_key_value(&name)));
-    let found = Checksum::of_files(out, &Vec::from_iter(known.iter().map(|(name, _)| name.as_str())));
-    match known.iter().zip(found).find(|((_, kept), found)| found.as_ref().is_ok_and(|found| found != *kept)) {
-        None => Ok(()),
-        Some(((name, _), _)) => Err(bad_input(format!(
-            "`continue_from`: {} is not as its run wrote it. Fetch or make that run's results again",
-            out.join(name).display()
-        ))),
+    let names = Vec::from_iter(state.result_names().map(|name| own.join(name).to_string_lossy().into_owned()));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    for (name, found) in names.iter().zip(Checksum::of_files(out, &names)) {
+        let why = match (report.checksums.get(*name), found) {
+            (Some(kept), Ok(found)) if found == *kept => continue,
+            (Some(_), Ok(_)) => "is not as its run wrote it. Fetch or make that run's results again".into(),
+            (Some(_), Err(error)) => format!("can't be read: {error}"),
+            (None, _) => {
+                "is an earlier run's: the last run there kept no such state. Make it again with `keep_state`".into()
+            }
+        };
+        return refusal(format!("{} {why}", out.join(name).display()));
     }
+    Ok(())
 }

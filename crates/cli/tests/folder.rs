@@ -84,7 +84,7 @@ fn a_flood_may_start_from_the_depths_that_it_replaces_through_a_loss_and_a_stop(
         fs::write(scene.path("out/depth.tif.ovr"), "overviews").unwrap();
         scene.run(options, "flood next.toml").complete();
         assert!(depths("out") == depths("right") && !scene.path("out/depth.tif.ovr").exists());
-        scene.ledgerline("verify out flood next.toml").says(0, &["not checked", "out/depth.tif"]);
+        scene.ledgerline("verify out flood next.toml").says(1, &["partly verified", "not checked", "out/depth.tif"]);
         scene.ledgerline("verify --recompute out flood next.toml").says(2, &["can't be recomputed"]);
         scene.run("", "flood basin.toml").complete();
     }

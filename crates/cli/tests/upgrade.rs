@@ -54,7 +54,7 @@ fn old_results_are_verified_as_far_as_they_can_be() {
         verify(tasks).says(0, &["verified 3 tiles", files]);
         verify(&format!("--recompute {tasks}")).says(0, &["digests"]);
         let before = scene.files("flood-results");
-        verify(flood).says(0, &["partly verified", files, "not checked: the list hash"]);
+        verify(flood).says(1, &["partly verified", files, "not checked: the list hash"]);
         verify(&format!("--recompute {flood}")).says(2, &[&format!("release {release}"), "can't recompute"]);
         assert!(scene.files("flood-results") == before);
 
@@ -68,7 +68,7 @@ fn old_results_are_verified_as_far_as_they_can_be() {
 #[test]
 fn an_old_floods_inputs_are_still_compared() {
     for (_, scene) in &each_release()[1..] {
-        scene.ledgerline("verify flood-results flood long.toml").says(0, &["not checked", "long.toml"]);
+        scene.ledgerline("verify flood-results flood long.toml").says(1, &["not checked", "long.toml"]);
     }
 }
 

@@ -5,10 +5,14 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use crate::about;
+
+const OUTPUT: &str = "output";
+const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// A file as it was when a run began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +24,8 @@ pub struct Pin {
     stat: Stat,
     /// The symbolic links on the way to an input. One that is turned and turned back is a new link.
     links: Vec<(OsString, Stat)>,
+    /// For a file that the program may write instead of reading it: where [`Pin::settle`] says which.
+    verdict: Option<OsString>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +54,37 @@ impl Pin {
         Ok(Self { links, ..pin })
     }
 
+    /// Pins a file that is an input unless it proves to be an output. Whoever watches it says so in the file `verdict`.
+    pub fn input_or_output(path: &Path, verdict: &Path) -> io::Result<Self> {
+        let _ = fs::remove_file(verdict);
+        Ok(Self { verdict: Some(std::path::absolute(verdict)?.into()), ..Self::input(path)? })
+    }
+
+    /// Whether it is a [`Pin::input_or_output`].
+    pub fn may_be_output(&self) -> bool {
+        self.verdict.is_some()
+    }
+
+    /// Tells every process that has this pin whether the file is an output. Without a verdict it counts as an input.
+    pub fn settle(&self, is_output: bool) {
+        let target = if is_output { OUTPUT } else { "input" };
+        // A link appears whole, and only the first one does.
+        let _ = self.verdict.as_ref().map(|verdict| std::os::unix::fs::symlink(target, verdict));
+    }
+
+    /// Whether the file has proved to be an output.
+    pub fn is_output(&self) -> bool {
+        self.verdict.as_ref().is_some_and(|verdict| fs::read_link(verdict).is_ok_and(|it| it.as_os_str() == OUTPUT))
+    }
+
+    /// The watcher hears of a write a moment after it is made.
+    fn await_verdict(&self) {
+        let began = Instant::now();
+        while self.verdict.as_ref().is_some_and(|it| fs::read_link(it).is_err()) && began.elapsed() < VERDICT_PATIENCE {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
     /// Pins this machine's own copy of an input.
     pub fn copy(path: &Path) -> io::Result<Self> {
         Self::new(path, Kind::Copy)
@@ -64,12 +101,24 @@ impl Pin {
             return Err(about(path)(io::Error::other("not a regular file")));
         }
         let absolute = std::path::absolute(path)?.into();
-        Ok(Self { path: path.into(), absolute, kind, stat: Stat::of(&metadata, kind), links: Vec::new() })
+        Ok(Self {
+            path: path.into(),
+            absolute,
+            kind,
+            stat: Stat::of(&metadata, kind),
+            links: Vec::new(),
+            verdict: None,
+        })
     }
 
     /// The file, as it was named.
     pub fn path(&self) -> &Path {
         self.path.as_ref()
+    }
+
+    /// The file, from any working folder.
+    pub fn absolute(&self) -> &Path {
+        self.absolute.as_ref()
     }
 
     /// Whether it is a [`Pin::program`].
@@ -87,12 +136,17 @@ impl Pin {
         let is_same_link = |(link, then): &(OsString, Stat)| {
             fs::symlink_metadata(link).is_ok_and(|now| Stat::of(&now, self.kind) == *then)
         };
-        // A network file system may answer from its cache, unless the file is opened.
-        let what = match File::open(&self.absolute).and_then(|file| file.metadata()) {
+        // A network file system may answer from its cache, unless the file is opened. A watcher would take that for a read.
+        let open = || File::open(&self.absolute).and_then(|file| file.metadata());
+        let what = match if self.may_be_output() { fs::metadata(&self.absolute) } else { open() } {
             Ok(now) if Stat::of(&now, self.kind) == self.stat && self.links.iter().all(is_same_link) => return Ok(()),
             Ok(_) => "changed".into(),
             Err(error) => format!("became unreadable ({error})"),
         };
+        self.await_verdict();
+        if self.is_output() {
+            return Ok(());
+        }
         Err(format!(
             "{} {what} while the run was using it, so the result could mix old and new contents. \
              Leave it alone during a run, and run again",

@@ -190,7 +190,7 @@ impl Folder {
         in_parallel(&Vec::from_iter(checksums.keys()), |file| self.sync_path(&self.staging.join(file)))?;
 
         let provenance =
-            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.begun().start.provenance.clone() };
+            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.start().settled_provenance() };
         let mut report = Report { status: Status::Complete, error: None, provenance, checksums, ..report.clone() };
         report.extra.extend(fields);
         let published = self.publish_files(&files).and_then(|()| {

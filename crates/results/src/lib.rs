@@ -17,6 +17,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod arguments;
 mod checksum;
 mod earlier;
 mod error;
@@ -29,6 +30,7 @@ mod provenance;
 mod report;
 mod staged;
 
+pub use arguments::path_in;
 pub use checksum::Checksum;
 pub use earlier::published_files;
 pub use error::{Error, Result};

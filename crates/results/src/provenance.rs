@@ -8,7 +8,7 @@ use ledgerline_files::Pin;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::{Error, Result};
+use crate::{Error, Result, path_in};
 
 /// This release of Ledgerline.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -69,6 +69,15 @@ impl Start {
         self.pinned.iter().try_for_each(Pin::check).map_err(Error::Changed)
     }
 
+    /// The provenance, without the options' files that have proved to be outputs.
+    pub(crate) fn settled_provenance(&self) -> Provenance {
+        let outputs = self.pinned.iter().filter(|pin| pin.is_output());
+        let outputs = Vec::from_iter(outputs.map(|pin| pin.absolute().display().to_string()));
+        let mut provenance = self.provenance.clone();
+        provenance.inputs.retain(|input| !outputs.contains(&input.path));
+        provenance
+    }
+
     /// Writes the file for [`START_ENV`].
     pub fn write(&self, path: &Path) -> Result<()> {
         fs::write(path, postcard::to_stdvec(&(RELEASE, self)).expect("these types always serialise")).at(path)
@@ -79,7 +88,7 @@ impl Start {
         let Some(path) = env::var_os(START_ENV) else {
             let command = env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
             let provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
-            let inputs = env::args_os().collect();
+            let inputs = env::args_os().filter_map(|word| Some(path_in(&word)?.1.into())).collect();
             return Ok(Self { provenance, inputs, reads_others: true, is_alone: true, ..Self::default() });
         };
         let path = Path::new(&path);

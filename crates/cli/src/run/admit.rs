@@ -11,7 +11,7 @@ use ledgerline_host::Exec;
 use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{Folder, Start};
 
-use super::{Args, reads};
+use super::{Args, notes};
 use crate::exit::bad_input;
 use crate::job::{self, Job};
 use crate::program::BuiltIn;
@@ -32,10 +32,14 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     }
     let mut job = job::prepare(&args.words, scratch)?;
     job.check_syntax()?;
+    job.check_options::<Args>()?;
     job.inputs.extend(args.input.iter().cloned());
     job.variables.clone_from(&args.env);
     let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
-    let pins: Vec<Pin> = inputs.chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
+    let verdict = |number| scratch.join(format!("option-{number}"));
+    let options = job.option_files.iter().zip(0..).map(|(file, number)| Pin::input_or_output(file, &verdict(number)));
+    let pins: Vec<Pin> =
+        inputs.chain(options).chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
     let hashes = in_parallel(&pins, |pin| Blob::of_pinned(pin).map(|blob| (pin.path().to_owned(), blob.hash)))
         .map_err(bad_input)?;
     let mut start = job.start(&args.words, &hashes)?;
@@ -45,21 +49,31 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let by_default = || local_nodes(Size::of_this_machine().cores, job.is_single_threaded(), fewest);
     let nodes = args.options.nodes.unwrap_or_else(by_default);
     let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
-    match args.sequential {
-        true => start.pinned = pins[..inputs.len()].to_vec(),
-        false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
+    start.pinned =
+        Vec::from_iter(pins.iter().filter(|it| !it.is_program() && (args.sequential || it.may_be_output())).cloned());
+    if !args.sequential {
+        ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?;
     }
-    let identity = Identity::of(nodes, &Exec::of(&job.command()), *program, inputs);
+    // An option's file may be an output, which is no part of the run's identity. The notes have it if it is read.
+    let inputs = &inputs[..inputs.len() - job.option_files.len()];
+    let solver = blake3::hash(env!("FLOOD_SOLVER").as_bytes()).into();
+    let program = if job.built_in == Some(BuiltIn::Flood) { solver } else { *program };
+    let identity = Identity::of(nodes, &Exec::of(&job.command()), program, inputs);
     Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, identity, start })
 }
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.
-pub(super) fn choose_saves(args: &Args, state: &State, Checked { job, identity, .. }: &Checked) -> Result<Saves> {
+pub(super) fn choose_saves(
+    args: &Args,
+    state: &State,
+    out: &Path,
+    Checked { job, identity, .. }: &Checked,
+) -> Result<Saves> {
     let saves = state.saves(identity);
     let conflict = saves.conflict(identity);
-    let changed = if args.resume || job.built_in.is_some() { None } else { reads::changed(&saves.reads(), job) };
+    let doubt = if args.resume || job.built_in.is_some() { None } else { notes::doubt(&saves.reads(), job, out) };
     let place = args.state.as_ref().unwrap_or(&args.out).display();
-    match (conflict, changed) {
+    match (conflict, doubt) {
         _ if args.fresh => saves.forget(),
         (Some(what), _) if saves.exist() || args.state.is_some() && saves.has_disks() => {
             let option = if args.state.is_some() { "--state" } else { "--out" };
@@ -68,7 +82,7 @@ pub(super) fn choose_saves(args: &Args, state: &State, Checked { job, identity, 
         }
         (_, Some(what)) if saves.exist() => {
             return Err(bad_input(format!(
-                "{place} holds this command's saves, but {what} has changed since, and the program may have read it. \
+                "{place} holds this command's saves, but {what}. \
                  Give --fresh to start anew, or --resume if the result does not depend on it"
             )));
         }

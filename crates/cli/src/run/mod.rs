@@ -1,7 +1,9 @@
 //! `ledgerline run`: one run on this machine.
 
 mod admit;
+mod notes;
 mod reads;
+mod watched;
 
 use std::ffi::OsString;
 use std::panic::AssertUnwindSafe;
@@ -20,6 +22,7 @@ use ledgerline_local::{Notice, Request, Saves, State};
 use ledgerline_results::{Folder, Report, START_ENV, Start, TILES_FILE};
 
 use self::admit::Checked;
+use self::reads::Watch;
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
 use crate::signals::Stop;
@@ -105,7 +108,8 @@ impl Launch {
             checked = tokio::task::spawn_blocking(move || admit::check(&check.0, &check.1, &check.2)) => checked??,
             signal = stop.heard() => bail!("stopped by {signal}, before the run started"),
         };
-        let saves = (!args.sequential).then(|| admit::choose_saves(&args, &state, &checked)).transpose()?;
+        let saves =
+            (!args.sequential).then(|| admit::choose_saves(&args, &state, folder.out(), &checked)).transpose()?;
         folder.begin(checked.start.clone())?;
         let report =
             Report { nodes: if args.sequential { 1 } else { checked.options.nodes.into() }, ..Report::default() };
@@ -123,6 +127,17 @@ impl Launch {
         }
     }
 
+    fn watch(&self, saves: Option<&Saves>) -> Option<Watch> {
+        let Checked { job, pins, .. } = &self.checked;
+        if job.built_in.is_some() || saves.is_none() && job.option_files.is_empty() {
+            return None;
+        }
+        let watch = Watch::start(job, pins, saves.map(Saves::reads).as_deref(), self.folder.out());
+        watch
+            .inspect_err(|error| Progress::default().log(&format!("can't watch what the program reads: {error:#}")))
+            .ok()
+    }
+
     async fn on_nodes(&mut self, saves: &Saves) -> Result<()> {
         let Checked { job, options, pins, identity, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
@@ -133,9 +148,7 @@ impl Launch {
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        if let Some(Err(error)) = job.built_in.is_none().then(|| reads::watch(&saves.reads(), job)) {
-            log(&format!("can't watch what the program reads ({error}): name its files with --input"));
-        }
+        let _watch = self.watch(Some(saves));
         let request = Request {
             exec: Exec::of(&job.command()),
             pins: pins.clone(),
@@ -181,7 +194,7 @@ impl Launch {
         command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
-        let machine = Machine::on_loopback()?;
+        let (machine, _watch) = (Machine::on_loopback()?, self.watch(None));
         let name = job.program.display();
         let child = Supervised::start(&machine, Exec::of(&command)).await;
         let mut child = child.with_context(|| format!("can't start {name}"))?;

@@ -1,151 +1,163 @@
-//! What a user's program reads without saying so: files that it opens by a fixed name, and environment variables.
+//! Watches the files around a user's program, and tells those that it reads from those that it writes.
 //!
-//! The same command goes on from its saves by default. If such an input had changed meanwhile, the result would mix
-//! old and new. So the launcher notes which files are read near the program while it runs, and which variables the
-//! program's text mentions. It can't tell who reads a file, so a change is put to the user and not acted on.
+//! No event says who caused it, so the order decides. A file that is written before anything has read it is an output,
+//! such as a log. One that is read first is an input, whoever writes it later.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, Metadata};
-use std::io::{self, Write};
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fs, io};
 
-use ledgerline_host::is_python;
-use rustix::fs::inotify::{self, CreateFlags, Event, Reader, WatchFlags};
-use rustix::io::retry_on_intr;
-use serde::{Deserialize, Serialize};
+use ledgerline_files::Pin;
+use rustix::fs::inotify::{ReadFlags, Reader};
+use rustix::io::Errno;
 
-use crate::environment;
+use super::notes::{Note, Notes, Setting, Stat};
+use super::watched::Watched;
 use crate::job::Job;
 
-/// Bounds the search for folders to watch, which goes breadth first, and so the delay before the run starts.
-const ENTRIES_MAX: usize = 10_000;
-const FOLDERS_MAX: usize = 500;
+const IDLE: Duration = Duration::from_millis(5);
 
-/// A line of the notes. A line that was cut short, or is of another format, is skipped.
-#[derive(Serialize, Deserialize)]
-enum Note {
-    /// The hash of each value.
-    Variables(BTreeMap<String, String>),
-    File {
-        path: OsString,
-        stat: Stat,
-    },
+/// A watch, which takes in the last events when it is dropped.
+pub(super) struct Watch {
+    is_over: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
 }
 
-type Stat = (u64, SystemTime);
-
-fn stat(file: &Metadata) -> Option<Stat> {
-    Some((file.len(), file.modified().ok().filter(|_| file.is_file())?))
-}
-
-/// Names something in the notes at `path` that is no longer as it was.
-pub(super) fn changed(path: &Path, job: &Job) -> Option<String> {
-    let notes = fs::read_to_string(path).ok()?;
-    notes.lines().filter_map(|line| serde_json::from_str(line).ok()).find_map(|note| match note {
-        Note::Variables(then) => {
-            let Ok(now) = variables(job) else { return Some("the program".into()) };
-            let name = then.keys().chain(now.keys()).find(|name| then.get(*name) != now.get(*name))?;
-            Some(format!("the environment variable {name}"))
+impl Watch {
+    /// Settles the pins of the job's options, and adds to the notes at `notes`, if the run has saves.
+    pub fn start(job: &Job, pins: &[Pin], notes: Option<&Path>, out: &Path) -> anyhow::Result<Self> {
+        let mut notes = notes.map(Notes::open).transpose()?;
+        let options = pins.iter().filter(|pin| pin.may_be_output());
+        let options = Vec::from_iter(options.filter_map(|pin| Some((pin.path().canonicalize().ok()?, pin.clone()))));
+        let watched = Setting::of(job).and_then(|setting| {
+            notes.iter_mut().zip([Note::Began(setting)]).for_each(|(notes, began)| notes.add(&began));
+            Ok(Watched::beside(options.iter().map(|(path, _)| path.clone())).map_err(io::Error::from)?)
+        });
+        let doubt = |error: &anyhow::Error| Note::Doubt(format!("nothing could be watched ({error:#})"));
+        let mut watched = watched.inspect_err(|error| notes.iter_mut().for_each(|notes| notes.add(&doubt(error))))?;
+        if let Some(notes) = &mut notes {
+            watched.add_surroundings(job);
+            watched.notes.drain(..).for_each(|note| notes.add(&note));
         }
-        // A program that needs a file that is gone fails by itself.
-        Note::File { path, stat: then } => {
-            (stat(&fs::metadata(&path).ok()?) != Some(then)).then(|| path.display().to_string())
-        }
-    })
-}
-
-/// Adds to the notes at `path` from now on, on a thread that ends with the process.
-pub(super) fn watch(path: &Path, job: &Job) -> io::Result<()> {
-    let mut notes = File::options().create(true).append(true).open(path)?;
-    let watcher = Watcher::new(job);
-    let (watching, job) = (watcher.as_ref().map(drop).map_err(|&error| error.into()), job.clone());
-    std::thread::spawn(move || {
-        write(&mut notes, &Note::Variables(variables(&job).map_err(io::Error::other)?))?;
-        watcher?.note_files(&mut notes)
-    });
-    watching
-}
-
-fn write(notes: &mut File, note: &Note) -> io::Result<()> {
-    notes.write_all(format!("\n{}", serde_json::to_string(note)?).as_bytes())
-}
-
-struct Watcher {
-    inotify: OwnedFd,
-    folders: HashMap<i32, PathBuf>,
-    /// The device and inode of each declared input. Those count by their hashes.
-    declared: HashSet<(u64, u64)>,
-    began: SystemTime,
-}
-
-impl Watcher {
-    fn new(job: &Job) -> rustix::io::Result<Self> {
-        let inotify = inotify::init(CreateFlags::CLOEXEC)?;
-        let declared = job.inputs.iter().chain([&job.program]).flat_map(fs::metadata);
-        let declared = declared.map(|file| (file.dev(), file.ino())).collect();
-        Ok(Self { folders: watch_folders(&inotify, job), inotify, declared, began: SystemTime::now() })
+        let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].map(PathBuf::from);
+        let known = job.inputs.iter().chain([&job.program]).chain(&printed).flat_map(fs::metadata);
+        let known = known.map(|file| (file.dev(), file.ino())).collect();
+        let mut files = Files { seen: HashMap::new(), known, options, notes, out: out.into() };
+        let is_over = Arc::<AtomicBool>::default();
+        let ends = is_over.clone();
+        Ok(Self { is_over, thread: Some(std::thread::spawn(move || files.follow(&watched, &ends))) })
     }
+}
 
-    fn note_files(self, notes: &mut File) -> io::Result<()> {
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.is_over.store(true, Ordering::Release);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Opened,
+    Read,
+    /// It is an output, or an input that has changed, or none of the watch's business.
+    Settled,
+}
+
+struct Files {
+    seen: HashMap<PathBuf, Use>,
+    /// The device and inode of each declared input, which counts by its hash, and of this command's own output.
+    known: HashSet<(u64, u64)>,
+    options: Vec<(PathBuf, Pin)>,
+    notes: Option<Notes>,
+    out: PathBuf,
+}
+
+impl Files {
+    fn follow(&mut self, watched: &Watched, is_over: &AtomicBool) {
         let mut buffer = [MaybeUninit::uninit(); 64 << 10];
-        let (mut events, mut seen, mut unsynced) = (Reader::new(&self.inotify, &mut buffer), HashSet::new(), true);
+        let (mut events, mut last_events) = (Reader::new(&watched.inotify, &mut buffer), None);
         loop {
-            if events.is_buffer_empty() && std::mem::take(&mut unsynced) {
-                notes.sync_data()?;
+            if last_events.is_none() && is_over.load(Ordering::Acquire) {
+                // More than a queue holds, so that another program's events can't keep the command from ending.
+                last_events = Some(0..1 << 17);
             }
-            let path = retry_on_intr(|| events.next().map(|event| self.path_of(&event)))?;
-            if let Some(note) = path.filter(|path| seen.insert(path.clone())).and_then(|path| self.note(path)) {
-                write(notes, &note)?;
-                unsynced = true;
+            if last_events.as_mut().is_some_and(|left| left.next().is_none()) {
+                return;
+            }
+            match events.next() {
+                Ok(event) if event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
+                    self.note(Note::Doubt("files were opened faster than they could be noted".into()));
+                }
+                Ok(event) if event.events().intersects(ReadFlags::ISDIR | ReadFlags::IGNORED) => {}
+                Ok(event) => {
+                    let Some(path) = watched.paths.get(&event.wd()) else { continue };
+                    let name = event.file_name().map(|name| OsStr::from_bytes(name.to_bytes()));
+                    self.take(name.map_or_else(|| path.clone(), |name| path.join(name)), event.events());
+                }
+                Err(Errno::AGAIN) if last_events.is_some() => return,
+                Err(Errno::AGAIN | Errno::INTR) => std::thread::sleep(IDLE),
+                Err(error) => return self.note(Note::Doubt(format!("the watch failed ({error})"))),
             }
         }
     }
 
-    fn path_of(&self, event: &Event) -> Option<PathBuf> {
-        Some(self.folders.get(&event.wd())?.join(OsStr::from_bytes(event.file_name()?.to_bytes())))
-    }
-
-    /// A file that has been written since the run began, such as a log, is no input.
-    fn note(&self, path: PathBuf) -> Option<Note> {
-        let file = fs::metadata(&path).ok().filter(|file| !self.declared.contains(&(file.dev(), file.ino())))?;
-        Some(Note::File { path: path.into(), stat: stat(&file).filter(|&(_, modified)| modified < self.began)? })
-    }
-}
-
-/// Watches the working folder, the program's, those among its arguments, and the folders inside them.
-fn watch_folders(inotify: &OwnedFd, job: &Job) -> HashMap<i32, PathBuf> {
-    let named = job.args.iter().flat_map(|arg| arg.as_bytes().split(|&byte| byte == b'=')).map(OsStr::from_bytes);
-    let named = named.map(Path::new).filter_map(|path| if path.is_file() { path.parent() } else { Some(path) });
-    let script_folder = job.program.parent().filter(|_| is_python(&job.program));
-    let mut unvisited: VecDeque<PathBuf> =
-        [Path::new(".")].into_iter().chain(script_folder).chain(named).map(Into::into).collect();
-    let (mut folders, mut entries) = (HashMap::new(), 0);
-    while let Some(folder) = unvisited.pop_front().filter(|_| folders.len() < FOLDERS_MAX) {
-        let reads = WatchFlags::ACCESS | WatchFlags::CLOSE_NOWRITE | WatchFlags::ONLYDIR;
-        let Some(watch) = inotify::add_watch(inotify, &folder, reads).ok().filter(|it| !folders.contains_key(it))
-        else {
-            continue;
+    fn take(&mut self, path: PathBuf, event: ReadFlags) {
+        let is_read = event.intersects(ReadFlags::ACCESS | ReadFlags::CLOSE_NOWRITE);
+        if path.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
+            return source_of(&path).filter(|_| is_read).into_iter().for_each(|source| self.take(source, event));
+        }
+        let is_gone = event.intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM);
+        let is_written = !is_read && !event.contains(ReadFlags::OPEN);
+        let (name, stat) = (|| path.clone().into(), || Stat::of(&path, &self.out));
+        let (now, note) = match self.seen.get(&path) {
+            Some(Use::Settled) => return,
+            // Whether a file that is gone comes back shows at the next command.
+            Some(Use::Read) if !is_written || is_gone => return,
+            Some(Use::Opened) if !is_written && !is_read => return,
+            None if !is_written && self.is_known(&path) => (Use::Settled, None),
+            None | Some(Use::Opened) if is_read => (Use::Read, Some(Note::Read(name(), stat()))),
+            None if !is_written => (Use::Opened, Some(Note::Opened(name(), stat()))),
+            Some(Use::Read) => (Use::Settled, Some(Note::Changed(name()))),
+            // Reading a mapping raises no event.
+            Some(Use::Opened) if is_mapped(&path) => (Use::Settled, Some(Note::Changed(name()))),
+            None | Some(Use::Opened) => (Use::Settled, Some(Note::Output(name()))),
         };
-        for entry in fs::read_dir(&folder).into_iter().flatten().flatten().take(ENTRIES_MAX - entries) {
-            entries += 1;
-            let name = entry.file_name();
-            let is_cache = name.as_bytes().starts_with(b".") || name == "__pycache__" || name == "ledgerline-state";
-            if !is_cache && entry.file_type().is_ok_and(|kind| !kind.is_file()) {
-                unvisited.push_back(entry.path());
-            }
+        if let Some(note) = note {
+            let pins = self.options.iter().filter(|(option, _)| *option == path && !matches!(note, Note::Opened(..)));
+            pins.for_each(|(_, pin)| pin.settle(matches!(note, Note::Output(_))));
+            self.note(note);
         }
-        folders.insert(watch, folder);
+        self.seen.insert(path, now);
     }
-    folders
+
+    fn is_known(&self, path: &Path) -> bool {
+        fs::metadata(path).is_ok_and(|file| !file.is_file() || self.known.contains(&(file.dev(), file.ino())))
+    }
+
+    fn note(&mut self, note: Note) {
+        self.notes.iter_mut().for_each(|notes| notes.add(&note));
+    }
 }
 
-fn variables(job: &Job) -> anyhow::Result<BTreeMap<String, String>> {
-    let hash = |value: Vec<u8>| blake3::hash(&value).to_hex()[..16].into();
-    Ok(environment::of_a_run(job)?.into_iter().map(|(name, value)| (name, hash(value))).collect())
+/// Python reads only the compiled form of a module that it has imported before.
+fn source_of(cached: &Path) -> Option<PathBuf> {
+    let (module, _) = cached.file_name()?.to_str()?.strip_suffix(".pyc")?.split_once('.')?;
+    Some(cached.parent()?.with_file_name(format!("{module}.py"))).filter(|source| source.is_file())
+}
+
+/// Whether any of the user's processes has the file in its memory.
+fn is_mapped(path: &Path) -> bool {
+    let name = path.as_os_str().as_bytes();
+    let is_it = |line: &[u8]| line.strip_suffix(b" (deleted)").unwrap_or(line).ends_with(name);
+    let mut all = fs::read_dir("/proc").into_iter().flatten().flatten().flat_map(|it| fs::read(it.path().join("maps")));
+    all.any(|maps| maps.split(|&byte| byte == b'\n').any(is_it))
 }

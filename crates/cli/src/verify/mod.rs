@@ -1,13 +1,15 @@
 //! `ledgerline verify`: compares a run's results with what its program gives on one thread.
 
 mod files;
+mod inputs;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_blobs::Blob;
 use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
 
@@ -43,10 +45,11 @@ pub fn run(args: Args) -> Result<()> {
         let of_files = scope.spawn(|| found.as_ref().ok().map(|found| files::check_results(dir, found)));
         let of_list = match &found {
             Ok(found) if is_old_flood => old_flood(&args, &found.report, scratch.path()),
-            _ => job::prepare(&args.words, scratch.path()).and_then(|job| match &found {
-                Ok(found) => check_job(&args, &job, found, &scratch.path().join("out")),
-                Err(_) => Ok(Findings::default()),
-            }),
+            _ => match (job::prepare(&args.words, scratch.path()), &found) {
+                (Ok(job), Ok(found)) => check_job(&args, &job, found, &scratch.path().join("out")),
+                (Err(error), Ok(found)) if is_flood && inputs::lie_in(dir, &found.report) => in_place(&args, &error),
+                (job, _) => job.map(|_| Findings::default()),
+            },
         };
         (of_list, of_files.join().expect("checking files does not panic"))
     });
@@ -77,14 +80,25 @@ pub fn run(args: Args) -> Result<()> {
             format!("verified {size}: the list hash, versions, stamps, digests and files are those of a sequential run")
         }
         _ => format!(
-            "verified {size}: the list hash, versions and stamps are right, and {files}. --recompute checks the kernels too"
+            "verified {size}: the list hash, versions and stamps are right, and {files}. --recompute checks the kernels and the report's fields too"
         ),
     })?;
-    findings
-        .unchecked
-        .iter()
-        .filter(|_| !args.recompute)
-        .try_for_each(|what| say(format!("not checked: {what}")).map(drop))
+    for what in findings.unchecked.iter().filter(|_| !args.recompute) {
+        say(format!("not checked: {what}"))?;
+    }
+    ensure!(!findings.is_partial, "{} may or may not be this program's result", dir.display());
+    Ok(())
+}
+
+/// A flood that went on from the state in its own folder has replaced that state, or the report that vouched for it.
+fn in_place(args: &Args, error: &anyhow::Error) -> Result<Findings> {
+    let why = format!("the run read earlier results in its own folder, and has replaced them ({error:#})");
+    if args.recompute {
+        return Err(bad_input(format!("{why}, so it can't be recomputed")));
+    }
+    let mut findings = Findings::default();
+    findings.lacks(format!("its inputs, the list hash, versions and stamps: {why}"));
+    Ok(findings)
 }
 
 /// A flood's list, and the layout of the values that it reads, are those of the solver that made it.
@@ -96,7 +110,7 @@ fn old_flood(args: &Args, report: &Report, scratch: &Path) -> Result<Findings> {
     }
     // This release may refuse a scenario that the other one took.
     let mut findings = match job::prepare(&args.words, scratch) {
-        Ok(job) => files::check_inputs(&args.dir, report, &job)?,
+        Ok(job) => inputs::check(&args.dir, report, &job)?,
         Err(error) => Findings { unchecked: vec![format!("its inputs: {error:#}")], ..Findings::default() },
     };
     findings.lacks_list(&why);
@@ -105,7 +119,7 @@ fn old_flood(args: &Args, report: &Report, scratch: &Path) -> Result<Findings> {
 
 /// Holds the results against the job's inputs, and against a sequential run of it into `reference`.
 fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
-    let mut findings = files::check_inputs(&args.dir, &found.report, job)?;
+    let mut findings = inputs::check(&args.dir, &found.report, job)?;
     let Some(input) = findings.replaced_input.take() else {
         if args.recompute {
             // Inputs that were saved again in another form are as good as the run's, if they give its bytes.
@@ -124,7 +138,7 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
         Err(error) if !is_otherwise_the_same => return Err(error),
         _ => findings.lacks_list(&why),
     }
-    findings.unchecked.push(format!("one input: {why}"));
+    findings.lacks(format!("one input: {why}"));
     Ok(findings)
 }
 
@@ -137,6 +151,7 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
         findings.tiles(found, right, args.recompute);
     }
     if args.recompute {
+        findings.fields(&found.report, &right.report);
         published_files(reference)?.iter().try_for_each(|name| findings.files(name, dir, reference))?;
     }
     Ok(findings)
@@ -176,7 +191,7 @@ struct Findings {
     count: usize,
     shown: Vec<String>,
     unchecked: Vec<String>,
-    /// Whether the list itself is among what could not be checked.
+    /// Whether the list, the command or an input is among what could not be checked.
     is_partial: bool,
     /// An input that is gone, as the run wrote a result of the same name.
     replaced_input: Option<String>,
@@ -190,9 +205,20 @@ impl Findings {
         self.is_partial |= other.is_partial;
     }
 
-    fn lacks_list(&mut self, why: &str) {
+    fn lacks(&mut self, what: String) {
         self.is_partial = true;
-        self.unchecked.push(format!("the list hash, versions and stamps: {why}"));
+        self.unchecked.push(what);
+    }
+
+    fn lacks_list(&mut self, why: &str) {
+        self.lacks(format!("the list hash, versions and stamps: {why}"));
+    }
+
+    fn fields(&mut self, found: &Report, right: &Report) {
+        for key in BTreeSet::from_iter(found.extra.keys().chain(right.extra.keys())) {
+            let value = |report: &Report| report.extra.get(key).map_or("missing".into(), ToString::to_string);
+            self.note(format_args!("the report's field {key:?}"), value(found), value(right));
+        }
     }
 
     fn lists(&mut self, found: &Report, right: &Report) {

@@ -1,0 +1,154 @@
+//! The notes on what a user's program has read without saying so, and whether all that is still as it was.
+//!
+//! The same command goes on from its saves by default. If such an input had changed meanwhile, the result would mix
+//! old and new. The notes can't tell who read a file, so a change or a doubt is put to the user and not acted on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
+
+use serde::{Deserialize, Serialize};
+
+use crate::environment;
+use crate::job::Job;
+
+/// A line of the notes. Paths are absolute. A line of any other format is a doubt.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Note {
+    Began(Setting),
+    /// Nothing shows yet whether it is read or written.
+    Opened(OsString, Option<Stat>),
+    Read(OsString, Option<Stat>),
+    /// It was written before it was read, as a log is.
+    Output(OsString),
+    /// It was read, and then written.
+    Changed(OsString),
+    /// A symbolic link, and where it leads in the end.
+    Link(OsString, OsString),
+    /// Why reads may have been missed.
+    Doubt(String),
+}
+
+/// What a command gives its program, beyond the words and bytes that are its identity.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Setting {
+    folder: OsString,
+    /// Where the program and its inputs are, as named and without links. It may read what lies beside them.
+    places: Vec<OsString>,
+    /// The hash of each value.
+    variables: BTreeMap<String, String>,
+}
+
+impl Setting {
+    pub fn of(job: &Job) -> anyhow::Result<Self> {
+        let hash = |value: Vec<u8>| blake3::hash(&value).to_hex()[..16].into();
+        let files = [&job.program].into_iter().chain(&job.inputs);
+        let places = files.flat_map(|file| [std::path::absolute(file), file.canonicalize()]);
+        Ok(Self {
+            folder: std::env::current_dir()?.into(),
+            places: places.map(|place| place.map(Into::into)).collect::<Result<_, _>>()?,
+            variables: environment::of_a_run(job)?.into_iter().map(|(name, value)| (name, hash(value))).collect(),
+        })
+    }
+
+    fn difference(&self, then: &Self) -> Option<String> {
+        let mut names = then.variables.keys().chain(self.variables.keys());
+        if self.folder != then.folder {
+            Some(format!("they were made in the working folder {}", then.folder.display()))
+        } else if let Some((now, then)) = self.places.iter().zip(&then.places).find(|(now, then)| now != then) {
+            Some(format!("they were made with {} in place of {}", then.display(), now.display()))
+        } else {
+            let name = names.find(|name| then.variables.get(*name) != self.variables.get(*name))?;
+            Some(has_changed(format_args!("the environment variable {name}")))
+        }
+    }
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Stat {
+    inode: u64,
+    bytes: u64,
+    modified: (i64, i64),
+    changed: (i64, i64),
+}
+
+impl Stat {
+    /// Runs move the earlier results in `out` aside and back, which changes nothing but one of their times.
+    pub fn of(path: &Path, out: &Path) -> Option<Self> {
+        let file = fs::metadata(path).ok()?;
+        let changed = if path.starts_with(out) { (0, 0) } else { (file.ctime(), file.ctime_nsec()) };
+        Some(Self { inode: file.ino(), bytes: file.len(), modified: (file.mtime(), file.mtime_nsec()), changed })
+    }
+}
+
+/// Says why saves with the notes at `path` may not be those that `job` would make today.
+pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let notes = text.lines().filter(|line| !line.is_empty()).map(serde_json::from_str);
+    let notes: Vec<Note> = notes.collect::<Result<_, _>>().unwrap_or_default();
+    if !matches!(notes.first(), Some(Note::Began(_))) {
+        return Some("the notes on what the program read are lost, damaged or of another release".into());
+    }
+    let now = match Setting::of(job) {
+        Ok(now) => now,
+        Err(error) => return Some(format!("the program's files can't be examined ({error:#})")),
+    };
+    let outputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Output(path) => Some(path),
+        _ => None,
+    }));
+    let inputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Opened(path, _) if outputs.contains(path) => None,
+        Note::Opened(path, _) | Note::Read(path, _) => Some(Path::new(path)),
+        _ => None,
+    }));
+    let changed = |path: &OsString| has_changed(path.display());
+    notes.iter().find_map(|note| match note {
+        Note::Began(then) => now.difference(then),
+        Note::Opened(path, _) if outputs.contains(path) => None,
+        Note::Opened(path, then) | Note::Read(path, then) => {
+            (then.is_none() || *then != Stat::of(path.as_ref(), out)).then(|| changed(path))
+        }
+        Note::Output(_) => None,
+        Note::Changed(path) => Some(changed(path)),
+        Note::Link(link, target) => {
+            let is_used = inputs.range(Path::new(target)..).next().is_some_and(|input| input.starts_with(target));
+            (is_used && fs::canonicalize(link).ok().is_none_or(|now| now != *target)).then(|| changed(link))
+        }
+        Note::Doubt(why) => Some(format!("not all that the program read is known: {why}")),
+    })
+}
+
+fn has_changed(what: impl std::fmt::Display) -> String {
+    format!("{what} has changed since, and the program may have read it")
+}
+
+/// Adds to the notes.
+pub(super) struct Notes {
+    path: PathBuf,
+    file: File,
+    /// Another thread waits for the disk, so that no event is lost meanwhile.
+    sync: SyncSender<()>,
+}
+
+impl Notes {
+    /// Notes that can't be added to are deleted, so that they can't pass for whole.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().create(true).append(true).open(path).inspect_err(|_| _ = fs::remove_file(path))?;
+        let ((sync, wanted), synced) = (sync_channel(1), file.try_clone()?);
+        std::thread::spawn(move || wanted.iter().try_for_each(|()| synced.sync_data()));
+        Ok(Self { path: path.into(), file, sync })
+    }
+
+    pub fn add(&mut self, note: &Note) {
+        let line = format!("\n{}", serde_json::to_string(note).expect("a note's keys are all strings"));
+        match self.file.write_all(line.as_bytes()) {
+            Ok(()) => _ = self.sync.try_send(()),
+            Err(_) => _ = fs::remove_file(&self.path),
+        }
+    }
+}

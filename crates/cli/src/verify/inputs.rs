@@ -1,0 +1,122 @@
+//! Holds a command and its inputs against those that a run recorded, each in its place.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::Result;
+use ledgerline_blobs::Blob;
+use ledgerline_files::in_parallel;
+use ledgerline_host::is_python;
+use ledgerline_results::{RELEASE, Report, Source, path_in};
+
+use super::Findings;
+use crate::job::Job;
+use crate::program::BuiltIn;
+
+/// A file of today, and the recorded files of which it must be one.
+type Pair<'a> = (PathBuf, Vec<&'a Source>);
+
+/// Checks that the job's arguments and data are the run's, as the list's hash does not cover what a kernel loads. Code
+/// and scenarios can change without changing the result, so a change to them is left unchecked.
+pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> {
+    let (mut findings, recorded) = (Findings::default(), &report.provenance);
+    if job.built_in == Some(BuiltIn::Tasks) {
+        return Ok(findings);
+    }
+    let Some(program) = &recorded.program else {
+        findings.lacks("its command and inputs: it recorded none".into());
+        return Ok(findings);
+    };
+    let mut pairs = Vec::new();
+    if job.built_in.is_none() {
+        pairs = pair_arguments(report, &job.args, &mut findings);
+        pairs.push((job.program.clone(), vec![program]));
+    }
+    let is_argument = |file: &PathBuf| job.built_in.is_none() && job.args.iter().any(|arg| arg == file.as_os_str());
+    pairs.extend(job.inputs.iter().filter(|file| !is_argument(file)).map(|it| (it.clone(), namesakes(report, it))));
+    // The rest were given with `--input` or `--shared`.
+    let paired: HashSet<&str> = pairs.iter().flat_map(|(_, sources)| sources).map(|it| it.path.as_str()).collect();
+    for source in recorded.inputs.iter().filter(|source| !paired.contains(source.path.as_str())) {
+        let moved = moved_with(source.path.as_ref(), program.path.as_ref(), &job.program);
+        match moved.into_iter().chain([source.path.clone().into()]).find(|file| file.is_file()) {
+            Some(file) => pairs.push((file, vec![source])),
+            None => findings.lacks(format!("the input {}: it is not there", source.path)),
+        }
+    }
+
+    let hashes = in_parallel(&pairs, |(file, _)| Blob::of_file(file).map(|blob| blob.to_string()))?;
+    let dir = dir.canonicalize()?;
+    for ((file, sources), _) in
+        pairs.iter().zip(hashes).filter(|((_, all), hash)| all.iter().all(|it| it.blake3 != *hash))
+    {
+        let name = file.display();
+        let in_dir = file.canonicalize().ok().and_then(|file| Some(file.strip_prefix(&dir).ok()?.to_str()?.to_owned()));
+        let is_scenario = job.built_in.is_some() && job.args.last().is_some_and(|scenario| scenario == file);
+        let was_input = |name: &String| sources.iter().any(|input| Path::new(&input.path).ends_with(name));
+        if in_dir.is_some_and(|name| report.checksums.contains_key(&name) && was_input(&name)) {
+            findings.replaced_input = Some(name.to_string());
+        } else if *file == job.program || is_python(file) || is_scenario {
+            findings.lacks(format!("whether the changes to {name} since the run alter its kernels"));
+        } else {
+            findings
+                .add(|| format!("{name} is not an input that the run had in that place: the report has another hash"));
+        }
+    }
+    Ok(findings)
+}
+
+/// Compares the arguments that are words, and pairs those that are files.
+fn pair_arguments<'a>(report: &'a Report, args: &[OsString], findings: &mut Findings) -> Vec<Pair<'a>> {
+    let (recorded, mut pairs) = (&report.provenance, Vec::new());
+    let words = recorded.command.get(1..).unwrap_or_default();
+    findings.note(format_args!("the number of arguments of `{}`", recorded.command.join(" ")), words.len(), args.len());
+    // The report has the arguments' files first and in order, so the first that is left is the one that a word named.
+    let (mut left, mut taken) = (Vec::from_iter(&recorded.inputs), HashMap::new());
+    for (then, now) in words.iter().zip(args) {
+        let (before, path) = path_in(now).unwrap_or((now, Path::new("")));
+        let named = then.strip_prefix(&*before.to_string_lossy()).filter(|_| path.is_file());
+        let source = named.and_then(|named| {
+            *taken.entry(named).or_insert_with(|| {
+                let named = PathBuf::from_iter(Path::new(named).components().filter(|it| *it != Component::CurDir));
+                Some(left.remove(left.iter().position(|source| Path::new(&source.path).ends_with(&named))?))
+            })
+        });
+        match source {
+            Some(source) => pairs.push((path.into(), vec![source])),
+            None if *then != now.to_string_lossy() && path.is_dir() => {
+                findings.lacks(format!("whether the folder {} has what {then} had", path.display()));
+            }
+            None if path.is_file() && !before.is_empty() && recorded.release != RELEASE => {
+                findings.lacks(format!("{then}: release {} recorded no file of such an argument", recorded.release));
+            }
+            // A file that was no input then is one that the program itself writes.
+            None => findings.note("one of the run's arguments", then.as_str(), &now.to_string_lossy()),
+        }
+    }
+    pairs
+}
+
+/// The recorded inputs whose paths end most like this one. If none has its name, it may be any of them, renamed.
+fn namesakes<'a>(report: &'a Report, file: &Path) -> Vec<&'a Source> {
+    let (file, inputs) = (std::path::absolute(file).unwrap_or_default(), &report.provenance.inputs);
+    let likeness = |source: &Source| common_end(source.path.as_ref(), &file);
+    let most = inputs.iter().map(likeness).max();
+    inputs.iter().filter(|source| Some(likeness(source)) == most).collect()
+}
+
+/// Where `file` is, if it has moved along with a program that was at `then` and is at `now`.
+fn moved_with(file: &Path, then: &Path, now: &Path) -> Option<PathBuf> {
+    let steps = Some(common_end(then, now)).filter(|&steps| steps > 0)?;
+    Some(now.ancestors().nth(steps)?.join(file.strip_prefix(then.ancestors().nth(steps)?).ok()?))
+}
+
+fn common_end(one: &Path, other: &Path) -> usize {
+    one.components().rev().zip(other.components().rev()).take_while(|(one, other)| one == other).count()
+}
+
+/// Whether the run read a file that lies in its own results folder.
+pub(super) fn lie_in(dir: &Path, report: &Report) -> bool {
+    let inputs = report.provenance.inputs.iter().flat_map(|input| Path::new(&input.path).canonicalize());
+    dir.canonicalize().is_ok_and(|dir| inputs.into_iter().any(|input| input.starts_with(&dir)))
+}

@@ -1,0 +1,110 @@
+//! What has not been checked does not pass: not in `verify`, not as a flood's kept state, and not as an option.
+
+mod support;
+
+use std::fs;
+
+use support::{COMMAND, Run, Scene, signal};
+
+const BASIN: &str = "terrain = { seed = 1, rows = 40, cols = 60, cell_m = 30 }\nrain_mm_h = [[0, 50]]\n";
+
+#[test]
+fn verify_holds_each_argument_and_input_to_its_place() {
+    let scene = Scene::new();
+    scene.script("model", "exec ./program sum");
+    for (name, text) in [("a", "1"), ("b", "2"), ("rate", "3"), ("copy-of-a", "1")] {
+        fs::write(scene.path(name), text).unwrap();
+    }
+    scene.run("--nodes 2 --input rate", "./model a --second=b 2").complete();
+    let verify = |args: &str| scene.ledgerline(&format!("verify out ./model {args}"));
+    for args in ["a --second=b 2", "copy-of-a --second=./b 2"] {
+        verify(args).says(0, &["verified"]);
+    }
+    for args in ["b --second=a 2", "a --second=a 2", "a --second=b 5", "a --third=b 2", "a --second=b"] {
+        verify(args).says(1, &["is not this program's result"]);
+    }
+    fs::write(scene.path("rate"), "4").unwrap();
+    verify("a --second=b 2").says(1, &["rate is not an input"]);
+    fs::remove_file(scene.path("rate")).unwrap();
+    verify("a --second=b 2").says(1, &["partly verified", "not checked: the input"]);
+}
+
+#[test]
+fn an_edited_program_passes_only_if_it_is_recomputed() {
+    let scene = Scene::new();
+    scene.script("model", "exec ./program sum");
+    scene.run("--nodes 2", "./model").complete();
+    scene.script("model", "# A comment.\nexec ./program sum");
+    scene.ledgerline("verify out ./model").says(1, &["partly verified", "not checked: whether the changes"]);
+    scene.ledgerline("verify --recompute out ./model").says(0, &["verified"]);
+}
+
+fn day(scene: &Scene, out: &str, keys: &str) -> support::Ended {
+    fs::write(scene.path("day.toml"), format!("{BASIN}{keys}")).unwrap();
+    scene.ledgerline(&format!("run --nodes 2 --out {out} flood day.toml"))
+}
+
+fn first_day() -> Scene {
+    let scene = Scene::new();
+    day(&scene, "out", "duration_s = 100\nkeep_state = true").says(0, &[]);
+    scene
+}
+
+#[test]
+fn recomputing_compares_the_programs_fields() {
+    let scene = first_day();
+    let mut report = ledgerline_results::Report::read(&scene.path("out")).unwrap().extra;
+    let (field, _) = report.iter_mut().find(|(_, value)| value.is_number()).unwrap();
+    let mut json: serde_json::Value = serde_json::from_slice(&scene.files("out")["report.json"]).unwrap();
+    json[field] = 923.5.into();
+    fs::write(scene.path("out/report.json"), json.to_string()).unwrap();
+    scene.ledgerline("verify --recompute out flood day.toml").says(1, &[field, "923.5"]);
+}
+
+#[test]
+fn a_flood_that_was_continued_in_place_is_partly_verified() {
+    let scene = first_day();
+    day(&scene, "out", "duration_s = 200\nkeep_state = true\ncontinue_from = 'out'").says(0, &[]);
+    scene.ledgerline("verify out flood day.toml").says(1, &["partly verified", "checksums match", "replaced"]);
+}
+
+#[test]
+fn a_state_that_no_complete_report_lists_is_refused() {
+    let next = "duration_s = 300\ncontinue_from = 'out'";
+    let scene = first_day();
+    day(&scene, "out", "duration_s = 200\ncontinue_from = 'out'").says(0, &[]);
+    day(&scene, "next", next).says(2, &["continue_from", "an earlier run's"]);
+
+    let scene = first_day();
+    fs::write(scene.path("out/report.json"), "{}").unwrap();
+    day(&scene, "next", next).says(2, &["continue_from", "report.json"]);
+    fs::remove_file(scene.path("out/report.json")).unwrap();
+    day(&scene, "next", next).says(2, &["continue_from", "report.json"]);
+}
+
+#[test]
+fn a_flood_that_was_stopped_while_it_continued_in_place_goes_on_under_another_build_of_its_solver() {
+    let scene = first_day();
+    fs::write(scene.path("day.toml"), format!("{BASIN}duration_s = 3e7\ncontinue_from = 'out'")).unwrap();
+    let mut run = scene.start("--nodes 2 --save-every 0.1", "flood day.toml");
+    run.until_saved(1);
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    // A process of its own writes the copy, so that no other test's child can inherit it while it is open.
+    let rebuild = format!("cp '{COMMAND}' rebuilt && echo >>rebuilt && exec ./rebuilt \"$@\"");
+    let mut command = std::process::Command::new("sh");
+    command.current_dir(scene.path("")).args(["-c", &rebuild, "sh"]);
+    command.args("run --out out --state state --nodes 2 --time-limit 1 flood day.toml".split(' '));
+    Run::start(&scene, command).wait().says(1, &["going on from the saves"]);
+}
+
+#[test]
+fn an_option_of_ours_after_a_script_that_does_not_know_it_is_refused() {
+    let scene = Scene::new();
+    fs::write(scene.path("model.py"), "raise SystemExit('it started')").unwrap();
+    for options in ["--copies 3", "--save-every=5", "--fresh"] {
+        scene.run("--sequential", &format!("model.py {options}")).says(2, &["goes before"]);
+    }
+    fs::write(scene.path("model.py"), "raise SystemExit('it takes save_every')").unwrap();
+    scene.run("--sequential", "model.py --save-every=5").says(1, &["it takes save_every"]);
+}

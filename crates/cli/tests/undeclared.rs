@@ -1,0 +1,203 @@
+//! A run goes on only from saves that are known to be its own, and ordinary programs still go on.
+
+mod support;
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::time::{Duration, SystemTime};
+
+use support::{Ended, List, Run, Scene, signal};
+
+const OPTIONS: &str = "--nodes 2 --save-every 0.1";
+const FREE: u64 = 20;
+
+fn ring() -> List {
+    List::ring(2, 64, 500)
+}
+
+/// `./model` runs `prelude` and then a braked list.
+fn scene(prelude: &str, files: &[&str]) -> Scene {
+    let scene = Scene::new();
+    scene.model("model", &ring(), FREE, prelude);
+    for file in files {
+        fs::create_dir_all(scene.path(file).parent().unwrap())
+            .and_then(|()| fs::write(scene.path(file), "1\n"))
+            .unwrap();
+    }
+    scene
+}
+
+fn start<'a>(scene: &'a Scene, what: &str) -> Run<'a> {
+    let mut run = Run::start(scene, scene.command(&format!("run --out out {OPTIONS} {what}"))).with_state_in("out");
+    run.until_saved(FREE);
+    run
+}
+
+fn kill(scene: &Scene, what: &str) {
+    let run = start(scene, what);
+    signal(run.pid(), libc::SIGKILL);
+    run.wait();
+}
+
+fn release(scene: &Scene) {
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+}
+
+/// The command is refused, and the saves are still there for one that insists.
+#[track_caller]
+fn is_refused(scene: &Scene, what: &str, why: &str) {
+    release(scene);
+    scene.run(OPTIONS, what).says(2, &[why, "--resume"]);
+    went_on(scene.run(&format!("{OPTIONS} --resume"), what));
+}
+
+#[track_caller]
+fn went_on(ended: Ended) -> Ended {
+    let ended = ended.right(&ring());
+    assert!(ended.count("tasks_executed") <= ring().tasks() - FREE);
+    ended
+}
+
+#[test]
+fn an_equal_file_in_another_place_is_another_argument() {
+    let scene = scene("", &["north/case.ini", "south/case.ini"]);
+    kill(&scene, "./model north/case.ini");
+    is_refused(&scene, "./model south/case.ini", "north/case.ini in place of");
+}
+
+#[test]
+fn another_working_folder_is_refused() {
+    let scene = scene("", &["other/rate"]);
+    kill(&scene, "./model");
+    release(&scene);
+    let mut command = scene.command(&format!("run --out ../out {OPTIONS} ../model"));
+    command.current_dir(scene.path("other"));
+    Run::start(&scene, command).wait().says(2, &["working folder"]);
+}
+
+#[test]
+fn a_file_that_is_gone_is_refused() {
+    let scene = scene("cat rate || true", &["rate"]);
+    kill(&scene, "./model");
+    fs::remove_file(scene.path("rate")).unwrap();
+    is_refused(&scene, "./model", "rate has changed");
+}
+
+#[test]
+fn a_link_that_is_turned_is_refused() {
+    for (wet, dry, read) in [("wet/rate", "dry/rate", "now"), ("wet", "dry", "now/rate")] {
+        let scene = scene(&format!("cat {read}"), &["wet/rate", "dry/rate"]);
+        symlink(wet, scene.path("now")).unwrap();
+        kill(&scene, "./model");
+        fs::remove_file(scene.path("now")).and_then(|()| symlink(dry, scene.path("now"))).unwrap();
+        is_refused(&scene, "./model", "now has changed");
+    }
+}
+
+#[test]
+fn a_file_counts_though_it_is_only_opened_dated_ahead_or_behind_many_others() {
+    let scene = scene("exec 7<>data/rain/rate", &["data/rain/rate"]);
+    (0..10_000).for_each(|number| fs::write(scene.path(&format!("gauge-{number}")), "").unwrap());
+    let ahead = SystemTime::now() + Duration::from_secs(3600);
+    let date = || fs::File::open(scene.path("data/rain/rate")).unwrap().set_modified(ahead).unwrap();
+    date();
+    kill(&scene, "./model");
+    fs::write(scene.path("data/rain/rate"), "2\n").unwrap();
+    date();
+    is_refused(&scene, "./model", "rate has changed");
+}
+
+#[test]
+fn a_modules_source_counts_when_only_its_compiled_form_is_read() {
+    let cached = "lib/__pycache__/physics.cpython-311.pyc";
+    let scene = scene(&format!("cat {cached}"), &[cached, "lib/physics.py"]);
+    kill(&scene, "./model");
+    fs::write(scene.path("lib/physics.py"), "22\n").unwrap();
+    is_refused(&scene, "./model", "physics.py has changed");
+}
+
+#[test]
+fn a_file_elsewhere_counts_if_a_script_has_its_path() {
+    let elsewhere = tempfile::NamedTempFile::new().unwrap();
+    let scene = scene(&format!("cat {}", elsewhere.path().display()), &[]);
+    fs::write(scene.path("case.py"), format!("open('{}')", elsewhere.path().display())).unwrap();
+    kill(&scene, "./model case.py");
+    fs::write(&elsewhere, "2").unwrap();
+    is_refused(&scene, "./model case.py", "has changed");
+}
+
+#[test]
+fn lost_notes_and_a_watch_that_was_cut_short_are_refused() {
+    let lost = scene("", &[]);
+    kill(&lost, "./model");
+    let notes = lost.files("out").into_keys().find(|name| name.ends_with("/reads")).unwrap();
+    fs::remove_file(lost.path("out").join(notes)).unwrap();
+    is_refused(&lost, "./model", "lost");
+
+    let crowded = scene("", &[]);
+    (0..5000).for_each(|number| fs::create_dir(crowded.path(&number.to_string())).unwrap());
+    kill(&crowded, "./model");
+    is_refused(&crowded, "./model", "over 5000 folders");
+}
+
+#[test]
+fn a_file_after_an_equals_sign_is_an_input() {
+    let scene = scene("cat ${1#*=}", &["rates"]);
+    let run = start(&scene, "./model --rates=rates");
+    fs::write(scene.path("rates"), "22\n").unwrap();
+    release(&scene);
+    run.wait().failed(1, &["rates changed"]);
+    scene.run(OPTIONS, "./model --rates=rates").says(2, &["rates has changed"]);
+    let ended = scene.run("--sequential", "./model --rates=rates").complete();
+    assert!(ended.report["provenance"]["inputs"][0]["path"].as_str().unwrap().ends_with("/rates"));
+
+    scene.script("spoiler", "cat rates\necho 3 >rates\nexec ./program sum");
+    scene.run("--sequential", "./spoiler --rates=rates").failed(1, &["rates changed"]);
+}
+
+#[test]
+fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
+    let prelude = "echo a >${1#*=}\nexec 7>>${2#*=}\necho b >&7\necho c >>log\ncat log ${1#*=}\n\
+                   echo d >tmp.$$\ncat tmp.$$\nrm tmp.$$\necho e >new.$$\nmv new.$$ ${3#*=}";
+    let what = "./model --out=summary --log=appended --last=replaced";
+    for before in [&[][..], &["summary", "appended", "replaced", "log"]] {
+        let scene = scene(prelude, before);
+        (0..2).for_each(|_| kill(&scene, what));
+        release(&scene);
+        let ended = went_on(scene.run(OPTIONS, what));
+        assert_eq!(ended.report["provenance"]["inputs"], serde_json::json!([]));
+        scene.run("--sequential", what).complete();
+        scene.ledgerline(&format!("verify out {what}")).says(0, &[]);
+    }
+}
+
+#[test]
+fn an_earlier_result_that_was_read_and_moved_aside_stops_no_resume() {
+    let scene = scene("cat out/tiles.bin >/dev/null", &[]);
+    scene.run("", "./program random 7").complete();
+    let run = start(&scene, "./model");
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_variable_with_a_computed_name_can_change_before_a_resume() {
+    let scene = scene("printenv $(echo rain_rate | tr a-z A-Z) || true", &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    let mut command = scene.command(&format!("run --out out {OPTIONS} ./model"));
+    let status = command.env("RAIN_RATE", "1000").output().unwrap().status;
+    assert!(!status.success(), "known issue: the run went on with another value");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_program_that_is_killed_outright_leaves_the_earlier_files_in_place() {
+    let scene = scene("", &[]);
+    scene.run("", "./program random 7").complete();
+    kill(&scene, "./model");
+    assert!(!scene.path("out/tiles.bin").exists(), "known issue: an earlier run's file is in place");
+}
