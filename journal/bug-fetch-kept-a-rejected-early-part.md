@@ -5,9 +5,10 @@ published another run's file with exit code 0.
 
 **Cause.** The part was added to the results while it was read, and the hash is known only at the end.
 
-**Fix.** `Intake::read` returns the part, and it is added once the hash is right. Reading also writes pieces into the staged files, so a rejected
-part could overwrite a good one's. The intake keeps the CRC last written in each place, and publishes nothing that disagrees.
+**Fix.** An early part goes to a temporary file, and is read only once its hash is right. The first try only put off adding the part, but reading
+also writes pieces into the staged files, so the fetch then failed although one copy was sound. A final part is still read as it arrives, and a
+rejected one could overwrite another's piece. So the intake keeps the CRC last written in each place, and publishes nothing that disagrees.
 
-**Test.** `nothing_of_a_part_that_was_read_and_rejected_is_published` in crates/results/tests/folder.rs.
+**Test.** `nothing_of_a_part_that_was_read_and_rejected_is_published` in crates/results/tests/folder.rs, for the second half.
 
-**Cost.** Such a fetch fails and must be repeated.
+**Cost.** A fetch writes early exports twice, and needs room for 16 parts more.

@@ -110,10 +110,15 @@ impl Intake {
         Ok(Part { node, contents: part })
     }
 
-    /// Takes an early part that has been read, once it is known to be the run's. A run has any number, and those of work
+    /// Like [`Intake::read`], for an early part that is known to be the run's. A run has any number, and those of work
     /// that was redone repeat pieces.
-    pub fn add_early(&self, part: Part) {
-        self.early.lock().add(part.contents);
+    pub fn read_early(&self, path: &Path, bytes: impl Read) -> Result<()> {
+        self.read(path, bytes).map(|part| self.early.lock().add(part.contents))
+    }
+
+    /// The staging folder.
+    pub fn staging(&self) -> &Path {
+        &self.files.staging
     }
 
     /// Whether no part that was given up has written other bytes in the places of these pieces.
@@ -128,9 +133,9 @@ impl Intake {
         let read = |copies: &Vec<PathBuf>| {
             let mut trouble = None;
             for path in copies {
-                match File::open(path).at(path).and_then(|file| self.read(path, file)) {
+                match File::open(path).at(path).and_then(|file| self.read_early(path, file)) {
                     Err(error) if error.is_about(path) => trouble = Some(error),
-                    read => return read.map(|part| self.add_early(part)).map(|()| None),
+                    read => return read.map(|()| None),
                 }
             }
             Ok(trouble)

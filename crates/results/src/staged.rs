@@ -24,7 +24,7 @@ const LONG_PIECE_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 pub(crate) struct StagedFiles {
-    staging: PathBuf,
+    pub staging: PathBuf,
     open: Mutex<HashMap<String, Arc<Open>>>,
     /// Whether the run has no more use for what is written.
     is_last_use: bool,

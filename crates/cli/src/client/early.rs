@@ -2,7 +2,8 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -52,23 +53,29 @@ pub(super) async fn get_missing(
     let (dialer, slow) = (client.dialer(), &RefCell::new(HashSet::new()));
     let get = |(part, mut sources): (Blob, Vec<_>)| {
         sources.sort_by_key(|source| slow.borrow().contains(source));
-        let intake = intake.clone();
-        let take_in = move |bytes: &mut dyn Read| intake.read(Path::new("an early part of the results"), bytes);
+        let (intake, staging) = (intake.clone(), intake.staging().to_owned());
+        // Reading a part writes its pieces into the files, so that waits until the copy is known to have its hash.
+        let hold = move |bytes: &mut dyn Read| {
+            let mut file = tempfile::tempfile_in(staging)?;
+            io::copy(bytes, &mut file).and_then(|_| file.rewind()).map(|()| file)
+        };
         async move {
             let began = Instant::now();
-            let read = ledgerline_blobs::read(dialer, &sources, part, silence, take_in).await;
+            let held = ledgerline_blobs::read(dialer, &sources, part, silence, hold).await;
             slow.borrow_mut().extend(sources.first().copied().filter(|_| began.elapsed() >= silence));
-            (part, read)
+            let take_in = move |file: io::Result<File>| {
+                anyhow::Ok(intake.read_early(Path::new("an early part of the results"), file?)?)
+            };
+            match held {
+                Ok(file) => (part, Ok(tokio::task::spawn_blocking(move || take_in(file)).await)),
+                Err(error) => (part, Err(error)),
+            }
         }
     };
     let (mut gets, mut trouble) = (stream::iter(held).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
     while let Some((part, result)) = gets.next().await {
         match result {
-            Ok(read) => {
-                // Only here is the copy known to have the part's hash.
-                intake.add_early(read.context("can't write the results")?);
-                arrived.insert(part);
-            }
+            Ok(read) => _ = arrived.insert(read?.map(|()| part).context("can't write the results")?),
             Err(error) => trouble = Some(error),
         }
     }
