@@ -8,7 +8,8 @@ leading dots; a turned link; a deleted, mapped or future-dated file; another wor
 
 **Fix.** One rule: refuse in doubt, and keep the saves. The notes (`run/notes.rs`) begin with the working folder and the places of the program and
 its inputs, and have absolute paths, inodes, change times and links. A missing file, an unreadable line, an overflow and a cut-short search are all
-doubts. The watch (`run/reads.rs`) takes OPEN, and maps a `.pyc` to its source. It also covers `PYTHONPATH` and paths that a script spells out.
+doubts. The watch (`run/reads.rs`) takes OPEN, and maps a `.pyc` to its source. It also covers paths that a script spells out. Watching `PYTHONPATH` too was tried and
+dropped: reinstalling a run's first environment, as the error advises, gives its files new times, so the resume was refused.
 
 **Options.** The places could have gone into the run's identity. Then a moved project, and every save of 0.4.0, would start from zero in a new
 folder. In the notes they give a refusal that `--resume` overrides, and no stored identity changes. With the old cap of 500 folders as a doubt,

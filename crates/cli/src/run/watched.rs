@@ -35,7 +35,7 @@ impl Watched {
         Ok(watched)
     }
 
-    /// Watches the working folder, a script's, those among the arguments and on `PYTHONPATH`, and the folders inside
+    /// Watches the working folder, a script's, those among the arguments, and the folders inside
     /// them, and also what a script names by a path that leaves those.
     pub fn add_surroundings(&mut self, job: &Job) {
         let scripts = Vec::from_iter([&job.program].into_iter().chain(&job.inputs).filter(|file| is_python(file)));
@@ -46,9 +46,6 @@ impl Watched {
             for path in [std::path::absolute(path), path.canonicalize()].into_iter().flatten() {
                 roots.extend(if path.is_file() { path.parent().map(Into::into) } else { Some(path) });
             }
-        }
-        if let Some(folders) = env::var_os("PYTHONPATH").filter(|_| !scripts.is_empty()) {
-            roots.extend(env::split_paths(&folders));
         }
         self.add_trees(roots);
         for path in scripts.into_iter().flat_map(|script| quoted_paths(script)) {
