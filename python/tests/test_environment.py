@@ -1,5 +1,6 @@
 """A script's variables and packages, which may change between two commands and differ between machines."""
 
+import json
 import os
 import subprocess
 import sys
@@ -152,6 +153,21 @@ def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script
     assert ll.load("out")["y"].tolist() == [2_000_000] * 2
 
 
+def test_a_clusters_early_exports_hold_it_to_its_packages_before_any_save(scene, script, cluster):
+    wait = f"while not os.path.exists({str(scene.folder / 'go')!r}): time.sleep(0.05)"
+    failing = "\n    ".join(["flow.export_now(y, 'first')", "flow.read(y[0])", wait, "1 / (friction.FACTOR - 1)"])
+    script.write_text(script.read_text().replace("flow.export(y)", failing).replace("2000", "1"))
+    scene.command("submit", "--nodes", 1, "--save-every", 1000, script)
+    deadline = time.monotonic() + PATIENCE
+    while not json.loads(scene.command("ps", 1, "--json"))["early_parts"]:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    (scene.folder / "go").mkdir()
+    assert "ZeroDivisionError" in scene.command("wait", 1, code=1)
+    install(Path(os.environ["PYTHONPATH"]), 2, None)
+    assert "the run began with friction" in scene.command("resume", 1, "--wait", code=1)
+
+
 def test_machines_with_different_packages_do_not_share_a_run(scene, script, cluster):
     install(scene.folder / "newer", 2, "2.0")
     python = scene.folder / "python"
@@ -202,7 +218,8 @@ def test_paths_of_a_runs_files_count_as_alike_and_no_others_do(scene, linked_clu
 @pytest.mark.parametrize("values", [("'/data/monday'", "'/data/sunday'"), (1_800_000_000, 1_800_003_600)])
 def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
     module = Path(os.environ["PYTHONPATH"]).parent / f"{scene.folder.name}-day"
-    read = f"day = eval(open({str(module)!r}).read())\n\n@ll.kernel"
+    # The command would watch a path that the script spells out.
+    read = f"day = eval(open({str(module)[::-1]!r}[::-1]).read())\n\n@ll.kernel"
     script.write_text(script.read_text().replace("@ll.kernel", read).replace("x += rate", "x += len(str(day))"))
     module.write_text(str(values[0]))
     interrupt_locally(scene, script)

@@ -22,7 +22,8 @@ class Stopped:
 
     def begin(self, before, first, nodes=2, last=""):
         brake = kernel(f"time.sleep(0.05 * os.path.exists({str(self.brake)!r}))\nh += 1", "slow")
-        before = f"value = int(open({str(self.value)!r}).read())\n{before}{brake}"
+        # The command would watch a path that the script spells out.
+        before = f"value = int(open({str(self.value)[::-1]!r}[::-1]).read())\n{before}{brake}"
         self.script = program(self.scene, before, f"{first}\nfor _ in range({STEPS}):\n    slow.map(y)\n{last}")
         self.brake.touch()
         words = ["run", "--nodes", nodes, "--workers", 1, "--save-every", 0.1, "--out", "out", self.script]

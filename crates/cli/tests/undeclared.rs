@@ -76,11 +76,14 @@ fn another_working_folder_is_refused() {
 }
 
 #[test]
-fn a_file_that_is_gone_is_refused() {
+fn a_file_that_is_gone_is_refused_until_it_is_put_back() {
     let scene = scene("cat rate || true", &["rate"]);
     kill(&scene, "./model");
     fs::remove_file(scene.path("rate")).unwrap();
-    is_refused(&scene, "./model", "rate has changed");
+    release(&scene);
+    scene.run(OPTIONS, "./model").says(2, &["rate has changed"]);
+    fs::write(scene.path("rate"), "1\n").unwrap();
+    went_on(scene.run(OPTIONS, "./model"));
 }
 
 #[test]

@@ -95,9 +95,15 @@ impl Record {
 
     /// The record for a new command that resumes the run: its counters and its clock start from zero.
     #[must_use]
-    pub fn resumed(mut self) -> Self {
+    pub fn resumed(self) -> Self {
+        self.resumed_with(false)
+    }
+
+    /// Like [`Record::resumed`]. A run that `has_exports` is held to its software and first reads even if it has no save.
+    #[must_use]
+    pub fn resumed_with(mut self, has_exports: bool) -> Self {
         self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
-        if self.announced == 0 && self.save.is_none() {
+        if self.announced == 0 && self.save.is_none() && !has_exports {
             (self.software, self.first_reads) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);

@@ -242,7 +242,7 @@ impl Registry {
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
                 (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
-                run.kept = run.kept.take().map(|record| record.resumed().into());
+                run.kept = run.kept.take().map(|record| record.resumed_with(!run.early_parts.is_empty()).into());
                 if nodes != run.spec.options.nodes {
                     run.spec = run.spec.with_nodes(nodes).into();
                 }

@@ -22,7 +22,8 @@ pub(super) enum Note {
     Began(Setting),
     /// Nothing shows yet whether it is read or written.
     Opened(OsString, Option<Stat>),
-    Read(OsString, Option<Stat>),
+    /// A small file has its hash too, so that it may be put back as it was.
+    Read(OsString, Option<Stat>, Option<String>),
     /// It was written before it was read, as a log is.
     Output(OsString),
     /// It was read, and then written.
@@ -68,7 +69,7 @@ impl Setting {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Stat {
     inode: u64,
     bytes: u64,
@@ -103,15 +104,23 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     }));
     let inputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Opened(path, _) if outputs.contains(path) => None,
-        Note::Opened(path, _) | Note::Read(path, _) => Some(Path::new(path)),
+        Note::Opened(path, _) | Note::Read(path, ..) => Some(Path::new(path)),
         _ => None,
     }));
     let changed = |path: &OsString| has_changed(path.display());
+    let hashes = BTreeMap::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Read(path, Some(stat), Some(hash)) => Some(((path, stat), hash)),
+        _ => None,
+    }));
+    let is_as_it_was = |path: &OsString, then: &Stat| {
+        Stat::of(path.as_ref(), out).as_ref() == Some(then)
+            || hashes.get(&(path, then)).is_some_and(|then| small_files_hash(path.as_ref()).as_ref() == Some(then))
+    };
     notes.iter().find_map(|note| match note {
         Note::Began(then) => now.difference(then),
         Note::Opened(path, _) if outputs.contains(path) => None,
-        Note::Opened(path, then) | Note::Read(path, then) => {
-            (then.is_none() || *then != Stat::of(path.as_ref(), out)).then(|| changed(path))
+        Note::Opened(path, then) | Note::Read(path, then, _) => {
+            then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
         Note::Output(_) => None,
         Note::Changed(path) => Some(changed(path)),
@@ -121,6 +130,12 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         }
         Note::Doubt(why) => Some(format!("not all that the program read is known: {why}")),
     })
+}
+
+/// Reading a large file would hold the watch up.
+pub(super) fn small_files_hash(path: &Path) -> Option<String> {
+    fs::metadata(path).ok().filter(|file| file.is_file() && file.len() <= 1 << 20)?;
+    Some(blake3::hash(&fs::read(path).ok()?).to_string())
 }
 
 fn has_changed(what: impl std::fmt::Display) -> String {

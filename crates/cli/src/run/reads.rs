@@ -19,7 +19,7 @@ use ledgerline_files::Pin;
 use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
-use super::notes::{Note, Notes, Setting, Stat};
+use super::notes::{Note, Notes, Setting, Stat, small_files_hash};
 use super::watched::Watched;
 use crate::job::Job;
 
@@ -124,7 +124,9 @@ impl Files {
             Some(Use::Read) if !is_written || is_gone => return,
             Some(Use::Opened) if !is_written && !is_read => return,
             None if !is_written && self.is_known(&path) => (Use::Settled, None),
-            None | Some(Use::Opened) if is_read => (Use::Read, Some(Note::Read(name(), stat()))),
+            None | Some(Use::Opened) if is_read => {
+                (Use::Read, Some(Note::Read(name(), stat(), small_files_hash(&path))))
+            }
             None if !is_written => (Use::Opened, Some(Note::Opened(name(), stat()))),
             Some(Use::Read) => (Use::Settled, Some(Note::Changed(name()))),
             // Reading a mapping raises no event.
