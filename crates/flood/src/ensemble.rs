@@ -67,7 +67,8 @@ fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
     let (mut sets, mut layers, mut noted) = (Vec::new(), Vec::new(), Vec::new());
     for solve in solves {
-        let name = solve.model.name().to_owned();
+        // A breach makes a notch in its own member's terrain.
+        let (name, terrain) = (solve.model.name().to_owned(), solve.model.scenario.terrain.clone());
         let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
         layers.push((depths, solve.model.scenario.arrival_depth_m as f32));
         let (Figures { steps, steps_redone, courant, cell_updates, notes }, maps) =
@@ -75,12 +76,12 @@ fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()
         (all.steps, all.steps_redone) = (all.steps + steps, all.steps_redone + steps_redone);
         (all.courant, all.cell_updates) = (all.courant.max(courant), all.cell_updates + cell_updates);
         noted.push((name, notes));
-        sets.push(maps);
+        sets.push((terrain, maps));
     }
     Figures { notes: merged(&noted), ..all }.report(flow);
     layers.into_iter().for_each(|(depths, flooded_m)| envelope.add(flow, depths, flooded_m));
-    sets.push(envelope.maps(end_s, Rounding::of(scenario)));
-    write_map_sets(flow, &scenario.terrain, &sets)
+    sets.push((scenario.terrain.clone(), envelope.maps(end_s, Rounding::of(scenario))));
+    write_map_sets(flow, &Vec::from_iter(sets.iter().map(|(terrain, maps)| (terrain, &maps[..]))))
 }
 
 /// The notes of all members. One that they all have is given once.

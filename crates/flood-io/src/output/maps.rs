@@ -90,14 +90,16 @@ pub fn snapshot_file(time_s: f64) -> String {
 /// Adds the tasks and exports that write maps of the planes' current values, with the terrain's grid, coordinate
 /// system and nodata cells. It waits until they are compressed, as every node needs the lengths of the chunks.
 pub fn write_maps(flow: &mut Flow, terrain: &Raster, maps: &[Map]) -> Result<()> {
-    write_map_sets(flow, terrain, &[maps])
+    write_map_sets(flow, &[(terrain, maps)])
 }
 
 /// Like [`write_maps`] for each set, such as those of floods on different nodes, which are compressed side by side.
-pub fn write_map_sets(flow: &mut Flow, terrain: &Raster, sets: &[impl AsRef<[Map]>]) -> Result<()> {
-    let layout = Layout::new(terrain.grid(), terrain.crs());
+/// Each has its own terrain, and those are on one grid.
+pub fn write_map_sets(flow: &mut Flow, sets: &[(&Raster, &[Map])]) -> Result<()> {
+    let Some((first, _)) = sets.first() else { return Ok(()) };
+    let layout = Layout::new(first.grid(), first.crs());
     let mut begun = Vec::new();
-    for maps in sets.iter().map(AsRef::as_ref).filter(|maps| !maps.is_empty()) {
+    for &(terrain, maps) in sets.iter().filter(|(_, maps)| !maps.is_empty()) {
         let mut pictures: Vec<_> =
             maps.iter().map(|map| map.picture.as_ref().map(|file| Picture::new(file, terrain))).collect();
         let cache = Cache::within(flow.memory() / sets.len() as u64);

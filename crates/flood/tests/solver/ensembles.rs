@@ -88,3 +88,25 @@ fn a_bad_member_is_refused_by_name() {
         assert!(format!("{error:#}").contains(words), "{error:#}");
     }
 }
+
+#[test]
+fn a_members_levels_stand_on_its_own_ground() {
+    let folder = tempfile::tempdir().unwrap();
+    let bank =
+        Vec::from_iter((0..40).map(|col| (16.0 - 2.0 * (col as f64 - 19.5).abs()).clamp(10.0, 14.0).to_string()));
+    let rows = format!("{}\n", bank.join(" ")).repeat(20);
+    std::fs::write(
+        folder.path().join("bank.asc"),
+        format!("ncols 40\nnrows 20\nxllcorner 0\nyllcorner 0\ncellsize 5\n{rows}"),
+    )
+    .unwrap();
+    let base = format!(
+        "terrain = {:?}\nduration_s = 120\nedges = 'closed'\nlevel = [{{ edge = 'west', level_m = 13 }}]\n",
+        folder.path().join("bank.asc")
+    );
+    let weir = |breach: &str| format!("weir = [{{ line = [[100, 0], [100, 100]], crest_m = 14.2{breach} }}]\n");
+    let fails = weir(", breach = { time_s = 30, x = 100, y = 50, width_m = 30, crest_m = 10.5 }");
+    let all =
+        run(&format!("{base}[[member]]\nname = 'holds'\n{}[[member]]\nname = 'fails'\n{fails}", weir(""))).unwrap();
+    assert!(all.bytes("fails/max_level.tif") == run(&format!("{base}{fails}")).unwrap().bytes("max_level.tif"));
+}
