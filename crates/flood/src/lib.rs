@@ -147,6 +147,9 @@ impl Model {
         let settings = Settings::of(&scenario)?;
         let open = |state| Resumed::open(state, &scenario, settings.layout).map_err(bad_input);
         let resumed = scenario.continue_from.as_ref().map(open).transpose()?;
+        if let Some((state, resumed)) = scenario.continue_from.as_ref().zip(resumed.as_ref()) {
+            scenario.initial = state::first_water::inherited(state, resumed, &scenario)?;
+        }
         let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));
         Ok(Self {
             members,

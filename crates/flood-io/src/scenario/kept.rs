@@ -8,10 +8,10 @@ use toml::Spanned;
 use super::document::beside;
 use super::inputs::Inputs;
 use crate::table::Start;
-use crate::{Error, Raster, Result, Scenario, text};
+use crate::{Error, Initial, Raster, Result, Scenario, text};
 
-/// Version 1 has no `start`.
-const VERSION: u32 = 2;
+/// Version 1 has no `start`, and version 2 no `initial`.
+const VERSION: u32 = 3;
 const FOLDER: &str = "state";
 const INDEX: &str = "state.json";
 
@@ -23,8 +23,19 @@ struct Index {
     time_s: f64,
     /// The `start` of the first run of all, if it had one.
     start: Option<String>,
+    /// The water that the first run of all began with.
+    initial: Option<FirstWater>,
     /// The other files of the folder.
     files: Vec<String>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum FirstWater {
+    Dry,
+    LevelM(f64),
+    /// It is in [`KeptState::INITIAL_DEPTH`].
+    Depth,
 }
 
 /// The state that an earlier run kept.
@@ -37,6 +48,8 @@ pub struct KeptState {
 impl KeptState {
     /// The map of the greatest level, which is beside the folder.
     pub const MAX_LEVEL: &str = "max_level.tif";
+    /// The map of the first depths, which is in the folder if the first run had one.
+    pub const INITIAL_DEPTH: &str = "initial_depth.tif";
 
     /// The state in a run's results.
     pub fn open(results: &Path) -> Result<KeptState> {
@@ -59,7 +72,13 @@ impl KeptState {
     pub fn index(scenario: &Scenario, files: Vec<String>) -> (String, Vec<u8>) {
         let start =
             scenario.continue_from.as_ref().and_then(|state| state.index.start.clone()).or(scenario.start.clone());
-        let json = serde_json::to_vec_pretty(&Index { version: VERSION, time_s: scenario.duration_s, start, files });
+        let initial = Some(match scenario.initial {
+            Initial::Dry => FirstWater::Dry,
+            Initial::Level(level_m) => FirstWater::LevelM(level_m),
+            Initial::Depth(_) => FirstWater::Depth,
+        });
+        let json =
+            serde_json::to_vec_pretty(&Index { version: VERSION, time_s: scenario.duration_s, start, initial, files });
         (Self::result_name(INDEX), json.expect("numbers and names can be written"))
     }
 
@@ -81,6 +100,16 @@ impl KeptState {
     /// When that run ended.
     pub fn time_s(&self) -> f64 {
         self.index.time_s
+    }
+
+    /// The water that the first run of all began with, if the state says.
+    pub fn initial(&self, terrain: &Raster) -> Result<Option<Initial>> {
+        let initial = |first| match first {
+            FirstWater::Dry => Ok(Initial::Dry),
+            FirstWater::LevelM(level_m) => Ok(Initial::Level(level_m)),
+            FirstWater::Depth => self.map(Self::INITIAL_DEPTH, terrain).map(Initial::Depth),
+        };
+        self.index.initial.map(initial).transpose()
     }
 
     /// Whether it has a file.

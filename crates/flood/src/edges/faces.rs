@@ -197,7 +197,8 @@ impl<'a> Judge<'a> {
         let depths = match &model.scenario.initial {
             Initial::Dry => Vec::new(),
             Initial::Level(level_m) => beds.iter().map(|&bed| level_m - f64::from(bed as f32)).collect(),
-            Initial::Depth(raster) => raster.read(window)?,
+            // They are rounded as a kept state has them.
+            Initial::Depth(raster) => raster.read(window)?.into_iter().map(|depth| f64::from(depth as f32)).collect(),
         };
         Ok(Self { model, window, beds, depths, search: Search::new(terrain, &model.verdicts) })
     }

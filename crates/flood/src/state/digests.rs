@@ -10,7 +10,7 @@ use crate::Model;
 /// The rows and columns that one task reads.
 const PIECE: (usize, usize) = (256, 2048);
 /// The tasks' groups lie beyond those of the blocks.
-const FIRST_GROUP: u64 = 1 << 40;
+pub const FIRST_GROUP: u64 = 1 << 40;
 
 /// Waits for the hashes of all cells of the terrain, the roughness and the soil, and for a number for each spell of rain.
 pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
@@ -53,7 +53,8 @@ pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
     Ok((hashes, rain.collect()))
 }
 
-fn pieces(raster: &Raster) -> impl Iterator<Item = Window> + use<> {
+/// A raster in the parts that one task reads.
+pub fn pieces(raster: &Raster) -> impl Iterator<Item = Window> + use<> {
     let (rows, cols) = (raster.grid().rows, raster.grid().cols);
     let piece = move |row, col| Window::new(row, col, PIECE.0.min(rows - row), PIECE.1.min(cols - col));
     (0..rows).step_by(PIECE.0).flat_map(move |row| (0..cols).step_by(PIECE.1).map(move |col| piece(row, col)))

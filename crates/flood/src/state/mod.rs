@@ -8,6 +8,7 @@
 
 mod culverts;
 mod digests;
+pub mod first_water;
 mod forcing;
 mod history;
 mod keeper;

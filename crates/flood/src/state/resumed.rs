@@ -116,6 +116,11 @@ impl Resumed {
         })
     }
 
+    /// Whether the first run of all began with any water.
+    pub fn began_wet(&self) -> bool {
+        self.ledgers.values().any(|&[initial_m3, ..]| initial_m3 > 0.0)
+    }
+
     /// Fills a water tile of zeros, halo included.
     pub fn pour(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
         let beds = ground::heights(scenario, block)?;

@@ -1,6 +1,6 @@
 //! A run that continues from a kept state has the bits of one longer run.
 
-use ledgerline_flood::io::{Initial, KeptState};
+use ledgerline_flood::io::{Boundary, Edge, Initial, KeptState, Window};
 
 use crate::same_bits::{assert_same, metered, river, storm, surprise};
 use crate::*;
@@ -287,4 +287,47 @@ fn a_state_of_version_2_is_continued_with_its_soil_and_its_culvert() {
 fn a_state_of_scheme_4_is_continued_and_the_notes_say_whose_it_was() {
     let notes = continue_old("kept-scheme-4");
     assert!(notes.contains("the first 900 s with another scheme") && !notes.contains("does not repeat"), "{notes}");
+}
+
+fn lake_bed(cell: Cell) -> f64 {
+    13.0 - 0.05 * cell.col as f64
+}
+
+/// Rain on a lake that reaches three free edges. The stated way out is at the fourth.
+fn lake(duration_s: f64, initial: Initial) -> Scenario {
+    let mut lake = scenario(Grid::new(30, 50, 10.0), duration_s, lake_bed);
+    (lake.edges, lake.edges_are_stated, lake.initial) = (Edges::Free, true, initial);
+    lake.boundaries = vec![Boundary { edge: Edge::West, cells: Window::new(0, 0, 30, 1), kind: Edges::Free }];
+    (lake.rain, lake.gauges) = (vec![rain(0.0, 20.0)], vec![gauge(Cell { row: 15, col: 45 })]);
+    metered(lake)
+}
+
+#[test]
+fn a_lake_at_a_free_edge_stays_whatever_the_next_run_says_of_its_first_water() {
+    let depths = Raster::from_fn(Grid::new(30, 50, 10.0), |cell| (12.0 - lake_bed(cell)).max(0.0));
+    for initial in [Initial::Level(12.0), Initial::Depth(depths)] {
+        let mut lake = lake(900.0, initial);
+        let (whole, first) = (Run::of(&lake), until(&lake, 300.0));
+        assert!(whole.m3("stored") > 0.99 * whole.m3("initial"));
+        for other in [Initial::Dry, Initial::Level(11.0)] {
+            lake.initial = other;
+            let second = until(&after(&first, &lake), 600.0);
+            assert_same(&whole, &Run::of(&after(&second, &lake)), &["volume.json"], "another first water");
+        }
+    }
+}
+
+#[test]
+fn a_wet_start_that_an_earlier_release_did_not_record_must_be_repeated_if_an_edge_is_free() {
+    let mut lake = lake(600.0, Initial::Level(12.0));
+    let (first, whole) = (until(&lake, 300.0), Run::of(&lake));
+    let mut index = first.json("state/state.json");
+    (index["version"], index["initial"]) = (2.into(), serde_json::Value::Null);
+    std::fs::write(first.path("state/state.json"), index.to_string()).unwrap();
+    assert_same(&whole, &Run::of(&after(&first, &lake)), &["volume.json"], "the level repeated");
+    lake.initial = Initial::Dry;
+    let refusal = Model::new(after(&first, &lake)).err().unwrap().to_string();
+    assert!(refusal.contains("Repeat the first run's `initial_level_m`"), "{refusal}");
+    (lake.edges, lake.boundaries) = (Edges::Closed, Vec::new());
+    assert_within(Run::of(&after(&first, &lake)).m3("stored"), whole.m3("stored"), 1e-3);
 }
