@@ -12,7 +12,7 @@ which only the program can change, so it is shipped and not pinned. An absolute 
 folder of which only some files are shipped is refused.
 
 **Tests.** In crates/cli/tests, undeclared.rs: `a_file_after_an_equals_sign_is_an_input` and `a_program_that_writes_logs_and_files_of_its_own_...`;
-`arguments_name_the_shipped_copies` in crates/cli/src/client/pack.rs.
+shipped.rs; and `arguments_name_the_shipped_copies` in crates/cli/src/client/pack.rs.
 
 **Cost.** An existing output is hashed, and under `submit` shipped and then written in the machine's copy. A user's edit that comes before the
 program's first read makes the file pass for an output.

@@ -19,6 +19,7 @@ any project with a `venv/` would always need `--resume`, so environments are lef
 
 **Cost.** More resumes need `--resume`: those of 0.4.0's programs, of a moved project, and after `chmod` on a file that was read.
 
-**Left open.** A variable with a computed name: comparing the whole environment would refuse every resume from a new terminal. A file elsewhere
+**Left open.** Comparing the whole environment would refuse every resume from a new terminal, so that is done only for a Python script that
+visibly computes a name. Any other program's computed names are missed. So is a file elsewhere
 whose path is computed or compiled in, one that was absent and appears, and an installed package that changes under one version. Seeing those
 needs a trace of the program's system calls, which was not tried.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ledgerline_api::package::HELD_BACK;
-use ledgerline_host::{Code, set_variables, settled_environment};
+use ledgerline_host::{Code, is_python, set_variables, settled_environment};
 
 use crate::exit::bad_input;
 use crate::job::Job;
@@ -77,10 +77,24 @@ impl Mentioned {
 /// The values that the saves of a user's program depend on.
 pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
     let files = Vec::from_iter(job.inputs.iter().chain([&job.program]).cloned());
-    let Mentioned { settings, .. } = Mentioned::in_files(&files)?;
+    let Mentioned { mut settings, .. } = Mentioned::in_files(&files)?;
+    let sources = files.iter().filter(|file| is_python(file)).flat_map(std::fs::read);
+    if sources.into_iter().any(|source| computes_a_name(&String::from_utf8_lossy(&source))) {
+        let is_the_shells = |name: &str| ["_", "SHLVL"].contains(&name) || name.starts_with("LEDGERLINE_");
+        settings.extend(set_variables().filter(|name| !is_the_shells(name) && !MACHINES_OWN.contains(&name.as_str())));
+    }
     let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
     let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
     Ok(settings.into_iter().chain(job.variables.clone()).filter_map(value).chain(settled).collect())
+}
+
+/// Whether a script asks for a variable by anything but a plain string, so that it may read any.
+fn computes_a_name(source: &str) -> bool {
+    let is_plain = |argument: &str| {
+        let after = |quote| Some(argument.trim_start().strip_prefix(quote)?.split_once(quote)?.1.trim_start());
+        after('"').or_else(|| after('\'')).is_some_and(|rest| rest.starts_with([')', ']', ',']))
+    };
+    ["getenv(", "environ[", "environ.get("].into_iter().any(|ask| !source.split(ask).skip(1).all(is_plain))
 }
 
 impl Named {

@@ -29,11 +29,6 @@ pub fn bad_input(message: impl fmt::Display) -> anyhow::Error {
     with_code(BAD_INPUT, message)
 }
 
-/// Naming an output folder that another run holds is bad usage.
-pub fn if_busy(error: ledgerline_results::Error) -> anyhow::Error {
-    if matches!(error, ledgerline_results::Error::Busy(_)) { bad_input(error) } else { error.into() }
-}
-
 /// The error for a program that has ended with `status`. If it blames its input, so does the command.
 pub fn like_program(status: ExitStatus, message: impl fmt::Display) -> anyhow::Error {
     with_code(if status.code() == Some(BAD_INPUT.into()) { BAD_INPUT } else { FAILED }, message)
@@ -41,7 +36,12 @@ pub fn like_program(status: ExitStatus, message: impl fmt::Display) -> anyhow::E
 
 /// The exit code that `error` stands for.
 pub fn code_of(error: &anyhow::Error) -> u8 {
-    error.downcast_ref::<Coded>().map_or(FAILED, |coded| coded.code)
+    match (error.downcast_ref::<Coded>(), error.downcast_ref()) {
+        (Some(coded), _) => coded.code,
+        // Naming an output folder that another run holds is bad usage.
+        (_, Some(ledgerline_results::Error::Busy(_))) => BAD_INPUT,
+        _ => FAILED,
+    }
 }
 
 /// Prints the error, if any, and gives the exit code.

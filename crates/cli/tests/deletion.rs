@@ -139,3 +139,15 @@ fn a_sequential_run_holds_its_folder_while_its_program_loads() {
     fs::remove_dir(scene.path("loading")).unwrap();
     assert_eq!(run.wait().complete().report["provenance"]["command"][0], "./model");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_program_that_runs_alone_after_a_failed_command_finds_no_earlier_results_before_its_flow() {
+    let scene = Scene::new();
+    scene.run(OPTIONS, "./program random 7").complete();
+    scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
+    scene.script("model", "if test -e out/tiles.bin; then mkdir found; fi\nexec ./program sum");
+    let mut alone = std::process::Command::new("sh");
+    assert!(alone.arg("model").current_dir(scene.path("")).env(ledgerline::OUT_ENV, "out").status().unwrap().success());
+    assert!(scene.path("found").exists(), "known issue: the earlier results were still aside");
+}

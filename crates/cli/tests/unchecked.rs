@@ -108,3 +108,29 @@ fn an_option_of_ours_after_a_script_that_does_not_know_it_is_refused() {
     fs::write(scene.path("model.py"), "raise SystemExit('it takes save_every')").unwrap();
     scene.run("--sequential", "model.py --save-every=5").says(1, &["it takes save_every"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_option_of_ours_after_a_program_that_is_not_python_is_ignored() {
+    let scene = Scene::new();
+    scene.script("model", "exec ./program sum");
+    assert!(scene.run("--nodes 2", "./model --copies 3").tiles.is_none(), "known issue: the option was ignored");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_terrain_that_changed_under_water_exits_with_1() {
+    let scene = Scene::new();
+    let run = |out: &str, height: u32, keys: &str| {
+        let cells = format!("{}\n", format!("{height} ").repeat(20)).repeat(20);
+        fs::write(scene.path("dem.asc"), format!("ncols 20\nnrows 20\nxllcorner 0\nyllcorner 0\ncellsize 5\n{cells}"))
+            .unwrap();
+        let basin = "terrain = 'dem.asc'\nedges = 'closed'\ninflow = [{ x = 52, y = 52, m3_s = 50 }]";
+        fs::write(scene.path("day.toml"), format!("{basin}\n{keys}")).unwrap();
+        scene.command(&format!("run --nodes 2 --out {out} flood day.toml")).output().unwrap()
+    };
+    assert!(run("first", 10, "duration_s = 100\nkeep_state = true").status.success());
+    let next = run("next", 11, "duration_s = 200\ncontinue_from = 'first'");
+    assert!(String::from_utf8_lossy(&next.stderr).contains("the terrain has changed"));
+    assert!(next.status.code() == Some(2), "known issue: bad input that a kernel finds exits with 1");
+}

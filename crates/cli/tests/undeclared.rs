@@ -186,6 +186,32 @@ fn an_earlier_result_that_was_read_and_moved_aside_stops_no_resume() {
 }
 
 #[test]
+fn every_variable_counts_for_a_script_that_computes_a_name() {
+    for (source, code) in
+        [("os.getenv('rain' + '_rate')", 2), ("os.environ[name]", 2), ("os.environ.get( 'DEPTH', 1)", 0)]
+    {
+        let scene = scene("", &[]);
+        fs::write(scene.path("case.py"), source).unwrap();
+        kill(&scene, "./model case.py");
+        release(&scene);
+        let mut command = scene.command(&format!("run --out out {OPTIONS} ./model case.py"));
+        command.env("rain_rate", "1000");
+        Run::start(&scene, command).wait().says(code, &[]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_file_elsewhere_with_a_computed_path_can_change_before_a_resume() {
+    let elsewhere = tempfile::NamedTempFile::new().unwrap();
+    let scene = scene(&format!("cat {}", elsewhere.path().display()), &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    fs::write(&elsewhere, "2").unwrap();
+    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on with other contents");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_variable_with_a_computed_name_can_change_before_a_resume() {
     let scene = scene("printenv $(echo rain_rate | tr a-z A-Z) || true", &[]);

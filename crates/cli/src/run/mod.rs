@@ -100,7 +100,7 @@ impl Launch {
     /// If this fails, the folders are as they were. Otherwise the run has started.
     async fn admit(args: Arc<Args>, began: Instant) -> Result<Self> {
         let mut stop = Stop::new()?;
-        let folder = Arc::new(Folder::hold(&args.out).map_err(exit::if_busy)?);
+        let folder = Arc::new(Folder::hold(&args.out)?);
         let named = args.state.as_ref().filter(|_| !args.sequential);
         let state = State::open(named.unwrap_or(&args.out), named.is_some()).await.map_err(exit::bad_input)?;
         let check = (args.clone(), folder.clone(), state.scratch());
