@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::stand_in::StandIn;
-use crate::support::{COMMAND, Scene};
+use crate::support::{COMMAND, Scene, wait_for};
 
 const OPTIONS: &str = "--voters 1 --cores 1 --memory 1GiB";
 
@@ -71,7 +71,10 @@ fn has_all_it_had(scene: &Scene, cluster: &mut StandIn) {
             cluster.ask("ana", &format!("fetch {run} --out out-{run}-{round}")).says(0, &[]);
             assert_eq!(fs::read_to_string(scene.path(&format!("out-{run}-{round}/tiles.jsonl"))).unwrap(), tiles);
         }
-        let runs = cluster.json("ana", "ps --json");
+        // A new leader counts a stopped run's save as short of a copy until it has read it.
+        let is_read = |runs: &Value| runs[2]["short_of_copies"] == 0;
+        let runs =
+            wait_for("the cancelled run's save to be read", || Some(cluster.json("ana", "ps --json")).filter(is_read));
         assert_eq!(runs.as_array().unwrap().len(), before.len());
         for (ended, now) in before[..3].iter().zip(runs.as_array().unwrap()) {
             ended.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&now[key], value, "{key}"));
