@@ -95,7 +95,12 @@ fn linked_rain() -> Scene {
 #[test]
 fn a_write_through_an_old_mapping_fails_the_run() {
     // The usual folder for temporary files may be a tmpfs, which notes no such write.
-    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let input = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    with_a_write_through_an_old_mapping(input).failed(1, &["changed while the run was using it"]);
+}
+
+fn with_a_write_through_an_old_mapping(input: tempfile::NamedTempFile) -> Ended {
+    let scene = Scene::new();
     input.as_file().set_len(1).unwrap();
     // SAFETY: nothing else changes the file.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(input.as_file()) }.unwrap();
@@ -105,5 +110,22 @@ fn a_write_through_an_old_mapping_fails_the_run() {
     run.until("a task", |now| now.tasks_done > 0);
     mapping[0] = 2;
     scene.release();
-    run.wait().failed(1, &["changed while the run was using it"]);
+    run.wait()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_inputs_folder_can_be_swapped_and_swapped_back() {
+    let scene = linked_rain();
+    scene.script("model", "mv dry aside; mv wet dry; cat $1; mv dry wet; mv aside dry\nexec ./program sum");
+    let ended = scene.run("--nodes 1", "./model dry/rain.txt");
+    assert!(ended.output.contains("wet") && ended.code != Some(2));
+    assert_eq!(ended.code, Some(1), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_input_in_memory_can_be_written_through_an_old_mapping() {
+    let ended = with_a_write_through_an_old_mapping(tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
+    assert_eq!(ended.code, Some(1), "known issue");
 }

@@ -317,3 +317,26 @@ fn nothing_comes_of_a_version_from_another_walk_even_if_its_writer_and_first_rea
         assert_eq!(matches!(last.poll_action(), Some(Action::Fault(Fault::OtherWalk(1, _)))), is_odd);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_versions_that_change_nodes_pile_up_behind_a_slow_reader() {
+    const BYTES: usize = 64 << 10;
+    let mut cluster = Cluster::new(4, BYTES);
+    // Nodes 0 and 1 update tile 3 in turn, as their tasks' second output. Node 2 reads each version, and runs nothing.
+    for turn in 0..200 {
+        let update = |tile| Access { tile, mode: Mode::Update };
+        for accesses in [[update(turn % 2), update(3)], [Access { tile: 3, mode: Mode::Read }, update(2)]] {
+            for Node { walk, batch, .. } in &mut cluster.nodes {
+                walk.task(Step { fingerprint: 0, accesses: &accesses }, batch, || 1).unwrap();
+            }
+        }
+    }
+    for node in [0, 1, 3] {
+        let Node { batch, engine, .. } = &mut cluster.nodes[node];
+        engine.apply(batch);
+    }
+    cluster.run_workers();
+    let held = cluster.nodes[0].engine.counters().peak_memory_bytes;
+    assert!(held <= config(0, 4).copy_budget + 4 * BYTES as u64, "known issue: {held} bytes are held");
+}
