@@ -21,5 +21,5 @@ any project with a `venv/` would always need `--resume`, so environments are lef
 
 **Left open.** Comparing the whole environment would refuse every resume from a new terminal, so that is done only for a Python script that
 visibly computes a name. Any other program's computed names are missed. So is a file elsewhere
-whose path is computed or compiled in, one that was absent and appears, and an installed package that changes under one version. Seeing those
+whose path is computed or compiled in, and one that was absent and appears. Seeing those
 needs a trace of the program's system calls, which was not tried.

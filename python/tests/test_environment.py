@@ -90,7 +90,7 @@ def test_a_variable_that_only_a_library_reads_can_be_named(scene, script, monkey
     assert "variable ROUGHNESS has changed" in scene.command(*RUN, "--env", "ROUGHNESS", script, code=2)
 
 
-@pytest.mark.parametrize(("old", "new"), [("1.0", "1.1"), (None, None)])
+@pytest.mark.parametrize(("old", "new"), [("1.0", "1.1"), ("1.0", "1.0"), (None, None)])
 def test_a_resume_does_not_mix_two_versions_of_a_package(scene, script, old, new):
     site = Path(os.environ["PYTHONPATH"])
     install(site, 1, old)

@@ -8,6 +8,7 @@ import sys
 sys.path[:] = filter(None, sys.path)
 
 import ast  # noqa: E402
+import base64  # noqa: E402
 import hashlib  # noqa: E402
 import re  # noqa: E402
 from collections.abc import Iterator  # noqa: E402
@@ -44,6 +45,29 @@ def installers(module: str) -> list[metadata.Distribution]:
     return [it for it in metadata.distributions(path=list(folders)) if listed.search(f"\n{it.read_text('RECORD')}")]
 
 
+def unreleased_code(distribution: metadata.Distribution) -> list[Path]:
+    """The code that its version doesn't vouch for: what was edited, or all of a build from a folder or a repository."""
+    is_a_build = re.search("dir_info|vcs_info", distribution.read_text("direct_url.json") or "")
+    found = []
+    for listed in sorted(distribution.files or []):
+        file = Path(str(listed.locate()))
+        if listed.parts[0] == ".." or file.suffix not in (".py", ".so") or not file.is_file():
+            continue
+        if is_a_build or (file.suffix == ".py" and not is_as_listed(file, listed.hash)):
+            found.append(file)
+    return found
+
+
+def is_as_listed(file: Path, listed: metadata.FileHash | None) -> bool:
+    digest = base64.urlsafe_b64encode(hashlib.sha256(file.read_bytes()).digest()).rstrip(b"=").decode()
+    return listed is not None and listed.value == digest
+
+
+def with_hash(code: list[Path]) -> str:
+    digest = hashlib.sha256(b"".join(hashlib.sha256(file.read_bytes()).digest() for file in code))
+    return f"with hash {digest.hexdigest()[:12]}"
+
+
 def describe(files: list[str]) -> dict[str, str]:
     found, unread = {"Python": "{}.{}.{}".format(*sys.version_info)}, []
     for module in {name for file in files for name in imports(file)} - sys.stdlib_module_names - {"__main__"}:
@@ -51,13 +75,14 @@ def describe(files: list[str]) -> dict[str, str]:
             unread += distributions
         elif code := code_of(module):
             # It is on PYTHONPATH, or installed to be edited, so no version vouches for it.
-            digest = hashlib.sha256(b"".join(hashlib.sha256(file.read_bytes()).digest() for file in code))
-            found[module] = f"with hash {digest.hexdigest()[:12]}"
+            found[module] = with_hash(code)
     while unread:
-        about = unread.pop().metadata
+        distribution = unread.pop()
+        about = distribution.metadata
         name = re.sub(r"[-_.]+", "-", str(about["Name"])).lower()
         if name not in found:
-            found[name] = str(about["Version"])
+            code = unreleased_code(distribution) if name != "ledgerline" else []
+            found[name] = f"{about['Version']} {with_hash(code)}" if code else str(about["Version"])
             for need in about.get_all("Requires-Dist") or []:
                 # An extra is used only by a script that imports it.
                 if not re.search(r";.*\bextra\b", need):
