@@ -177,6 +177,7 @@ where
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
     let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new());
     loop {
+        let place = unproved.place().await;
         let Ok((socket, from)) = listener.accept().await else {
             // Descriptors have run out, most likely. Time-outs will free some.
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -190,10 +191,9 @@ where
                 admitted = within(ACCEPT_TIMEOUT, admit(acceptor, socket)) => admitted?,
                 _ = crowded_out => return Ok(()),
             };
+            drop(place);
             handle(service, link).await
         });
-        // A connection that is crowded out keeps its descriptor until its task runs.
-        tokio::task::yield_now().await;
     }
 }
 

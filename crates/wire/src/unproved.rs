@@ -2,14 +2,17 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// Enough for a whole cluster to dial at once.
 const MOST: usize = 2048;
 
 pub(crate) struct Unproved {
     limit: usize,
+    /// One more than the limit, for the connection that takes another's place.
+    places: Arc<Semaphore>,
     /// Oldest first. Dropping a sender ends its connection, and one that has proved itself drops the receiver.
     waiting: VecDeque<(IpAddr, oneshot::Sender<()>)>,
 }
@@ -20,7 +23,16 @@ impl Unproved {
         let mut files = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
         // SAFETY: the pointer is to a live value of the type that the call writes.
         unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut files) };
-        Self { limit: usize::try_from(files.rlim_cur / 4).map_or(MOST, |it| it.min(MOST)), waiting: VecDeque::new() }
+        Self::of(usize::try_from(files.rlim_cur / 4).map_or(MOST, |limit| limit.min(MOST)))
+    }
+
+    fn of(limit: usize) -> Self {
+        Self { limit, places: Arc::new(Semaphore::new(limit + 1)), waiting: VecDeque::new() }
+    }
+
+    /// Waits until the connections that were crowded out have closed. The next keeps this until it is proved or closed.
+    pub async fn place(&self) -> OwnedSemaphorePermit {
+        self.places.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Counts a new connection, which must close once the result ends. Past the limit that happens to the oldest of the
@@ -48,7 +60,7 @@ mod tests {
 
     #[test]
     fn the_address_with_the_most_connections_loses_its_oldest() {
-        let mut unproved = Unproved { limit: 3, waiting: VecDeque::new() };
+        let mut unproved = Unproved::of(3);
         drop(unproved.admit([10, 0, 0, 3].into()));
         let ends = [1, 2, 2, 2, 2].map(|host| unproved.admit([10, 0, 0, host].into()));
         assert_eq!(
