@@ -535,14 +535,14 @@ fn no_save_passes_a_part_that_has_one_copy() {
     let frames = Frames::new(&scene, 1000, &["brake-30"]);
     cluster.json("ana", "submit --nodes 1 --save-every 0.1 --stall-timeout 2 ./model");
     let own = machine_of(&until_saved(&cluster, HALF)["nodes"][0]);
-    // With no folder for drafts, the other machines can take no copy.
+    // With a file in place of their folder for drafts, the other machines can take no copy.
     let drafts = [1, 2].map(|other| cluster.machines[(own + other) % 3].dir.join("files/drafts"));
-    drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).unwrap());
+    drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).and_then(|()| fs::write(drafts, "")).unwrap());
     frames.put("slow");
     frames.take("brake-30");
     let run = look(&cluster, "the node to give up", |run| run["recoveries"] != 0);
     assert!(run["tasks_saved"].as_u64() < Some(tasks_of(HALF + 1)), "{run}");
-    drafts.iter().for_each(|drafts| fs::create_dir(drafts).unwrap());
+    drafts.iter().for_each(|drafts| fs::remove_file(drafts).and_then(|()| fs::create_dir_all(drafts)).unwrap());
     cluster.ask("ana", "resume 1");
     frames.complete(cluster.ask("ana", "wait 1 --out out"));
 }

@@ -71,9 +71,9 @@ fn parts_are_fetched_while_they_wait_for_a_copy_and_published_only_with_it() {
             let node = cluster.json("ana", &format!("ps {run} --json"))["nodes"][0].clone();
             cluster.machines.iter().position(|it| node["pid"].is_number() && node["machine"] == it.name)
         });
-        // With no folder for drafts, the other machines can take no copy.
+        // With a file in place of their folder for drafts, the other machines can take no copy.
         let drafts = [1, 2].map(|other| cluster.machines[(own + other) % 3].dir.join("files/drafts"));
-        drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).unwrap());
+        drafts.iter().for_each(|drafts| fs::remove_dir_all(drafts).and_then(|()| fs::write(drafts, "")).unwrap());
         fs::remove_dir(scene.path("held.d/brake")).unwrap();
         let waiting = Run::start(&scene, cluster.command("ana", &format!("wait {run} --out out")));
         let staged = || fs::read(scene.path("out/.ledgerline-staging/data/3.bin")).ok();
@@ -90,7 +90,7 @@ fn parts_are_fetched_while_they_wait_for_a_copy_and_published_only_with_it() {
             fs::remove_dir_all(cluster.machines[own].dir.join("runs")).unwrap();
             cluster.restart(own);
         }
-        drafts.iter().for_each(|drafts| fs::create_dir(drafts).unwrap());
+        drafts.iter().for_each(|drafts| fs::remove_file(drafts).and_then(|()| fs::create_dir_all(drafts)).unwrap());
         waiting.wait().right(&list);
         cluster.ask("ana", &format!("fetch {run} --out afterwards")).right(&list);
         let [early, late] = ["out", "afterwards"].map(|out| fs::read(scene.path(out).join("trace.json")).unwrap());
