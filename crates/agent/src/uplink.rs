@@ -3,13 +3,15 @@
 //! Without a leader the machine's nodes go on computing. The next leader hears of them in the inventory, and kills
 //! those that have been replaced meanwhile.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ledgerline_api::client::Search;
+use futures_util::future::join_all;
+use ledgerline_api::client::{Search, resolve};
 use ledgerline_blobs::Disk;
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_registry::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
@@ -85,10 +87,21 @@ async fn find_leader(agent: &Agent) -> SocketAddr {
                         "this machine's folder belongs to a cluster with the voters {voters:?}. {ADVICE}"
                     ));
                 }
+                if agent.memory.borrow().cluster.is_none() {
+                    introduce(agent, &search.known).await;
+                }
             }
         }
         known = search.known;
     }
+}
+
+/// Tells the `voters` of a cluster that has no leader where this empty machine is. It may be one whose vote they need,
+/// at a new address.
+async fn introduce(agent: &Agent, voters: &HashSet<SocketAddr>) {
+    let Some(group) = agent.group.borrow().clone().filter(|_| !voters.is_empty()) else { return };
+    let joined = join_all(agent.config.join.iter().map(|seed| resolve(seed))).await.into_iter().flatten().flatten();
+    join_all(joined.chain(voters.iter().copied()).map(|other| group.call_on(other))).await;
 }
 
 /// Obeys the leader until the link breaks, or until it is quiet and a leader answers elsewhere, whose address is

@@ -1,6 +1,7 @@
 //! A machine that keeps `--found`, and is started again on an empty disk.
 
 use std::fs;
+use std::net::SocketAddr;
 
 use crate::stand_in::StandIn;
 use crate::support::{Scene, wait_for};
@@ -74,9 +75,27 @@ fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
     let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
     wipe(&cluster, &[1]);
     cluster.restart(1);
-    cluster.until_said(1, "in session with the leader");
+    // Only once it knows the voters can it send a client on to them.
+    cluster.ask("admin", &format!("cluster status --cluster {}", cluster.machines[1].address)).says(0, &[]);
     wipe(&cluster, &[0]);
     cluster.restart(0);
     cluster.until_said(0, "knows of one");
     assert_eq!(cluster.ask("admin", "cluster status --patience 1").code, Some(0), "known issue: no cluster is founded");
+}
+
+#[test]
+fn a_voter_that_goes_on_running_finds_the_empty_machine_that_replaces_the_other() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "");
+    wipe(&cluster, &[1]);
+    // No other test listens on this address, and the port was free on the first.
+    let moved = SocketAddr::from(([127, 0, 0, 2], cluster.machines[1].address.port()));
+    let words = &mut cluster.machines[1].command;
+    let listen = words.iter().position(|word| word == "--listen").unwrap();
+    words[listen + 1] = moved.to_string();
+    cluster.machines[1].address = moved;
+    cluster.restart(1);
+    cluster.until_said(1, "in session with the leader");
+    cluster.until_whole(2);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
 }
