@@ -9,6 +9,7 @@ use ledgerline_registry::machine_id;
 
 /// It shows that the folder is an agent's, and has its machine's name.
 const MARK: &str = "ledgerline-agent";
+pub const STORE: &str = "files";
 pub const REGISTRY: &str = "registry";
 /// Releases up to 0.4.0 left no mark, but always the first of these.
 const OLDER_MARKS: [&str; 2] = ["files/v1", "registry/raft.log"];

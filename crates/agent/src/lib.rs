@@ -3,6 +3,7 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod copies;
 mod executable;
 mod folder;
 mod founding;
@@ -125,7 +126,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
             boot: u64::from_le_bytes(random()),
             release: Some(ledgerline_results::RELEASE.into()),
         },
-        store: Store::open(dir.join("files"), address, dialer.clone())?,
+        store: Store::open(dir.join(folder::STORE), address, dialer.clone())?,
         dialer,
         memory: watch::Sender::new(memory.unwrap_or_default()),
         group: watch::Sender::new(None),

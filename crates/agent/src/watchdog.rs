@@ -13,6 +13,8 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::folder::STORE;
+
 const PROBE_FILE: &str = "probe";
 /// How long a probe may wait on a device that writes nothing, in multiples of the time for which a machine may be
 /// silent, and at the least.
@@ -37,11 +39,12 @@ impl Trouble {
         };
         while outcome.is_err_and(|error| is_failure(&error)) {
             sleep(silence).await;
-            let path = dir.join(PROBE_FILE);
-            outcome = spawn_blocking(move || write(&path, false, &watch::Sender::new(false))).await?;
-            if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
-                return Err(emptied(dir));
-            }
+            let folder = dir.to_owned();
+            let probe = move || match folder.join(STORE).try_exists() {
+                Ok(false) => Err(emptied(&folder)),
+                _ => Ok(write(&folder.join(PROBE_FILE), true, &watch::Sender::new(false))),
+            };
+            outcome = spawn_blocking(probe).await??;
         }
         Ok(())
     }

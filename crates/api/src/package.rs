@@ -141,10 +141,15 @@ impl Package {
         ))
     }
 
+    /// Where a machine lays out one of a package's paths.
+    pub fn mirror(root: &Path, path: &Path) -> PathBuf {
+        root.join(path.strip_prefix("/").unwrap_or(path))
+    }
+
     /// Mirrors the files under `root`, from a store that holds the shipped ones.
     pub fn lay_out(&self, root: &Path, store: &Store) -> Result<(Exec, Vec<Pin>), Unready> {
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
-        let mirror = |path: &Path| root.join(path.strip_prefix("/").expect("checked paths are absolute"));
+        let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let mut pins = Vec::new();

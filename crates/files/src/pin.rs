@@ -176,8 +176,8 @@ impl Stat {
             inode: metadata.ino(),
             bytes: metadata.size(),
             modified: (metadata.mtime(), metadata.mtime_nsec()),
-            // A new hard link moves this time too, and build tools make those to unchanged programs.
-            changed: if kind != Kind::Program { (metadata.ctime(), metadata.ctime_nsec()) } else { (0, 0) },
+            // A new hard link moves this time too, and build tools and backups make those. A copy is hashed instead.
+            changed: if kind == Kind::Input { (metadata.ctime(), metadata.ctime_nsec()) } else { (0, 0) },
         }
     }
 }

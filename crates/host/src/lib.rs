@@ -39,6 +39,8 @@ pub struct Setup {
     pub exec: Exec,
     /// The files that must not change while it runs.
     pub pins: Vec<Pin>,
+    /// Checks the bytes of this machine's own copies of files, if it has any.
+    pub reread: Option<Reread>,
     /// Where the nodes' logs go.
     pub logs: PathBuf,
     /// Where the nodes write their parts of the results, if not in their own folders.
@@ -57,6 +59,9 @@ pub struct Setup {
     pub unshown: Arc<AtomicUsize>,
 }
 
+/// Reads a run's files through, and says what follows if they are not as they should be.
+pub type Reread = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Unready>> + Send + Sync>;
+
 /// A run's setup, once its files are here.
 pub type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, Unready>>>;
 
@@ -70,6 +75,13 @@ pub enum Unready {
 }
 
 impl Unready {
+    fn into_report(self) -> Report {
+        match self {
+            Self::Machine(why) => Report::Broken(why),
+            Self::Run(error) => Report::Failed { error, bad_input: false },
+        }
+    }
+
     /// Names the file that it is about.
     pub fn about(mut self, path: &Path) -> Self {
         let (Self::Machine(why) | Self::Run(why)) = &mut self;
@@ -242,8 +254,7 @@ impl HostedNodes {
                         .live(queued, killed)
                         .await
                 }
-                Err(Unready::Machine(why)) => sink(Event::Report(instance, Report::Broken(why))),
-                Err(Unready::Run(error)) => sink(Event::Report(instance, Report::Failed { error, bad_input: false })),
+                Err(unready) => sink(Event::Report(instance, unready.into_report())),
             }
         });
     }

@@ -154,6 +154,9 @@ impl Node {
         if !said.is_empty() {
             how += &format!(". Its last output:\n{said}");
         }
+        if self.setup.reread.is_some() && self.pins_hold(false) {
+            self.copies_hold().await;
+        }
         self.exited(signalled, how);
         // These may be what has filled the disk, and the node may restart elsewhere or never.
         let is_part_useless = reports.peek() == Some(&false);
@@ -221,6 +224,9 @@ impl Node {
             if !liveness.hear(&report) || (is_up || vouches_for_inputs(&report)) && !self.pins_hold(is_up) {
                 continue;
             }
+            if vouches_for_inputs(&report) && !liveness.excuse(self.copies_hold()).await {
+                continue;
+            }
             // The coordinator has let it start, and asks for no save before it has this report.
             if let Some(software) = new_software.take_if(|_| report == Report::Restored)
                 && let Err(error) = software::mark_folder(&self.dir, software).await
@@ -246,6 +252,12 @@ impl Node {
             self.fail(error);
         }
         false
+    }
+
+    /// Checks the bytes of the machine's own copies, which the pins can't vouch for.
+    async fn copies_hold(&self) -> bool {
+        let Some(reread) = &self.setup.reread else { return true };
+        reread().await.map_err(|unready| (self.sink)(Event::Report(self.instance, unready.into_report()))).is_ok()
     }
 
     fn fail(&self, error: String) {

@@ -35,6 +35,17 @@ impl Liveness {
         !matches!(report, Report::Names(names) if names.is_empty())
     }
 
+    /// Does `work`, during which nobody listens to the node.
+    pub async fn excuse<T>(&self, work: impl Future<Output = T>) -> T {
+        tokio::pin!(work);
+        loop {
+            match tokio::time::timeout(CHECK_EVERY, &mut work).await {
+                Ok(done) => return done,
+                Err(_) => self.heard.store(true, Ordering::Relaxed),
+            }
+        }
+    }
+
     /// Waits until the node should be asked something, and gives an order that changes nothing.
     pub async fn ping(&self) -> Order {
         self.ask.notified().await;

@@ -138,6 +138,7 @@ impl Launcher {
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
+            reread: None,
             exec: request.exec,
             pins: request.pins,
             logs: state.logs(),

@@ -1,11 +1,12 @@
 //! What an agent makes of its `--dir`: somebody else's, renamed, restored, failing, or littered by a program.
 
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::path::PathBuf;
 use std::process::Command;
 
 use crate::stand_in::StandIn;
-use crate::support::{List, Run, Scene, wait_for};
+use crate::support::{List, Run, Scene, signal, wait_for};
 
 /// Starts an agent that is expected to refuse its folder.
 fn refusal(scene: &Scene, cluster: &StandIn, options: &str, words: &[&str]) {
@@ -133,4 +134,41 @@ fn a_read_only_folder_of_the_programs_blocks_neither_resume_nor_rm() {
     cluster.ask("ana", "resume 1 --out out").right(&list);
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("its folders to go", || cluster.machines.iter().all(|it| !it.dir.join("runs/1").exists()).then_some(()));
+}
+
+/// A run with the input `rain` that has saved, and that file's copy on one machine.
+fn run_with_an_input<'a>(scene: &'a Scene, list: &List) -> (StandIn<'a>, PathBuf) {
+    let cluster = StandIn::up(scene, "--machines 2 --cores 1");
+    scene.model("model", list, 20, "");
+    fs::write(scene.path("rain"), "12 mm").unwrap();
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 --input rain ./model");
+    wait_for("a save", || (cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() > Some(0)).then_some(()));
+    let mut files = walkdir::WalkDir::new(cluster.machines[1].dir.join("runs/1/files")).into_iter().flatten();
+    let rain = files.find(|file| file.file_name() == "rain").unwrap().into_path();
+    (cluster, rain)
+}
+
+#[test]
+fn rot_in_a_laid_out_file_fails_the_run_which_resumes_from_a_sound_copy() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 100));
+    let (cluster, rain) = run_with_an_input(&scene, &list);
+    // Rot leaves the time of modification as it is, so nothing may look in between.
+    signal(cluster.machines[1].pid, libc::SIGSTOP);
+    fs::set_permissions(&rain, fs::Permissions::from_mode(0o755)).unwrap();
+    let file = fs::File::options().write(true).open(&rain).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"9", 0).and_then(|()| file.set_modified(modified)).unwrap();
+    signal(cluster.machines[1].pid, libc::SIGCONT);
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged on the disk of m1"]);
+    cluster.ask("ana", "resume 1 --out out").right(&list);
+}
+
+#[test]
+fn a_backup_by_hard_links_does_not_disturb_a_run() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 100));
+    let (cluster, rain) = run_with_an_input(&scene, &list);
+    fs::hard_link(rain, scene.path("backup")).unwrap();
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "wait 1 --out out").right(&list);
 }

@@ -1,0 +1,21 @@
+# Rot in a laid-out input gave a wrong result
+
+**Found by** a model testing the registry and stored files. Bits flipped under one machine's working copy of a mapped input. The run was complete and wrong, and
+`verify` passed it. A model testing the operator's tools met the opposite mistake: a backup by hard links, or `tar --atime-preserve`, failed a healthy run.
+
+**Cause.** The copy was guarded by its inode, size and times. Rot moves none of them, and a backup moves the time of change.
+
+**Fix.** The agent hashes the copies and the program before a node's seal, export or result counts, and when a node ends, since its peers keep what it sent. Nodes that
+ask together share one pass. With that, a copy's time of change is not compared. The tests are `rot_in_a_laid_out_file_fails_the_run_which_resumes_from_a_sound_copy` and
+`a_backup_by_hard_links_does_not_disturb_a_run`.
+
+| option | outcome |
+| --- | --- |
+| Hash at a node's start and before the results | A save in between keeps the wrong work, and a resume completes it |
+| Lay out again and restart the node | Its peers keep what it sent |
+| Read past the page cache | Misses a page that was read wrongly once, which is what nodes compute from |
+| **Hash through the cache at each save, and fail the run** | chosen. The run needs a `resume` |
+
+**Cost.** Each machine reads all of a run's shipped files once or twice a save, also those parts that no node maps. Give very large inputs with `--shared`.
+
+**What stays.** A machine that rots and is then lost outright, before the next save, is never checked. Nor is a file that the program may write, named as in `--log=FILE`.
