@@ -6,9 +6,9 @@ published another run's file with exit code 0.
 **Cause.** The part was added to the results while it was read, and the hash is known only at the end.
 
 **Fix.** An early part goes to a temporary file, and is read only once its hash is right. The first try only put off adding the part, but reading
-also writes pieces into the staged files, so the fetch then failed although one copy was sound. A final part is still read as it arrives, and a
-rejected one could overwrite another's piece. So the intake keeps the CRC last written in each place, and publishes nothing that disagrees.
+also writes pieces into the staged files, so the fetch then failed although one copy was sound. A guard against a rejected part's overwriting a good
+piece was added and taken out again: its test passed without it, since a piece's span has its checksum, and stray spans are refused already.
 
-**Test.** `nothing_of_a_part_that_was_read_and_rejected_is_published` in crates/results/tests/folder.rs, for the second half.
+**Test.** crates/cli/tests/rejected_parts.rs.
 
 **Cost.** A fetch writes early exports twice, and needs room for 16 parts more.

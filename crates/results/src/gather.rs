@@ -1,6 +1,6 @@
 //! Puts the parts' pieces in their places as they are read, and checks that they make one whole result.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
@@ -57,9 +57,8 @@ pub(crate) fn checksum(pieces: &[Piece]) -> Checksum {
 #[derive(Debug)]
 pub struct Intake {
     files: StagedFiles,
-    /// A hash of each piece that is in the folder, also from parts that were then given up, and the CRC of what was last
-    /// written there.
-    settled: Mutex<HashMap<u64, u32>>,
+    /// A hash of each piece that is in the folder, also from parts that were then given up.
+    settled: Mutex<HashSet<u64>>,
     hasher: RandomState,
     /// What the early parts hold.
     early: Mutex<Gathered>,
@@ -95,7 +94,7 @@ impl Intake {
                 PartEntry::Piece { file, span, staged } => {
                     let checksum = reader.settle(&self.files, &file, span, staged)?;
                     if span.bytes > 0 {
-                        self.settled.lock().insert(self.hasher.hash_one((&file, span)), checksum.crc32);
+                        self.settled.lock().insert(self.hasher.hash_one((&file, span)));
                     }
                     part.files.entry(file).or_default().push((span, checksum.crc32));
                 }
@@ -121,12 +120,6 @@ impl Intake {
         &self.files.staging
     }
 
-    /// Whether no part that was given up has written other bytes in the places of these pieces.
-    fn has_in_place(&self, file: &String, pieces: &[Piece]) -> bool {
-        let settled = self.settled.lock();
-        pieces.iter().all(|(span, crc32)| settled.get(&self.hasher.hash_one((file, *span))) == Some(crc32))
-    }
-
     /// Reads each early part from the first of its copies that is sound. A part with none is left out, since its tasks
     /// may have run again, and the last reason for that is returned.
     pub fn read_early_files(&self, parts: &[Vec<PathBuf>]) -> Result<Option<Error>> {
@@ -146,7 +139,7 @@ impl Intake {
     /// The files of which the early parts have every byte, once.
     pub(crate) fn ready_files(&self) -> Vec<String> {
         let mut early = self.early.lock().clone();
-        early.files.retain(|file, spans| check_disjoint(file, spans).is_ok() && self.has_in_place(file, spans));
+        early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
         early.files.keys().filter(|file| early.is_whole(file)).cloned().collect()
     }
 
@@ -164,8 +157,7 @@ impl Intake {
         if let Some(file) = all.whole.keys().find(|file| !all.is_whole(file)) {
             return Err(Error::Lost(file.clone()));
         }
-        let has_strays = self.settled.lock().len() > all.files.values().map(Vec::len).sum();
-        if has_strays || !all.files.iter().all(|(file, pieces)| self.has_in_place(file, pieces)) {
+        if self.settled.lock().len() > all.files.values().map(Vec::len).sum() {
             return Err(Error::Misfit(
                 "a part that was given up left bytes that are not the run's. Fetch it again".into(),
             ));

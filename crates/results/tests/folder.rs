@@ -246,17 +246,3 @@ fn results_may_have_the_names_of_each_others_sidecars() {
     drop(folder);
     (0..5).for_each(|_| _ = run.publish(&pieces).unwrap());
 }
-
-#[test]
-fn nothing_of_a_part_that_was_read_and_rejected_is_published() {
-    for stray in ["other", "frame"] {
-        let run = Run::new();
-        let folder = prepare(&run.out).unwrap();
-        let intake = folder.intake();
-        let read = |path: PathBuf| intake.read(&path, fs::File::open(&path).unwrap()).unwrap();
-        let last = read(run.part(0, None, &[0], &[("frame", 0, b"right")]));
-        read(run.part(1, None, &[], &[(stray, 0, b"wrong")]));
-        let error = folder.complete(&intake, vec![last], &report(1, 1)).unwrap_err();
-        assert!(error.to_string().contains("given up"), "{error}");
-    }
-}
