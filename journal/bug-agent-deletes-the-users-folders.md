@@ -10,3 +10,6 @@ and the upgrade tests open the older folders.
 
 Refusing only the names that an agent uses was considered. It would still shut other users out of a shared disk, and they could make `runs` later.
 A folder that an earlier release already shared with other files still opens.
+
+The first version refused an agent's own folder after it was emptied under it, since its nodes had written there again. The checker's
+`test_a_disk_is_emptied_under_its_running_agent` showed that. An agent that stops for this reason marks the folder again.

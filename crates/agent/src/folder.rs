@@ -44,6 +44,16 @@ pub fn check_name(dir: &Path, name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Marks a folder that was emptied under its agent, if it holds only what that agent may have written since. It blocks.
+pub fn mark_again(dir: &Path, name: &str) {
+    let own = [STORE, REGISTRY, "runs", "logs", "probe", "cluster", "cluster.new"];
+    let is_own =
+        |entry: std::io::Result<fs::DirEntry>| entry.is_ok_and(|it| own.iter().any(|own| it.file_name() == *own));
+    if fs::read_dir(dir).is_ok_and(|mut entries| entries.all(is_own)) {
+        let _ = mark(dir, name);
+    }
+}
+
 /// Marks a folder that has passed both checks. It blocks.
 pub fn mark(dir: &Path, name: &str) -> std::io::Result<()> {
     let (path, line) = (dir.join(MARK), format!("{name}\n"));

@@ -144,6 +144,10 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         never = scrub::for_ever(&agent) => never,
     };
     runs.dismiss_all().await;
+    // What is still being written may bring a vanished folder back.
+    if result.is_err() && create_durably(&agent.config.dir).is_ok() {
+        folder::mark_again(&agent.config.dir, &agent.config.name);
+    }
     result
 }
 
