@@ -10,5 +10,8 @@ It merges the exports' rows through a heap, so its memory grows with the exports
 
 **Test.** `rows_may_interleave_or_repeat_but_not_overlap` in crates/ledgerline/src/ranges.rs.
 
-**Cost.** Node 0 visits every exported row once. Two different tiles in one range are refused even if their bytes happen to be equal. Overlaps
-within one `export_now` are still found only when the files are put together.
+**Cost.** Node 0 visits every exported row once. Two different tiles in one range are refused even if their bytes happen to be equal.
+
+**Early exports.** The first fix missed overlaps within one `export_now`. Node 0 checks those when the call ends, and then forgets their rows.
+A tile's version counts too, since a task may run between two exports of it. So one tile at two versions in one range is refused even if its bytes
+are equal. `exports_that_overlap_in_one_call_fail_the_run` in crates/ledgerline/tests/export_now.rs failed before this.

@@ -86,14 +86,25 @@ pub(crate) struct Exports {
     ranges: Ranges,
     /// The files of the [`Flow::export_now`](crate::Flow::export_now) that is being made.
     pub now: Option<BTreeMap<Arc<str>, EarlyFile>>,
-    /// Those of earlier ones, and how many bytes each was given.
+    /// On node 0, where that call's exports and bytes go.
+    pub ranges_now: Ranges,
+    /// The files of earlier calls, and how many bytes each was given.
     pub whole: BTreeMap<Arc<str>, u64>,
 }
 
 impl Exports {
     pub fn of(node: NodeId, disk: Option<&Path>) -> Self {
-        let (names, tiles, files, fields, ranges, now, whole) = Default::default();
-        Self { node, names, tiles, files, contents: Arc::new(Mutex::new(Spool::new(disk))), fields, ranges, now, whole }
+        let (names, tiles, files, fields, ranges, now, ranges_now, whole) = Default::default();
+        let contents = Arc::new(Mutex::new(Spool::new(disk)));
+        Self { node, names, tiles, files, contents, fields, ranges, now, ranges_now, whole }
+    }
+
+    /// Notes that these rows of a file are filled with what `fingerprint` stands for.
+    pub fn fill(&mut self, name: &Arc<str>, offset: u64, rows: Rows, fingerprint: u64) {
+        if self.node == 0 {
+            let ranges = if self.now.is_some() { &mut self.ranges_now } else { &mut self.ranges };
+            ranges.add(name, offset, rows, fingerprint);
+        }
     }
 
     /// Checks a file's name the first time that it is used.
@@ -123,9 +134,7 @@ impl Exports {
         let rows = Rows::of(walk, tile, rows, file)?;
         let fingerprint = rows.fingerprint(tile, file, offset);
         walk.note(fingerprint);
-        if self.node == 0 {
-            self.ranges.add(&name, offset, rows, fingerprint);
-        }
+        self.fill(&name, offset, rows, fingerprint);
         if walk.delivers(tile) {
             self.tiles.entry(tile).or_default().push((name, offset, rows));
         }
@@ -136,10 +145,10 @@ impl Exports {
         let name = self.name(file)?;
         let fingerprint = fold_bytes((file, offset).fold(0), &Digest::of(&bytes).0);
         walk.note(fingerprint);
+        self.fill(&name, offset, Rows::whole(0, bytes.len()), fingerprint);
         if let Some(now) = &mut self.now {
             now.entry(name).or_default().write(offset, bytes);
         } else if self.node == 0 {
-            self.ranges.add(&name, offset, Rows::whole(0, bytes.len()), fingerprint);
             let place =
                 self.contents.lock().append(&bytes).with_context(|| format!("can't keep the bytes of {file}"))?;
             self.files.push((name, offset, place));

@@ -22,6 +22,28 @@ fn a_file_of_an_export_now_can_be_written_nowhere_else() {
     assert!(error_of(|flow, _| _ = flow.attempt(Flow::end_export_now)).contains("not begun"));
 }
 
+/// With no output folder nothing puts the file together, so only the walk can tell, as on a cluster.
+#[test]
+fn exports_that_overlap_in_one_call_fail_the_run() {
+    let seconds: [fn(&mut Flow, Tile<u8>); 4] = [
+        |flow, tile| flow.export(tile, "a.bin", 7),
+        |flow, _| flow.write_file("a.bin", [1]),
+        |flow, _| {
+            let other = flow.tile::<u8>("b", 8, 1);
+            flow.export(other, "a.bin", 0);
+        },
+        |flow, tile| {
+            flow.task("add", tile.update(), |a| a[0] += 1);
+            flow.export(tile, "a.bin", 0);
+        },
+    ];
+    for second in seconds {
+        let error =
+            error_of(|flow, tile| flow.export_now(|flow| _ = (flow.export(tile, "a.bin", 0), second(flow, tile))));
+        assert!(error.contains("of a.bin twice"), "{error}");
+    }
+}
+
 #[test]
 fn a_file_may_be_empty_have_gaps_and_repeat_an_export() {
     let out = tempfile::tempdir().unwrap();

@@ -121,6 +121,7 @@ impl Flow {
         if files.is_empty() {
             return Ok(());
         }
+        std::mem::take(&mut self.exports.ranges_now).check_disjoint()?;
         let sizes = BTreeMap::from_iter(files.iter().map(|(name, file)| (name.clone(), file.bytes())));
         self.exports.whole.extend(sizes.clone());
         let group = self.early.last_group.unwrap_or(0.into());
@@ -145,9 +146,11 @@ impl Flow {
     pub(super) fn export_tile_now(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         let (name, rows) = (self.exports.name(file)?, Rows::of(&self.walk, tile, rows, file)?);
         self.exports.now.get_or_insert_default().entry(name.clone()).or_default().cover(offset, rows);
+        let fingerprint = rows.fingerprint(tile, file, offset);
+        self.exports.fill(&name, offset, rows, self.walk.current(tile).version.fold(fingerprint));
         let group = *self.early.last_group.insert(self.group_raw(tile)?);
         self.early.groups.insert(group.id());
-        self.export_task(rows.fingerprint(tile, file, offset), Some(tile), group, move |parts, value| {
+        self.export_task(fingerprint, Some(tile), group, move |parts, value| {
             parts.write(&|part| rows.deliver(value, part, &name, offset))
         })
     }
