@@ -57,6 +57,7 @@ fn main() -> ExitCode {
             ["sum"] => sum(flow)?,
             ["own-report"] => flow.report("process", std::process::id()),
             ["own-file"] => flow.write_file("process.txt", std::process::id().to_string()),
+            ["warnings"] => warnings(flow),
             ["noisy"] => noisy(flow),
             ["output-twice"] => {
                 let tile = flow.tile::<u8>("a", 1, 0);
@@ -110,6 +111,20 @@ fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
             sleep(Duration::from_millis(20));
         }
     })
+}
+
+/// A thousand tasks that print the same line. The second half dawdle while there is a `brake`.
+fn warnings(flow: &mut Flow) {
+    let tile = flow.tile::<u64>("count", 1, 0);
+    for _ in 0..1000 {
+        flow.task("warn", tile.update(), |count| {
+            if count[0] >= 500 && Path::new("brake").exists() {
+                sleep(Duration::from_millis(500));
+            }
+            count[0] += 1;
+            println!("no convergence");
+        });
+    }
 }
 
 /// A ring that is read after every round, so that its walk is never far ahead. It dawdles while there is a `brake`.

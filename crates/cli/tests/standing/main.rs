@@ -13,6 +13,7 @@ mod machines;
 mod network;
 mod no_room;
 mod own_folder;
+mod printed;
 mod privacy;
 mod proof;
 mod recount;
@@ -26,6 +27,7 @@ mod small_runs;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod surplus;
 mod tokens;
 mod upgrade;
 mod votes;

@@ -1,0 +1,53 @@
+//! What `logs` shows of a program's output after a restart.
+
+use std::fs;
+
+use crate::resume::until;
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, wait_for};
+
+/// What follows `start` in each line of run 1's log that has it.
+fn printed(cluster: &StandIn, start: &str) -> Vec<String> {
+    let logs = cluster.ask("ana", "logs 1").says(0, &[]).output;
+    logs.lines().filter_map(|line| Some(line.split_once(start)?.1.to_owned())).collect()
+}
+
+/// The leader learns which lines have been shown from the log, which has only the last 256 KiB.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_long_log_stays_in_order_through_a_resume() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 1000));
+    let cluster = StandIn::up(&scene, "--machines 3");
+    scene.model("model", &list, 10, &format!("seq -f 'step %g {}' 3000", ".".repeat(130)));
+    let steps = || {
+        let number = |rest: String| rest.split(' ').next().unwrap().parse::<u32>().unwrap();
+        Vec::from_iter(printed(&cluster, "step ").into_iter().map(number))
+    };
+    let is_in_order = |steps: &[u32]| steps.last() == Some(&3000) && steps.is_sorted_by(|a, b| a + 1 == *b);
+    cluster.json("ana", "submit --nodes 2 ./model");
+    wait_for("the last line", || steps().contains(&3000).then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    assert!(is_in_order(&steps()));
+
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "resume 1 --out out").right(&list);
+    assert!(is_in_order(&steps()), "known issue: early lines are shown again");
+}
+
+/// Lines are matched by their text, so those of later tasks pass for those of the saved ones.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_equal_lines_of_kernels_are_all_shown_after_a_resume() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    fs::create_dir(scene.path("brake")).unwrap();
+    scene.script("model", &format!("cd '{}'\nexec ./program warnings", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+    until(&cluster, 1, |now| now.tasks_saved >= 500);
+    wait_for("the lines", || (printed(&cluster, "no convergence").len() >= 500).then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+
+    scene.release();
+    assert_eq!(cluster.ask("ana", "resume 1 --out out").complete().count("tasks"), 1000);
+    assert!(printed(&cluster, "no convergence").len() >= 1000, "known issue: lines are dropped");
+}
