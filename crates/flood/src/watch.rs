@@ -68,20 +68,22 @@ impl EnsembleWatch {
 
     /// Shows how far the members have got, and returns the mean of their shares.
     pub fn show(&mut self, flow: &mut Flow, members: &[Solve]) -> f64 {
-        let (mut solved, mut share, mut end_s) = (0, 0.0, 0.0_f64);
-        let (mut least_s, mut most_s) = (f64::INFINITY, 0.0_f64);
-        for (Solve { model, .. }, survey) in members.iter().zip(&self.surveys) {
-            let (time_s, duration_s) =
-                (survey.as_ref().map_or(model.start_s(), |it| it.time_s), model.scenario.duration_s);
-            solved += usize::from(time_s == duration_s);
-            share += time_s / duration_s;
-            (least_s, most_s, end_s) = (least_s.min(time_s), most_s.max(time_s), end_s.max(duration_s));
-        }
-        share /= members.len() as f64;
+        let time_and_duration = |(Solve { model, .. }, survey): (&Solve, &Option<Survey>)| {
+            (survey.as_ref().map_or(model.start_s(), |it| it.time_s), model.scenario.duration_s)
+        };
+        let times = Vec::from_iter(members.iter().zip(&self.surveys).map(time_and_duration));
+        let share_of = |(time_s, duration_s): &(f64, f64)| time_s / duration_s;
+        let share = times.iter().map(share_of).sum::<f64>() / members.len() as f64;
+        let solved = times.iter().filter(|(time_s, duration_s)| time_s == duration_s).count();
         flow.progress(share);
         flow.show("members solved", format_args!("{solved} of {}", members.len()));
-        flow.show("slowest member", format_args!("{} of {}", clock(least_s), clock(end_s)));
-        flow.show("fastest member", format_args!("{} of {}", clock(most_s), clock(end_s)));
+        let by_share = |a: &&(f64, f64), b: &&(f64, f64)| share_of(a).total_cmp(&share_of(b));
+        let (slowest, fastest) = (times.iter().min_by(by_share), times.iter().max_by(by_share));
+        for (label, &(time_s, duration_s)) in
+            ["slowest member", "fastest member"].iter().zip(slowest.into_iter().chain(fastest))
+        {
+            flow.show(label, format_args!("{} of {}", clock(time_s), clock(duration_s)));
+        }
 
         let due = (share * GLANCES) as u32;
         if due > self.glanced.map_or(0, |(_, last)| last) {

@@ -112,6 +112,7 @@ function showStanding(run) {
     run.error && alert(run.error),
     missing.length && alert(`${count(run.missing_tiles.length, "tile")} missing: `, ...missing),
     ...(run.started ? [bar(run), element("dl", {}, ...facts)] : []),
+    !run.started && run.tasks_saved && note(`${count(run.tasks_saved, "task")} saved`),
   );
 }
 

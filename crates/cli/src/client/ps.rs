@@ -44,7 +44,9 @@ pub(super) async fn run(args: Args) -> Result<()> {
 
 fn describe(run: RunView) -> String {
     let details = run.started.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
-    table(&[run]) + &details.unwrap_or_default()
+    // A resumed run has its saves before it leaves the queue.
+    let saved = (run.view.tasks_saved > 0).then(|| format!("\n\n{} saved", text::count(run.view.tasks_saved, "task")));
+    table(&[run]) + &details.or(saved).unwrap_or_default()
 }
 
 fn table(runs: &[RunView]) -> String {

@@ -22,6 +22,7 @@ mod repair;
 mod resume;
 mod shared_inputs;
 mod shares;
+mod shown;
 mod sizes;
 mod small_runs;
 mod stand_in;

@@ -82,6 +82,9 @@ impl Glances {
                 gauges_in(&gauges, cells).zip(readings).for_each(|((gauge, _), depth_m)| depths_m[gauge] = *depth_m);
             }
             screen.show_map(&format!("Depth at {time}, from 5 cm (light) to over 10 m (dark)"), all.cols, &shades);
+            if !gauges.is_empty() {
+                screen.show("gauges read at", &time);
+            }
             for (gauge, depth_m) in gauges.iter().zip(depths_m) {
                 screen.show(&format!("gauge {}", gauge.name), format_args!("{depth_m:.2} m"));
             }

@@ -1,0 +1,148 @@
+//! The figures that the page and `ps` give of runs and machines.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::resume::{start, until};
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, signal, wait_for};
+
+const RIVER: &str = "terrain = { seed = 1, rows = 32, cols = 64, cell_m = 20 }\nduration_s = 600\n\
+                     inflow = [{ x = 10, y = 320, m3_s = 50 }]\ngauge = [{ name = \"inlet\", x = 10, y = 320 }]\n";
+
+/// Solves the river with these further lines, and returns what the complete run shows.
+fn figures_of(members: &str) -> BTreeMap<String, String> {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    fs::write(scene.path("river.toml"), [RIVER, members].concat()).unwrap();
+    cluster.ask("ana", "submit --nodes 2 --wait flood river.toml").says(0, &[]);
+    let figures = cluster.json("ana", "ps 1 --json")["readout"]["figures"].take();
+    BTreeMap::from_iter(serde_json::from_value::<Vec<(String, String)>>(figures).unwrap())
+}
+
+#[test]
+fn a_members_time_is_shown_beside_its_own_duration() {
+    let figures = figures_of("[[member]]\nname = \"short\"\n[[member]]\nname = \"long\"\nduration_s = 1800\n");
+    assert_eq!(figures["slowest member"], "0:10:00 of 0:10:00");
+    assert_eq!(figures["fastest member"], "0:30:00 of 0:30:00");
+}
+
+#[test]
+fn gauges_are_shown_with_the_time_of_their_readings() {
+    let figures = figures_of("");
+    assert_eq!(figures.get("gauges read at").map(String::as_str), Some("0:10:00"), "{figures:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_wettest_member_is_shown_with_its_own_gauges() {
+    let figures = figures_of(
+        "[[member]]\nname = \"low\"\n[[member]]\nname = \"high\"\n\
+         inflow = [{ x = 10, y = 320, m3_s = 500 }]\ngauge = [{ name = \"town\", x = 90, y = 320 }]\n",
+    );
+    assert_eq!(figures["wettest member"], "high");
+    assert!(figures.contains_key("gauge town"), "known issue: it has the gauges of the ensemble");
+}
+
+/// A leader counts a silent machine as up until its time-out, unless it has yet to hear from that machine.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_new_leader_shows_only_the_old_one_as_down() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 5, "--voters 5");
+    let leader = cluster.leader();
+    // Holding it draws out the moment before an agent has found the new leader.
+    let slow = cluster.machines[(leader + 1) % 5].pid;
+    signal(slow, libc::SIGSTOP);
+    cluster.kill(&[leader]);
+    let up = cluster.count_machines("up");
+    signal(slow, libc::SIGCONT);
+    wait_for("the other machines", || (cluster.count_machines("up") == 4).then_some(()));
+    assert_eq!(up, 4, "known issue: a machine that has yet to dial is shown as down");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_time_left_after_a_resume_follows_the_pace_since_then() {
+    let (scene, list) = (Scene::new(), List::ring(1, 64, 20_500));
+    let cluster = StandIn::up(&scene, "--machines 3");
+    scene.model("model", &list, 20_000, "");
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+    until(&cluster, 1, |now| now.tasks_saved >= 20_000);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let saved = until(&cluster, 1, |_| true).tasks_saved;
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    let (done, left_s) = wait_for("a pace", || {
+        let run = cluster.json("ana", "ps 1 --json");
+        run["tasks_done"].as_u64().filter(|&done| done > saved + 2).zip(run["seconds_left"].as_f64())
+    });
+    // Each task since the resume has taken at least half a second.
+    let least_s = 0.5 * (list.tasks() - done) as f64;
+    assert!(left_s > least_s / 2.0, "known issue: {left_s} s are said to be left, of at least {least_s} s");
+}
+
+/// Cancels run 1, resumes it behind another, and cancels it again. Returns it as it was after the first time.
+fn cancel_twice(scene: &Scene, cluster: &StandIn) -> Value {
+    let (list, _) = start(scene, cluster, "--nodes 4");
+    wait_for("its progress", || cluster.json("ana", "ps 1 --json")["fraction"].as_f64());
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let before = cluster.json("ana", "ps 1 --json");
+    scene.model("held", &list, 0, "");
+    cluster.json("ana", "submit --nodes 6 ./held");
+    until(cluster, 2, |now| now.state == "running");
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "queued");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    before
+}
+
+#[test]
+fn a_run_that_is_cancelled_in_the_queue_shows_its_earlier_saves() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    let before = cancel_twice(&scene, &cluster);
+    assert!(cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() >= before["tasks_saved"].as_u64());
+    cluster.ask("ana", "ps 1").says(0, &["tasks saved"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_that_is_cancelled_in_the_queue_shows_its_earlier_progress() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    cancel_twice(&scene, &cluster);
+    assert!(cluster.json("ana", "ps 1 --json")["fraction"].is_number(), "known issue: it has no percentage");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_stall_names_the_machines_to_bring_back() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 1000));
+    let cluster = StandIn::founded(&scene, 5, "--voters 5 --cores 2");
+    scene.model("model", &list, 10, "");
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 --stall-timeout 600 ./model");
+    let before = until(&cluster, 1, |now| now.tasks_saved >= 10 && now.short_of_copies == 0);
+    // A run that stays in the queue gives the program a third copy, so that only the saves are lost.
+    cluster.json("ana", "submit --nodes 10 --copies 3 ./model");
+    let hosts = Vec::from_iter(before.nodes.into_iter().map(|node| node.machine.unwrap()));
+    cluster.kill(&Vec::from_iter((0..5).filter(|&machine| hosts.contains(&cluster.machines[machine].name))));
+    let names_all_tiles = |run: &Value| run["state"] == "stalled" && run["missing_tiles"] == json!(["t0", "t1"]);
+    let run = wait_for("the stall", || Some(cluster.json("ana", "ps 1 --json")).filter(names_all_tiles));
+    let error = run["error"].as_str().unwrap();
+    assert!(hosts.iter().all(|host| error.contains(host)), "known issue: it names only nodes: {error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_runs_failure_is_among_its_events() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    scene.script("model", &format!("cd '{}'\nexec ./program bad-input", scene.path("").display()));
+    cluster.ask("ana", "submit --nodes 2 --wait ./model").says(2, &["no such basin"]);
+    let log = cluster.ask("ana", "logs 1 --json").says(0, &[]).output;
+    let mut lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let tells = |line: Value| line["printed"] == false && line["text"].as_str().unwrap().contains("no such basin");
+    assert!(lines.any(tells), "known issue: only the run's error tells of it: {log}");
+}
