@@ -30,7 +30,8 @@ fn check_state(state: &KeptState) -> Result<()> {
         ));
     };
     let own = results.strip_prefix(out)?;
-    let names = Vec::from_iter(state.result_names().map(|name| own.join(name).to_string_lossy().into_owned()));
+    let names = state.result_names().chain(state.has_max_level().then(|| KeptState::MAX_LEVEL.to_owned()));
+    let names = Vec::from_iter(names.map(|name| own.join(name).to_string_lossy().into_owned()));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     for (name, found) in names.iter().zip(Checksum::of_files(out, &names)) {
         let why = match (report.checksums.get(*name), found) {

@@ -64,7 +64,7 @@ pub fn settle(
         let (end_s, kept) = (state.time_s(), Past::read(state)?);
         if let Some(kept) = kept {
             kept.check_meters(&past)?;
-            kept.check_breaches(&past, end_s)?;
+            kept.check_breaches(&model.scenario, end_s)?;
             let now = parts(&model.scenario, end_s);
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
             let is_same_ground = changed.is_empty();
@@ -131,9 +131,10 @@ impl Past {
         state.has(FILE).then(read).transpose().map_err(bad_input)
     }
 
-    fn check_breaches(&self, new: &Past, end_s: f64) -> Result<()> {
-        let is_missed = |time_s: &&f64| 0.0 < **time_s && **time_s < end_s && !self.breaches_s.contains(time_s);
-        match new.breaches_s.iter().find(is_missed) {
+    /// A breach that is whole at time 0 is an opening, and counts as a change to the weirs.
+    fn check_breaches(&self, new: &Scenario, end_s: f64) -> Result<()> {
+        let breaches = new.weirs.iter().flat_map(|weir| &weir.breach).filter(|it| it.during_s.end > 0.0);
+        match breaches.map(|it| it.during_s.start).find(|time_s| *time_s < end_s && !self.breaches_s.contains(time_s)) {
             Some(time_s) => Err(bad_input(format!(
                 "`continue_from`: the first run had no breach at {time_s} s, and that time is past. Times count from \
                  the first run's start: give a `time_s` of {end_s} or more"

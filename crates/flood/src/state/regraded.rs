@@ -81,7 +81,7 @@ impl Regraded {
     }
 
     /// Gives those cells their earlier records back, and finds all cells' greatest levels.
-    fn merge(&self, block: &Block, tile: &mut [f32], levels: &mut [f32]) -> Result<()> {
+    fn merge(&self, block: &Block, start_s: f64, tile: &mut [f32], levels: &mut [f32]) -> Result<()> {
         let window = ground::own_window(block);
         let (beds, misfits) = (self.terrain.read(window)?, self.misfits(window, [&self.max_level, &self.max_depth])?);
         let kept = [self.max_level.read(window)?, self.max_depth.read(window)?, self.arrival_s.read(window)?];
@@ -91,6 +91,9 @@ impl Regraded {
             if misfits[cell] {
                 *level = level.max(kept[0][cell] as f32);
                 tile[depth] = tile[depth].max(kept[1][cell] as f32);
+            }
+            // A cell that started afresh in an earlier continuation may fit again, but its fork has the later arrival.
+            if misfits[cell] || kept[2][cell] < start_s {
                 tile[arrival] = tile[arrival].min(kept[2][cell] as f32);
             }
         }
@@ -116,7 +119,7 @@ pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
         let tile = flow.tile(&model.own(&format!("max level {},{}", block.row, block.col)), cells.cells(), group);
         flow.task("merge records", (records.update(), tile.fill()), move |(records, levels)| {
             let regraded = model.resumed.as_ref().and_then(|resumed| resumed.regraded.as_ref());
-            regraded.expect("the run has them").merge(&block, records, levels)
+            regraded.expect("the run has them").merge(&block, model.start_s(), records, levels)
         });
         Plane { tile, group, cells, start: 0, stride: block.cols }
     };

@@ -1,0 +1,239 @@
+"""Breaches and continued floods, through the command. A known issue's test fails only at its last line."""
+
+import csv
+import json
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+import rasterio
+from conftest import COMMAND, PATIENCE
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+
+CLOSED = 'terrain = "dem.asc"\nedges = "closed"\n'
+DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
+WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
+BROOK = "inflow = [{ line = [[2, 0], [2, 100]], m3_s = 8 }]\n"
+KEEPS, CONTINUES = "keep_state = true\n", 'continue_from = "first"\n'
+
+
+def write_grid(rows, cols, cell_m, value, name="dem.asc"):
+    y, x = np.meshgrid(cell_m * (np.arange(rows)[::-1] + 0.5), cell_m * (np.arange(cols) + 0.5), indexing="ij")
+    header = f"ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {cell_m}\nNODATA_value -9999"
+    np.savetxt(name, value(x, y) + 0.0 * x, "%.6g", header=header, comments="")
+
+
+def slope(x, y):
+    return 10 + 0.002 * (500 - x)
+
+
+def road(x, y):
+    return slope(x, y) + 5 * (abs(x - 250) < 12)
+
+
+def attempt(name, duration_s, keys):
+    Path(f"{name}.toml").write_text(f"duration_s = {duration_s}\n{keys}")
+    words = [COMMAND, "run", "--sequential", "--out", name, "flood", f"{name}.toml"]
+    return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
+
+
+def solve(name, duration_s, keys):
+    attempt(name, duration_s, keys).check_returncode()
+    return Path(name)
+
+
+def column(file, heading):
+    with file.open() as rows:
+        return [float(row[heading]) if row[heading] else None for row in csv.DictReader(rows)]
+
+
+def cells(file):
+    with rasterio.open(file) as raster:
+        return raster.read(1)
+
+
+def notes(results):
+    return json.loads((results / "report.json").read_text()).get("notes", [])
+
+
+@known_issue
+def test_known_issue_a_gradual_breach_of_a_bank_passes_too_little():
+    write_grid(60, 90, 2, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 80)) / 2.5, 0, 3) - 0.02 * np.maximum(x - 94, 0))
+    keys = """manning = 0.02
+        output_every_s = 10
+        level = [{ edge = "west", level_m = [[0, 10], [300, 12.5]] }]
+        section = [{ name = "gap", line = [[80, 0], [80, 120]] }]
+        [[weir]]
+        line = [[80, 0], [80, 120]]
+        crest_m = 13.05
+        breach = { time_s = 0, duration_s = 1800, x = 80, y = 60, width_m = 12, crest_m = 10 }"""
+    m3_s = np.mean(column(solve("out", 1000, DRAINS_EAST + keys) / "sections.csv", "gap")[87:94])
+    assert m3_s > 0.8 * 1.705 * 12 * (12.5 - 11.525) ** 1.5
+
+
+@known_issue
+def test_known_issue_a_breach_that_has_not_begun_chokes_overtopping():
+    write_grid(12, 200, 1, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 120)) / 2.5, 0, 3) - np.maximum(x - 140, 0) / 100)
+    keys = f"""{DRAINS_EAST}manning = 0.025
+        inflow = [{{ line = [[0.5, 0], [0.5, 12]], m3_s = [[0, 0], [300, 18]] }}]
+        gauge = [{{ name = "lake", x = 60, y = 6 }}]
+        [[weir]]
+        line = [[120, 0], [120, 12]]
+        crest_m = 13.05\n"""
+    runs = solve("plain", 2400, keys), solve("later", 2400, keys + "breach = { time_s = 90000, crest_m = 10 }")
+    plain, later = (column(run / "levels.csv", "lake")[-1] - 13.05 for run in runs)
+    assert later == pytest.approx(plain, rel=0.05)
+
+
+@known_issue
+def test_known_issue_a_breach_that_has_not_begun_stirs_its_lake():
+    def dam(x, y):
+        return 10 + np.clip(8 + (3 - abs(x - 120)) / 2.5, 0, 8)
+
+    write_grid(30, 100, 2, dam)
+    write_grid(30, 100, 2, lambda x, y: np.maximum(17 - dam(x, y), 0) * (x < 120), "lake.asc")
+    keys = """initial_depth = "lake.asc"
+        [[weir]]
+        line = [[120, 0], [120, 60]]
+        crest_m = 18.05
+        breach = { time_s = 90000, x = 120, y = 30, width_m = 20, crest_m = 10 }"""
+    assert cells(solve("out", 300, CLOSED + keys) / "max_speed.tif").max() < 0.05
+
+
+@known_issue
+def test_known_issue_a_continued_run_refuses_a_future_breach_of_a_wet_bank():
+    write_grid(60, 120, 5, lambda x, y: np.clip(16 - 0.4 * abs(x - 200), 10, 14))
+    keys = f"""{CLOSED}level = [{{ edge = "west", level_m = [[0, 10], [900, 13]] }}]
+        [[weir]]
+        line = [[200, 0], [200, 300]]
+        crest_m = 14.2\n"""
+    solve("first", 1800, KEEPS + keys)
+    breach = "breach = { time_s = 2000, x = 200, y = 150, width_m = 30, crest_m = 10.5 }"
+    assert attempt("second", 2400, CONTINUES + keys + breach).returncode == 0
+
+
+@known_issue
+def test_known_issue_a_culvert_that_a_continued_run_narrows_surges():
+    write_grid(20, 100, 5, road)
+    keys = DRAINS_EAST + BROOK + 'output_every_s = 1\n[[culvert]]\nname = "c"\nline = [[222, 52], [278, 52]]\n'
+    solve("first", 9000, KEEPS + keys + "diameter_m = 2")
+    m3_s = column(solve("second", 9100, CONTINUES + keys + "diameter_m = 0.5") / "culverts.csv", "c")
+    assert max(m3_s[9001:]) < 1.05 * max(m3_s[:9001])
+
+
+@known_issue
+def test_known_issue_a_continued_run_gives_an_unnamed_culverts_past_to_another():
+    write_grid(20, 100, 5, road)
+    old, new = (f"[[culvert]]\nline = [[232, {y}], [268, {y}]]\ndiameter_m = {m}\n" for y, m in [(32, 2), (82, 0.6)])
+    solve("first", 3600, KEEPS + DRAINS_EAST + BROOK + old)
+    done = attempt("second", 4000, CONTINUES + DRAINS_EAST + BROOK + new + old)
+    assert done.returncode == 2 or not column(Path("second/culverts.csv"), "culvert 1")[5]
+
+
+@known_issue
+def test_known_issue_a_continued_run_with_another_period_of_readings_drops_past_rows():
+    write_grid(20, 100, 5, slope)
+    keys = DRAINS_EAST + WAVE + 'gauge = [{ name = "g", x = 300, y = 50 }]\n'
+    solve("first", 1800, KEEPS + keys + "output_every_s = 60")
+    assert None not in column(solve("second", 2400, CONTINUES + keys + "output_every_s = 100") / "gauges.csv", "g")
+
+
+@known_issue
+def test_known_issue_a_continued_run_with_other_past_snapshots_has_other_bits_and_no_note():
+    write_grid(20, 100, 5, slope)
+    solve("first", 3600, KEEPS + DRAINS_EAST + WAVE)
+    keys = DRAINS_EAST + WAVE + "snapshot_every_s = 500"
+    whole, second = solve("whole", 4000, keys), solve("second", 4000, CONTINUES + keys)
+    is_same = (cells(whole / "max_depth.tif") == cells(second / "max_depth.tif")).all()
+    assert is_same or any("one run" in note for note in notes(second))
+
+
+@known_issue
+def test_known_issue_a_continued_run_misses_another_past_in_a_large_raster_of_rain():
+    write_grid(110, 100, 100, lambda x, y: 0, "dry.asc")
+    write_grid(110, 100, 100, lambda x, y: 60 * ((abs(y - 10690) < 250) & (abs(x - 5000) < 1000)), "storm.asc")
+    keys = 'terrain = { seed = 7, rows = 1100, cols = 1000, cell_m = 10 }\nedges = "closed"\n'
+    solve("first", 60, KEEPS + keys + 'rain_mm_h = [[0, "dry.asc"]]')
+    assert attempt("second", 120, CONTINUES + keys + 'rain_mm_h = [[0, "storm.asc"]]').returncode == 2
+
+
+@known_issue
+def test_known_issue_a_revised_dated_inflow_is_refused_beside_one_without_dates():
+    write_grid(20, 100, 5, slope)
+    keys = f"""{CLOSED}start = 2024-05-01T00:00:00Z
+        [[inflow]]
+        x = 300
+        y = 50
+        m3_s = [[0, 0], [600, 1]]
+        [[inflow]]
+        x = 100
+        y = 50
+        m3_s = [[2024-05-01T00:00:00Z, 1], [2024-05-01T00:30:00Z, PEAK], [2024-05-01T03:00:00Z, 1]]"""
+    solve("first", 3600, KEEPS + keys.replace("PEAK", "5"))
+    assert attempt("second", 4000, CONTINUES + keys.replace("PEAK", "5.2")).returncode == 0
+
+
+def test_a_continued_run_refuses_a_map_of_levels_that_its_first_run_did_not_write():
+    write_grid(20, 100, 5, slope)
+    solve("first", 600, KEEPS + DRAINS_EAST + WAVE)
+    Path("first/max_level.tif").write_bytes((solve("other", 900, DRAINS_EAST + WAVE) / "max_level.tif").read_bytes())
+    done = attempt("second", 1200, CONTINUES + DRAINS_EAST + WAVE)
+    assert done.returncode == 2 and "max_level.tif" in done.stderr
+
+
+def test_a_continued_run_refuses_a_new_gradual_breach_from_time_0():
+    write_grid(20, 100, 5, lambda x, y: 10)
+    keys = f"""{CLOSED}level = [{{ edge = "west", level_m = 12 }}]
+        [[weir]]
+        line = [[250, 0], [250, 100]]
+        crest_m = 13\n"""
+    breach = "breach = { time_s = 0, duration_s = 1800, x = 250, y = 50, width_m = 20 }"
+    solve("first", 300, KEEPS + keys)
+    assert "no breach at 0 s" in attempt("second", 400, CONTINUES + keys + breach).stderr
+    solve("opening", 400, CONTINUES + keys + breach.replace("duration_s = 1800, ", ""))
+    solve("first", 300, KEEPS + keys + breach)
+    solve("second", 400, CONTINUES + keys + breach)
+
+
+def test_raised_cells_keep_their_arrival_through_a_second_continuation():
+    keys = f"""{KEEPS}edges = "closed"
+        level = [{{ edge = "west", level_m = [[0, 10], [1800, 11.6], [3600, 10], [9000, 10], [11000, 13]] }}]\n"""
+    write_grid(10, 40, 10, lambda x, y: 10 + 0.01 * x)
+    write_grid(10, 40, 10, lambda x, y: 10 + 0.01 * x + 0.2 * ((abs(x - 120) < 20) & (abs(y - 50) < 20)), "new.asc")
+    solve("one", 8000, keys + 'terrain = "dem.asc"')
+    for name, duration_s, earlier in ("two", 12000, "one"), ("three", 14000, "two"), ("longer", 14000, "one"):
+        solve(name, duration_s, f'{keys}terrain = "new.asc"\ncontinue_from = "{earlier}"')
+    assert (cells("three/arrival_s.tif") == cells("longer/arrival_s.tif")).all()
+    assert cells("three/arrival_s.tif")[5, 12] == cells("one/arrival_s.tif")[5, 12] < 1800
+
+
+def test_a_long_culvert_under_a_small_head_follows_its_losses():
+    write_grid(5, 100, 10, lambda x, y: 10 + 10 * (abs(x - 500) < 390))
+    keys = """culvert = [{ name = "c", line = [[95, 25], [905, 25]], diameter_m = 1, manning = 0.013 }]
+        level = [
+            { edge = "west", level_m = [[0, 10], [600, 12.02]] },
+            { edge = "east", level_m = [[0, 10], [600, 12]] },
+        ]"""
+    m3_s = np.mean(column(solve("out", 14400, CLOSED + keys) / "culverts.csv", "c")[-6:])
+    losses = 1.5 + 2 * 9.81 * 0.013**2 * 810 / 0.25 ** (4 / 3)
+    assert m3_s == pytest.approx(np.pi / 4 * (2 * 9.81 * 0.02 / losses) ** 0.5, rel=0.1)
+
+
+@known_issue
+def test_known_issue_a_breach_at_a_banks_acute_corner_passes_too_little():
+    def corner(x, y):
+        along = np.clip((x - 150) * 0.966 + abs(y - 100) * 0.259, 0, None)
+        return 10 + np.clip(3 + (3 - np.hypot(x - 150 - 0.966 * along, abs(y - 100) - 0.259 * along)) / 2.5, 0, 3)
+
+    write_grid(100, 150, 2, corner)
+    keys = """output_every_s = 10
+        level = [{ edge = "west", level_m = [[0, 10], [300, 12]] }]
+        section = [{ name = "inside", line = [[240, 76], [240, 124]] }]
+        [[weir]]
+        line = [[300, 140.2], [150, 100], [300, 59.8]]
+        crest_m = 13.05
+        breach = { time_s = 400, x = 150, y = 100, width_m = 12, crest_m = 10 }"""
+    m3_s = column(solve("out", 900, CLOSED + keys) / "sections.csv", "inside")
+    assert max(map(abs, m3_s)) > 0.1 * 1.705 * 12 * 2**1.5
