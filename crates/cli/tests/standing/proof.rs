@@ -107,13 +107,13 @@ fn a_machine_with_any_folder_of_a_save_that_is_short_is_not_empty_unless_it_is_g
     cluster.kill(&holders);
     holders.iter().for_each(|&it| fs::remove_dir_all(cluster.machines[it].dir.join("runs")).unwrap());
     holders.iter().chain([&spare]).for_each(|&it| cluster.restart(it));
-    until_logged(&cluster, "gave up copying the saves of run 1");
+    until_logged(&mut cluster, "gave up copying the saves of run 1");
     wait_for("all machines", || (cluster.count_machines("up") == 5).then_some(()));
-    let needed_for = || machine(&cluster, spare)["needed_for"].as_str().map(String::from);
-    assert!(needed_for().unwrap().contains("save of run 1"));
+    let needed_for = |cluster: &StandIn| machine(cluster, spare)["needed_for"].as_str().map(String::from);
+    assert!(needed_for(&cluster).unwrap().contains("save of run 1"));
     cluster.kill(&[spare]);
-    until_logged(&cluster, &format!("m{spare} is lost"));
-    wait_for("it to be given up", || needed_for().filter(|it| it.contains("save of run 1")));
+    until_logged(&mut cluster, &format!("m{spare} is lost"));
+    wait_for("it to be given up", || needed_for(&cluster).filter(|it| it.contains("save of run 1")));
     cluster.ask("admin", &format!("cluster leave m{spare}")).says(0, &["has left"]);
 }
 

@@ -32,9 +32,8 @@ fn copy_saves(from: &Path, to: &Path) {
 }
 
 /// Waits until a leader has logged `words`.
-pub fn until_logged(cluster: &StandIn, words: &str) {
-    let logs = || cluster.machines.iter().map(|it| fs::read_to_string(it.dir.with_extension("log")).unwrap());
-    wait_for(words, || logs().any(|log| log.contains(words)).then_some(()));
+pub fn until_logged(cluster: &mut StandIn, words: &str) {
+    wait_for(words, || cluster.logged().contains(words).then_some(()));
 }
 
 /// Waits until `up` machines are up, and the cluster says that run 1's save has all its copies.
@@ -46,9 +45,9 @@ pub fn until_safe(cluster: &StandIn, up: usize) -> Status {
 #[test]
 fn a_cancelled_runs_saves_outlast_the_loss_of_both_their_machines_in_turn() {
     let scene = Scene::new();
-    let (cluster, list, holders) = cancel_on_five(&scene, "--nodes 2");
+    let (mut cluster, list, holders) = cancel_on_five(&scene, "--nodes 2");
     destroy(&cluster, holders[0]);
-    until_logged(&cluster, "the saves of run 1 are copied");
+    until_logged(&mut cluster, "the saves of run 1 are copied");
     assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "cancelled");
     destroy(&cluster, holders[1]);
     finish(&scene, &cluster, &list);
@@ -115,10 +114,10 @@ fn a_stopped_run_of_one_node_gets_a_second_copy_and_outlasts_a_loss_and_a_drain(
 #[test]
 fn a_save_is_copied_although_its_program_no_longer_starts() {
     let scene = Scene::new();
-    let (cluster, list, holders) = cancel_on_five(&scene, "--nodes 2");
+    let (mut cluster, list, holders) = cancel_on_five(&scene, "--nodes 2");
     fs::write(scene.path("broken"), "").unwrap();
     destroy(&cluster, holders[0]);
-    until_logged(&cluster, "the saves of run 1");
+    until_logged(&mut cluster, "the saves of run 1");
     until_safe(&cluster, 4);
     destroy(&cluster, holders[1]);
     fs::remove_file(scene.path("broken")).unwrap();
@@ -159,7 +158,7 @@ fn a_repair_that_waits_is_shown_takes_no_room_and_yields_to_resume_and_rm() {
         let tasks = scene.tasks(&list);
         cluster.ask("ana", &format!("submit --nodes 3 --wait {tasks}")).says(0, &[]);
         cluster.ask("ana", if is_removed { "rm 1" } else { "resume 1" }).says(0, &[]);
-        until_logged(&cluster, "gave up copying the saves of run 1");
+        until_logged(&mut cluster, "gave up copying the saves of run 1");
         holders.into_iter().for_each(|machine| cluster.restart(machine));
         if is_removed {
             wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
@@ -174,7 +173,7 @@ fn a_machine_with_the_last_copy_of_saves_that_no_repair_moves_is_not_drained() {
     let scene = Scene::new();
     let (mut cluster, list, holders) = cancel_on_five(&scene, "--nodes 3 --stall-timeout 2");
     cluster.kill(&holders[..2]);
-    until_logged(&cluster, "gave up copying the saves of run 1");
+    until_logged(&mut cluster, "gave up copying the saves of run 1");
     let drain = format!("cluster drain {}", cluster.machines[holders[2]].name);
     cluster.ask("admin", &drain).says(2, &["run 1", "last copy"]);
     holders[..2].iter().for_each(|&machine| cluster.restart(machine));

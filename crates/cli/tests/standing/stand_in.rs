@@ -185,6 +185,12 @@ impl<'a> StandIn<'a> {
         wait_for(words, || agent.output().contains(words).then_some(()));
     }
 
+    /// What all agents have logged, in their files or since [`StandIn::restart`].
+    pub fn logged(&mut self) -> String {
+        let files = self.machines.iter().filter_map(|it| fs::read_to_string(it.dir.with_extension("log")).ok());
+        files.chain(self.processes.iter_mut().map(Run::output)).collect()
+    }
+
     pub fn runs(&self) -> usize {
         self.json("ana", "ps --json").as_array().unwrap().len()
     }
