@@ -1,28 +1,18 @@
-"""Breaches and continued floods, through the command. A known issue's test fails only at its last line."""
+"""Breaches, culverts and continued floods."""
 
 import csv
 import json
-import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
-from conftest import COMMAND, PATIENCE
+from floods import CLOSED, attempt, known_issue, solve, write_grid
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
-
-CLOSED = 'terrain = "dem.asc"\nedges = "closed"\n'
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
 BROOK = "inflow = [{ line = [[2, 0], [2, 100]], m3_s = 8 }]\n"
 KEEPS, CONTINUES = "keep_state = true\n", 'continue_from = "first"\n'
-
-
-def write_grid(rows, cols, cell_m, value, name="dem.asc"):
-    y, x = np.meshgrid(cell_m * (np.arange(rows)[::-1] + 0.5), cell_m * (np.arange(cols) + 0.5), indexing="ij")
-    header = f"ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {cell_m}\nNODATA_value -9999"
-    np.savetxt(name, value(x, y) + 0.0 * x, "%.6g", header=header, comments="")
 
 
 def slope(x, y):
@@ -31,17 +21,6 @@ def slope(x, y):
 
 def road(x, y):
     return slope(x, y) + 5 * (abs(x - 250) < 12)
-
-
-def attempt(name, duration_s, keys):
-    Path(f"{name}.toml").write_text(f"duration_s = {duration_s}\n{keys}")
-    words = [COMMAND, "run", "--sequential", "--out", name, "flood", f"{name}.toml"]
-    return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
-
-
-def solve(name, duration_s, keys):
-    attempt(name, duration_s, keys).check_returncode()
-    return Path(name)
 
 
 def column(file, heading):

@@ -69,7 +69,13 @@ pub(super) fn check_turns(sheet: &Sheet, taken: &[usize], request: &Request, poi
     let whole: f64 = points.array_windows().map(|[a, b]| change(a.value, b.value)).sum();
     for column in sheet.columns_but(taken) {
         let (heading, first) = (&sheet.headings[column], sheet.sample(column));
-        let is_reading = numbers::is_number(first) && first.contains(['.', ',']);
+        // Whole numbers are labels only if most come round again after one turn of each.
+        let cycles = || {
+            let labels = std::collections::HashSet::<_>::from_iter(sheet.cells(column)).len();
+            let again = sheet.cells(column).zip(sheet.cells(column).skip(labels)).filter(|(a, b)| a == b).count();
+            2 * again + labels >= points.len()
+        };
+        let is_reading = numbers::is_number(first) && (first.contains(['.', ',']) || !cycles());
         if is_about_values(heading)
             || headings::names_a_measure(heading)
             || is_reading

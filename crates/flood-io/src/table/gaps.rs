@@ -75,7 +75,14 @@ impl Record {
             let holds_rain = self.is_rain && from.value != 0.0 && from.value != to.value;
             let is_a_lone_end = (before.is_empty() || after.is_empty()) && !self.is_dated && !holds_rain;
             let ((early_s, early), (late_s, late)) = (rhythm(before), rhythm(after));
-            let (usual_s, near) = (early_s.max(late_s), before.len() + after.len());
+            let is_alike = |[a, b]: &[Point; 2]| (b.time_s - a.time_s - step_s).abs() <= 0.01 * step_s;
+            if after.is_empty() && before.last_chunk::<2>().is_some_and(|steps| steps.iter().all(is_alike)) {
+                return None;
+            }
+            // One or two other steps at a dated record's end may be holes themselves.
+            let is_pace = |side: &[[Point; 2]]| !self.is_dated || side.len() > 2 || side.iter().all(is_alike);
+            let pace_s = |side, side_s: f64| if is_pace(side) { side_s } else { 0.0 };
+            let (usual_s, near) = (pace_s(before, early_s).max(pace_s(after, late_s)), before.len() + after.len());
             let is_regular = near >= if self.is_dated { 5 } else { 9 } && 10 * (early + late) >= 7 * near;
             (is_regular && !is_a_lone_end && step_s > STEPS_MAX * usual_s)
                 .then(|| (from, gap(usual_s, from.time_s, &to)))

@@ -24,8 +24,9 @@ pub(super) fn choose(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<
     let mut counted = those(&|column| is_other(column) && names_time(heading(column), sheet.sample(column)));
     // Beside a column that surely tells the time, `H` is a level, `T` a temperature and `min` a least value.
     let is_terse = |column: usize| is_among(&words(heading(column)).concat(), "h d s t min");
+    let repeats = |column| sheet.cells(column).zip(sheet.cells(column).skip(1)).any(|(a, b)| a == b);
     let is_told = !clocks.is_empty()
-        || counted.iter().any(|&column| !is_terse(column))
+        || counted.iter().any(|&column| !is_terse(column) && !repeats(column))
         || dated.iter().any(|&column| sheet.sample(column).contains(':'));
     counted.retain(|&column| !is_told || !is_terse(column));
     // A whole date leaves nothing for a year or a month to add.

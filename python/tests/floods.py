@@ -1,0 +1,29 @@
+"""Small floods, through the command. A known issue's test fails only at its last line."""
+
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from conftest import COMMAND, PATIENCE
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+
+CLOSED = 'terrain = "dem.asc"\nedges = "closed"\n'
+
+
+def write_grid(rows, cols, cell_m, value, name="dem.asc"):
+    y, x = np.meshgrid(cell_m * (np.arange(rows)[::-1] + 0.5), cell_m * (np.arange(cols) + 0.5), indexing="ij")
+    header = f"ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {cell_m}\nNODATA_value -9999"
+    np.savetxt(name, value(x, y) + 0.0 * x, "%.6g", header=header, comments="")
+
+
+def attempt(name, duration_s, keys):
+    Path(f"{name}.toml").write_text(f"duration_s = {duration_s}\n{keys}")
+    words = [COMMAND, "run", "--sequential", "--out", name, "flood", f"{name}.toml"]
+    return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
+
+
+def solve(name, duration_s, keys):
+    attempt(name, duration_s, keys).check_returncode()
+    return Path(name)

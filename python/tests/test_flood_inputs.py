@@ -1,0 +1,89 @@
+"""Series and first depths that are easy to take for something else."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from floods import CLOSED, attempt, known_issue, solve, write_grid
+
+DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
+INFLOW = "[[inflow]]\nx = 150\ny = 150\nm3_s = "
+WET = 'terrain = "dem.asc"\ninitial_depth = "h.asc"\n'
+
+
+def write_series(heading, rows):
+    write_grid(4, 4, 100, lambda x, y: 1)
+    Path("q.csv").write_text("\n".join([heading, *rows]))
+
+
+def volume(results):
+    return json.loads((results / "volume.json").read_text())
+
+
+def bay(x, y):
+    return np.round(100 - 6 * np.exp(-(((x - 625) / 250) ** 2) - ((y - 200) / 120) ** 2), 3)
+
+
+def test_minutes_beside_hours_that_repeat_are_not_dropped():
+    write_series("hours,min,Rain (mm/h)", [f"{at // 2},{at % 2 * 30},{at % 3 * 20}" for at in range(9)])
+    assert "time_column" in attempt("out", 14400, CLOSED + 'rain_mm_h = "q.csv"').stderr
+
+
+def test_a_hole_beside_another_is_refused():
+    rows = [f"2024-04-30 {12 + at // 4}:{at % 4 * 15:02},{1 + at % 3 / 10}" for at in range(48)]
+    write_series("Date,Flow (m3/s)", [*rows, "2024-05-01 00:00,1.2", "2024-05-01 12:00,9.1", "2024-05-01 18:00,9"])
+    assert "there is none" in attempt("out", 36000, DATED + INFLOW + '"q.csv"').stderr
+
+
+def test_a_few_hourly_frames_may_follow_the_radars():
+    write_grid(4, 4, 100, lambda x, y: 1)
+    write_grid(4, 4, 100, lambda x, y: 10, "r.asc")
+    frames = ", ".join(f'[{time_s}, "r.asc"]' for time_s in [*range(0, 3600, 300), *range(3600, 18000, 3600)])
+    results = solve("out", 28800, f"{CLOSED}rain_mm_h = [{frames}, [18000, 0]]")
+    assert volume(results)["rain_m3"] == pytest.approx(50 * 160, rel=1e-3)
+
+
+def test_hydrographs_of_whole_numbers_are_not_stations_in_turn():
+    flows = [10, 20, 30, 40, 50, 40, 30, 20, 10, 10]
+    write_series("Time (h),North,South", [f"{at},{flow},{2 * flow}" for at, flow in enumerate(flows)])
+    results = solve("out", 14400, CLOSED + INFLOW + '{ file = "q.csv", column = "South", unit = "m3/s" }')
+    assert volume(results)["inflow_m3"] == pytest.approx(60 * 14400, rel=1e-3)
+
+
+@known_issue
+def test_known_issue_another_columns_flag_refuses_good_values():
+    rows = [f"{at * 3600},{at}.5,Good,{',Missing' if at == 2 else '3.2,Good'}" for at in range(8)]
+    write_series("time_s,Upper (m3/s),Upper quality,Lower (m3/s),Lower quality", rows)
+    assert attempt("out", 14400, CLOSED + INFLOW + '{ file = "q.csv", column = "Upper (m3/s)" }').returncode == 0
+
+
+@known_issue
+def test_known_issue_depths_near_their_beds_height_are_refused_as_levels():
+    write_grid(14, 100, 10, lambda x, y: np.where(abs(y - 70) < 50, 2, 5) - x / 1000)
+    write_grid(14, 100, 10, lambda x, y: 2 * (abs(y - 70) < 50), "h.asc")
+    assert attempt("out", 60, WET + 'edges = "closed"').returncode == 0
+
+
+@known_issue
+def test_known_issue_rain_drains_a_lake_at_an_edge_if_there_is_a_level_elsewhere():
+    write_grid(40, 60, 10, lambda x, y: bay(x, y) - np.maximum(100 - x, 0) / 10)
+    write_grid(40, 60, 10, lambda x, y: np.maximum(98 - bay(x, y), 0), "h.asc")
+    got = volume(solve("out", 14400, WET + 'rain_mm_h = [[0, 8], [3600, 0]]\n[[level]]\nedge = "west"\nlevel_m = 91'))
+    assert got["outflow_by_edge_m3"]["east"] < 0.3 * got["initial_m3"]
+
+
+@known_issue
+def test_known_issue_a_lake_whose_depths_are_in_centimetres_drains_at_an_edge():
+    write_grid(40, 60, 10, bay)
+    write_grid(40, 60, 10, lambda x, y: np.round(np.maximum(98 - bay(x, y), 0), 2), "h.asc")
+    got = volume(solve("out", 14400, WET))
+    assert got["stored_m3"] > 0.9 * got["initial_m3"]
+
+
+@known_issue
+def test_known_issue_a_lowland_river_that_starts_wet_is_held_as_a_lake():
+    write_grid(30, 300, 1, lambda x, y: 7 - 1e-4 * x + 0.15 * abs(y - 15))
+    write_grid(30, 300, 1, lambda x, y: np.maximum(2 - 0.15 * abs(y - 15), 0), "h.asc")
+    got = volume(solve("out", 3600, WET + "manning = 0.03\nrain_mm_h = 10"))
+    assert got["outflow_m3"] > 0.5 * got["initial_m3"]
