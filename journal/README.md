@@ -1,6 +1,6 @@
 # The journal
 
-Each page is one design decision or one check: the problem, the options with their numbers, the choice, and the wrong guesses.
+Each page is one design decision, one check or one bug: the problem, the options with their numbers, the choice, and the wrong guesses.
 A page tells what was true when it was written. [The docs](../README.md#docs) have today's behaviour and figures.
 
 ## The runtime
@@ -32,6 +32,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | page | subject |
 | --- | --- |
 | [coordinator](coordinator.md) | what is durable before an order goes out, when to save, and where a node restarts |
+| [enough-machines](enough-machines.md) | why a save needs its copies on different machines, and what a run does with too few |
 | [save-files](save-files.md) | one reused tiles file, against pack files and direct writes |
 | [replay-cost](replay-cost.md) | replay against roll-back, the replay budget, and cheaper saves |
 | [save-interval](save-interval.md) | pricing a save, keeping half of the work saved, and faster copies |
@@ -77,6 +78,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [local-steps](local-steps.md) | letting slow cells take 2, 4 or 8 steps at once |
 | [checking-levels](checking-levels.md) | the search for those steps' wrong answers, and the ripples that grew |
 | [mid-wait-flux](mid-wait-flux.md) | the cure for hydrographs' peaks, and for false currents in pools |
+| [flood-cost-of-right-answers](flood-cost-of-right-answers.md) | what a stable scheme and right peaks cost |
 | [prefetching](prefetching.md) | what the kernel waited for, and asking for cells early |
 | [flood-planning](flood-planning.md) | choosing Δt through a storm, so that few steps are redone |
 | [flood-planning-slack](flood-planning-slack.md) | the steps that the plan wasted, and breaches on time |
@@ -117,6 +119,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 | page | subject |
 | --- | --- |
+| [what-stays-by-design](what-stays-by-design.md) | four limits that were examined as bugs |
 | [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
 | [one node](one-node.md) | the node as a state machine with two drivers, what that cost, and the faults planted in it |
 | [promise-check](promise-check.md) | clients' records under faults, held against each promise |
@@ -130,3 +133,136 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [first-runs-at-scale](first-runs-at-scale.md) | three million tasks on 1,000 nodes, and a billion on 24 |
 | [separate-machines](separate-machines.md) | the full-size runs, each bottleneck met on 150 machines, and what moved it |
 | [release-figures](release-figures.md) | the figures that 0.2.0's manual gave, for 0.1.0 and 0.2.0 |
+
+## Bugs
+
+Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
+
+- [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
+- [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
+- [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)
+- [An added block was missing from its neighbours' halos](bug-added-block-is-missing-from-halos.md)
+- [An agent deleted the user's own `runs/7`](bug-agent-deletes-the-users-folders.md)
+- [Another column stood in for the flow or the time](bug-another-column-stands-in.md)
+- [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
+- [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
+- [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
+- [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
+- [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
+- [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
+- [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
+- [A continued lake lost its wall](bug-continued-lake-loses-its-wall.md)
+- [A continued run trusted any `max_level.tif`](bug-continued-run-trusts-max-level.md)
+- [Copies counted without proof, and machines left with the last ones](bug-copies-counted-without-proof.md)
+- [Correct Python scripts were refused](bug-correct-scripts-were-refused.md)
+- [A new leader counted no copy as missing](bug-count-after-a-new-leader.md)
+- [A kernel that overflowed its stack was not named](bug-crashed-kernel-is-not-named.md)
+- [A cut-off agent served a revoked user](bug-cut-off-agent-serves-a-revoked-user.md)
+- [Under `run`, a damaged copy of an early export was never mended](bug-damaged-early-copy-under-run.md)
+- [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
+- [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
+- [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
+- [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
+- [Early exports of an older package ended up in the new one's results](bug-early-exports-of-an-older-package.md)
+- [An ensemble's levels stood on the first member's ground](bug-ensemble-levels-on-the-first-members-ground.md)
+- [`submit` sent a password unasked](bug-executable-takes-a-password.md)
+- [An export that fell behind kept old versions in memory](bug-exports-fall-behind.md)
+- [`fetch` kept an early part that it had rejected](bug-fetch-kept-a-rejected-early-part.md)
+- [A run of fewer nodes than copies had too few copies](bug-fewer-nodes-than-copies.md)
+- [Figures on the page and in `ps` misled](bug-figures-on-the-page-mislead.md)
+- [`--rates=FILE` was no input](bug-file-after-an-equals-sign-was-no-input.md)
+- [The results folder deleted files by their names alone](bug-files-deleted-by-name-alone.md)
+- [First values that did not fit their type were changed](bug-first-values-that-do-not-fit.md)
+- [Flags, stations in turn, stages and datums were passed over](bug-flags-stations-and-stages.md)
+- [A program's floating-point traps killed its nodes at saves](bug-floating-point-traps-kill-nodes.md)
+- [A kernel's forked child saw the parent's later writes](bug-forked-child-saw-later-writes.md)
+- [A reinstalled founder made a second cluster](bug-founder-makes-a-second-cluster.md)
+- [A free outlet latched shut](bug-free-outlet-latches-shut.md)
+- [One full disk held up a repair, a drain or a resume](bug-full-disks-hold-a-run.md)
+- [A full port range failed the run](bug-full-port-range.md)
+- [A river's wall dammed other valleys](bug-guessed-walls-dam-other-valleys.md)
+- [Holes in a record passed](bug-holes-in-records.md)
+- [Horton's infiltration never reached its final rate](bug-horton-never-reaches-its-final-rate.md)
+- [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
+- [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
+- [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
+- [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
+- [`ll.load` listed arrays that the run had not exported](bug-load-listed-other-arrays.md)
+- [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
+- [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
+- [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
+- [Markers of missing values passed in other units](bug-markers-in-other-units.md)
+- [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
+- [New checks on series misfired](bug-new-checks-on-series-misfired.md)
+- [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
+- [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
+- [An old record passed for the true one](bug-old-record-passes.md)
+- [One token stood for two jobs](bug-one-token-two-jobs.md)
+- [The launcher asked for too few open files](bug-open-files-were-miscounted.md)
+- [An option after a script's name was ignored](bug-options-after-a-script-were-ignored.md)
+- [Padding made equal tiles differ](bug-padding-in-tiles.md)
+- [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
+- [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
+- [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
+- [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
+- [Printed lines repeat or go missing after a resume](bug-printed-lines-after-a-resume.md)
+- [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
+- [A raster's factor, feet, projection or spheroid was passed over](bug-raster-labels-passed-over.md)
+- [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)
+- [The registry stopped on disks without inodes, or that root had filled](bug-registry-stops-on-a-full-disk.md)
+- [A second continuation forgot when raised ground had been flooded](bug-regraded-cells-forget-their-arrival.md)
+- [Removed variables stayed on a former voter](bug-removed-variables-stay-on-a-former-voter.md)
+- [A replay hid a node's different call](bug-replay-hides-a-different-call.md)
+- [A report changed the numbers that it was given](bug-report-changed-numbers.md)
+- [A report field that only one node gave was dropped](bug-report-field-of-one-node.md)
+- [A reshard adopted the work of a node that had made another call](bug-reshard-adopts-diverged-work.md)
+- [A restart forgot what was known of a script's variables](bug-restart-forgot-variables.md)
+- [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
+- [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
+- [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
+- [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
+- [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
+- [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
+- [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
+- [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
+- [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
+- [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
+- [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
+- [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
+- [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
+- [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)
+- [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
+- [A second flow in a package was dropped](bug-second-flow-in-a-package.md)
+- [A section along a tidal edge read zero](bug-section-on-a-held-edge-reads-zero.md)
+- [A sequential run took another run's results for its own](bug-sequential-run-let-go-of-its-folder.md)
+- [Rows, rain and a stated unit were dropped from series](bug-series-rows-and-units-dropped.md)
+- [A changed shared input passed when the agents were restarted in turn](bug-shared-input-through-restarts.md)
+- [A result that was another's sidecar failed the next run](bug-sidecars-moved-twice.md)
+- [A drowned weir at a slant dammed a river](bug-slanting-drowned-weir-dams-a-river.md)
+- [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)
+- [A save to a slow disk was abandoned after 120 s](bug-slow-save-abandoned.md)
+- [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
+- [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)
+- [A snapshot in a loop repeated its first value](bug-snapshot-repeats-its-first-value.md)
+- [The page showed old figures as true](bug-stale-page.md)
+- [A stop named only some of the lost tiles](bug-stop-names-only-some-tiles.md)
+- [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
+- [Surplus copies of results stay until `rm`](bug-surplus-copies-of-results.md)
+- [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
+- [Numbers were a thousand times off](bug-thousands-by-separators.md)
+- [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
+- [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
+- [Times were read in whichever way met the run](bug-times-read-to-fit-the-run.md)
+- [The checks' reruns disturbed correct Python scripts](bug-trials-disturbed-the-script.md)
+- [`--trust-disk` did nothing for a moved folder](bug-trust-disk-ignores-a-moved-folder.md)
+- [Two old images vouched for each other](bug-two-images-vouch-for-each-other.md)
+- [Undeclared gaps became ground or water, even by our own advice](bug-undeclared-gaps-in-rasters.md)
+- [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
+- [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
+- [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
+- [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
+- [Waves grew in a plain river](bug-unstable-uniform-river.md)
+- [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
+- [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
+- [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
+- [A stated zone lost with no word](bug-zones-that-contradict.md)

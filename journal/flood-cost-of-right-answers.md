@@ -10,3 +10,14 @@ depend on the machine.
 
 A river pays for the faster signal. A storm pays for the rule on waiting, since most of its cells hold only a few millimetres. Each update also has a division and a store more, and
 each face a division.
+
+## Times
+
+Release builds of ed59119 and 6d18003 ran alternately on 32 vCPUs of an AMD EPYC with AVX2. Each time is for `run` and `verify` with seed 5, and every run is listed.
+
+| flood | build | seconds | CPU seconds | steps | billion updates |
+| --- | --- | --- | --- | --- | --- |
+| `county` | 0.4.0 | 15.72, 15.08, 15.10 | 459, 440, 442 | 6,194 | 10.7 |
+| | scheme 5 | 31.90, 30.90, 29.29 | 897, 896, 882 | 6,484 | 21.2 |
+| `river` | 0.4.0 | 14.12, 14.28, 14.11 | 347, 353, 350 | 44,513 | 7.5 |
+| | scheme 5 | 17.18, 16.98, 16.18 | 432, 429, 408 | 50,021 | 8.3 |
