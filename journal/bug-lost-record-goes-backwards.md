@@ -28,3 +28,7 @@ stop in these ways.
 If no record and no folder is within reach, nothing tells the run from a new one, and it starts from zero. A new run must not wait for machines that
 it never used, and a leader can't know that its registry was put back. That is
 `known_issue_a_run_whose_record_and_machines_are_all_out_of_sight_starts_from_zero`. The other tests are beside it, in `stories/doubts.rs`.
+
+**The simulator's excuse is too wide.** A model that read the change found this. With a record in doubt, `may_have_lost_a_save` excuses a stop once `copies` machines
+were ever destroyed, or one if the record names no save, without a look at the disks. That could hide the loss of a confirmed save, though not a wrong result.
+It should also require that the confirmed save is not whole on the disks that are left. That is not done yet.
