@@ -46,8 +46,8 @@ pub struct History {
     pub unseen_without_record: Option<BTreeSet<NodeId>>,
     /// Whether, in that time, no machine within reach has had any part of what was called saved.
     was_out_of_sight: bool,
-    /// The last save of which a node has done without its part. That part has no task, and gets no new copies.
-    done_without: Option<SaveId>,
+    /// The parts that their nodes have done without, by epoch, number and owner. They have no task, and get no new copies.
+    done_without: BTreeSet<(u64, u64, NodeId)>,
     /// How often the registry has lost its true record, and with it the first values of `flow.read`.
     pub records_lost: u32,
     /// Whether the last node to miss its save needed a value that nobody had, before it met any of its tiles.
@@ -340,15 +340,15 @@ impl World {
             return self.history.troubled_at = self.clock.now;
         };
         if view.short_of_copies > 0 {
-            let has_rot = self.history.harmed.values().any(|&time| time == Micros::MAX);
-            if view.error.is_some() || has_rot || self.conditions.coordinator.save_every == SaveEvery::Never {
+            if self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never {
                 self.history.troubled_at = self.clock.now;
             } else if self.clock.now > self.history.troubled_at + REPAIR_TIME {
-                self.violation(format!("the lost copies of save {} are not made again", save.number));
+                let disks = self.all_disks();
+                if self.history.manifests_of(save).all(|part| hold(&disks, part.node, save)) {
+                    self.violation(format!("the lost copies of save {} are not made again", save.number));
+                }
+                self.history.troubled_at = self.clock.now;
             }
-            return;
-        }
-        if self.history.done_without == Some(save) {
             return;
         }
         self.tally.note("repairs checked");
@@ -393,7 +393,7 @@ impl World {
     /// A node begins from this manifest, or from none. It must be its part of the save that it was started from.
     pub fn check_restored(&mut self, node: NodeId, save: SaveId, restored: Option<&Manifest>) {
         if restored.is_none() {
-            self.history.done_without = Some(save);
+            self.history.done_without.insert((save.epoch, save.number, node));
         }
         let filed = self.history.manifests.get(&(save.epoch, save.number, node));
         if !filed.is_some_and(|filed| restored.map_or(filed.cut.tasks == 0, |restored| *restored == **filed)) {
@@ -448,7 +448,7 @@ impl World {
         let Config { machines, save_every, .. } = self.conditions.coordinator;
         let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
         let stayed = |node| written_on(node) == record.machine(node);
-        for owner in 0..nodes {
+        for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner))) {
             let holders = holders(record, owner);
             if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
@@ -494,6 +494,9 @@ impl World {
         self.tally.add("reshards", view.reshards);
         self.tally.add("shifts", view.shifts);
         self.tally.add("roll-backs", view.roll_backs);
+        if *outcome != Outcome::Complete && !self.keeps_what_was_saved() {
+            return self.violation(format!("a save is lost that no fault has destroyed. The run ended with {outcome:?}"));
+        }
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),
             Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }
@@ -531,6 +534,18 @@ impl World {
                 self.violation("work was redone without a fault".into());
             }
         }
+    }
+
+    /// Whether the disks hold a save with all the tasks that were called saved, but for parts of which faults have hit every
+    /// copy. No reason to stop is a reason to lose those.
+    fn keeps_what_was_saved(&self) -> bool {
+        let (history, disks) = (&self.history, self.all_disks());
+        let is_accounted_for = |part: &Arc<Manifest>| {
+            part.cut.tasks == 0 || hold(&disks, part.node, part.save) || history.is_struck(part, &BTreeSet::new())
+        };
+        let mut saves = history.manifests.values().map(|manifest| manifest.save);
+        history.confirmed == 0
+            || saves.any(|save| history.stands_for_confirmed(save) && history.manifests_of(save).all(is_accounted_for))
     }
 
     /// Whether what faults have destroyed may have been a save that counted, for all that
