@@ -202,13 +202,18 @@ impl<K: Named> Node<K> {
         }
     }
 
+    /// Call it before each part of a save is written.
+    pub(crate) fn report_first_reads(&mut self) {
+        self.first_reads.report(self.names.len()).into_iter().for_each(|report| self.out.report(report));
+    }
+
     #[cold]
     fn serve_engine(&mut self, action: engine::Action<K, Arc<ledgerline_store::Spilled>>) {
         match action {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
             engine::Action::Save { number, cut, items } => {
-                self.first_reads.report(self.names.len()).into_iter().for_each(|report| self.out.report(report));
+                self.report_first_reads();
                 let (layout, variables) = (Some(self.started().layout.clone()), self.variables.clone());
                 self.saves.write(number, Cut { layout, variables, ..cut }, items);
                 self.saves.advance(&mut self.out);

@@ -124,7 +124,7 @@ impl<K: Named> Node<K> {
     }
 
     pub(crate) fn take_in_reshard(&mut self, found: &mut Findings<K>) {
-        found.names.clear();
+        self.names.extend(found.names.drain(..).map(|(_, tile, name)| (tile, name)));
         found.marks.clear();
         let resharding = self.resharding();
         let Step::Walking(reshard) = &mut resharding.step else { return found.batch.clear() };
@@ -132,6 +132,7 @@ impl<K: Named> Node<K> {
             Ok(None) => {}
             Ok(Some(part)) => {
                 resharding.step = Step::Gathering(part);
+                self.report_first_reads();
                 self.go_on_resharding();
             }
             Err(error) => self.refuse_reshard(error),
