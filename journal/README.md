@@ -197,6 +197,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
+- [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
 - [One token stood for two jobs](bug-one-token-two-jobs.md)
 - [The launcher asked for too few open files](bug-open-files-were-miscounted.md)
 - [An option after a script's name was ignored](bug-options-after-a-script-were-ignored.md)
@@ -216,6 +217,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A report changed the numbers that it was given](bug-report-changed-numbers.md)
 - [A report field that only one node gave was dropped](bug-report-field-of-one-node.md)
 - [A reshard adopted the work of a node that had made another call](bug-reshard-adopts-diverged-work.md)
+- [After a reshard, a stop could leave out a tile's name](bug-reshard-forgets-names.md)
 - [A restart forgot what was known of a script's variables](bug-restart-forgot-variables.md)
 - [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)

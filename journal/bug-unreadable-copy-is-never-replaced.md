@@ -10,3 +10,7 @@ can't cause is the machine's, so the node moves. The test is `an_unreadable_copy
 
 Deleting the copy was rejected: a loose cable gives the same error, and the copy may be the last. The price is that a copy which was replaced on another
 machine may stay on the disk until its agent restarts.
+
+**A loss that did not come again.** The tester's script has a control, in which the sector gives wrong bytes and no error. On one day that lost the results in 4 of 6 runs. The next day, on the
+same commit, 48 of 48 runs passed, in three builds, loaded and idle: the copy was removed and made again within half a second. The logs of the first day were not kept, so the cause is unknown.
+The script spoils two copies, of which a fetch reads one, and takes any read of the bad block for the agent's. A read-ahead into the other would give just that outcome, but none was seen, even 6 blocks away.

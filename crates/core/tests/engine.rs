@@ -319,8 +319,7 @@ fn nothing_comes_of_a_version_from_another_walk_even_if_its_writer_and_first_rea
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_versions_that_change_nodes_pile_up_behind_a_slow_reader() {
+fn versions_that_change_nodes_do_not_pile_up_behind_a_slow_reader() {
     const BYTES: usize = 64 << 10;
     let mut cluster = Cluster::new(4, BYTES);
     // Nodes 0 and 1 update tile 3 in turn, as their tasks' second output. Node 2 reads each version, and runs nothing.
@@ -338,5 +337,38 @@ fn known_issue_versions_that_change_nodes_pile_up_behind_a_slow_reader() {
     }
     cluster.run_workers();
     let held = cluster.nodes[0].engine.counters().peak_memory_bytes;
-    assert!(held <= config(0, 4).copy_budget + 4 * BYTES as u64, "known issue: {held} bytes are held");
+    assert!(held <= config(0, 4).copy_budget + 4 * BYTES as u64, "{held} bytes are held");
+
+    let Node { batch, engine, .. } = &mut cluster.nodes[2];
+    engine.apply(batch);
+    cluster.run_workers();
+    assert_eq!(cluster.nodes.iter().map(|node| node.engine.counters().tasks_executed).sum::<u64>(), 400);
+}
+
+#[test]
+fn spilled_versions_do_not_pile_up_behind_a_slow_reader() {
+    const BYTES: usize = 256 << 10;
+    let mut cluster = Cluster::with(2, BYTES, |config| Config { memory: 2 * BYTES as u64, ..config });
+    // Node 0 writes four tiles in turn, of which two fit in its memory. Node 1 reads each version, and runs nothing.
+    for Node { walk, batch, .. } in &mut cluster.nodes {
+        (0..4).for_each(|_| _ = walk.declare(BYTES, 0.into(), 0, batch, || None).unwrap());
+        for tile in (2..6).cycle().take(100) {
+            let read = [Access { tile, mode: Mode::Read }, Access { tile: 1, mode: Mode::Update }];
+            for accesses in [&[Access { tile, mode: Mode::Write }][..], &read] {
+                walk.task(Step { fingerprint: 0, accesses }, batch, || 1).unwrap();
+            }
+        }
+    }
+    let Node { batch, engine, .. } = &mut cluster.nodes[0];
+    engine.apply(batch);
+    while engine.has_work() {
+        while let Some(Work::Run(ticket, _, job)) = engine.next_work() {
+            engine.finish(ticket, job.run(|views| add_up(1, views)).unwrap());
+        }
+        while let Some(Action::Spill(pin, _)) = engine.poll_action() {
+            engine.spilled(pin, ());
+        }
+    }
+    // The newest version of each tile, and the four that the copy budget allows.
+    assert_eq!(engine.counters().tasks_executed, 8);
 }

@@ -448,7 +448,8 @@ impl World {
         let Config { machines, save_every, .. } = self.conditions.coordinator;
         let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
         let stayed = |node| written_on(node) == record.machine(node);
-        for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner))) {
+        for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner)))
+        {
             let holders = holders(record, owner);
             if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
@@ -495,7 +496,8 @@ impl World {
         self.tally.add("shifts", view.shifts);
         self.tally.add("roll-backs", view.roll_backs);
         if *outcome != Outcome::Complete && !self.keeps_what_was_saved() {
-            return self.violation(format!("a save is lost that no fault has destroyed. The run ended with {outcome:?}"));
+            return self
+                .violation(format!("a save is lost that no fault has destroyed. The run ended with {outcome:?}"));
         }
         match outcome {
             Outcome::Complete => self.tally.note("runs complete"),

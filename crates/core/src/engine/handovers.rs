@@ -68,15 +68,22 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.hand_over(key);
     }
 
-    /// Answers the node that overwrites this version, if that has asked and the version is written.
+    /// Answers the node that overwrites this version, if that has asked and the version is written. Like a successor on
+    /// this node, it waits for the version's other readers if too many versions are left over already.
     pub(super) fn hand_over(&mut self, key: Key) {
-        let version = &mut self.versions[key];
-        if version.state == State::Held
-            && let Some(peer) = version.next_owner.take()
-        {
-            let (name, stamp, written_at) = (version.name, version.stamp, version.written_at);
-            self.transfers.say(peer, Message::Handover(Handover { name, stamp, written_at, save: self.cuts.newest }));
+        let version = &self.versions[key];
+        let Some(peer) = version.next_owner.filter(|_| version.state == State::Held) else { return };
+        // Its readers are all known only once the walk has passed the overwrite.
+        if !version.overwritten || version.needs > 0 || self.keeping.is_owed_to_others(version, peer) {
+            if !version.leftover && self.is_over_copy_budget(version.size()) {
+                return;
+            }
+            self.begin_leftover(key);
         }
+        let version = &mut self.versions[key];
+        version.next_owner = None;
+        let (name, stamp, written_at) = (version.name, version.stamp, version.written_at);
+        self.transfers.say(peer, Message::Handover(Handover { name, stamp, written_at, save: self.cuts.newest }));
     }
 
     pub(super) fn take_over(&mut self, peer: NodeId, Handover { name, stamp, written_at, save }: Handover) {

@@ -85,6 +85,11 @@ impl Keeping {
         self.in_memory -= if std::mem::take(&mut version.kept_in_memory) { version.size() } else { 0 };
     }
 
+    /// Whether a node other than `peer` has yet to pass its last read of this version.
+    pub fn is_owed_to_others<K, S>(&self, version: &Version<K, S>, peer: NodeId) -> bool {
+        version.readers.iter().any(|&(node, last)| node != peer && last > self.readers[usize::from(node)].heard)
+    }
+
     /// Whether a reader that restarted from the committed save might want this version again.
     fn might_replay<K, S>(&self, version: &Version<K, S>) -> bool {
         version.readers.iter().any(|&(node, last)| last > self.readers[usize::from(node)].committed)
@@ -143,6 +148,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             if self.versions[key].owed == 0 {
                 self.keeping.owed_versions -= 1;
                 self.settle(key);
+            } else {
+                self.hand_over(key);
             }
         }
     }
@@ -151,6 +158,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// successor, retains the version for replay, or drops it.
     pub(super) fn settle(&mut self, key: Key) {
         self.schedule.retry_staged = true;
+        self.hand_over(key);
         let version = &self.versions[key];
         if version.is_shared() {
             return;

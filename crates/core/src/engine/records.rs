@@ -104,7 +104,7 @@ pub(super) struct Version<K, S> {
     pub unused: bool,
     /// Its want has been withdrawn, so any answer but the version itself gives its room back.
     pub withdrawn: bool,
-    /// Its successor has run in another buffer because others still need it, so it counts against the copy budget.
+    /// Its successor has gone ahead, here or on another node, while others still need it. It counts against the copy budget.
     pub leftover: bool,
     /// It is kept for replay and has not left memory since, so it counts against the bound on that.
     pub kept_in_memory: bool,
@@ -122,6 +122,10 @@ impl<K, S> Version<K, S> {
     /// Whether its bytes can be had, now or once it is written or has arrived.
     pub fn has_bytes(&self) -> bool {
         self.state != State::Held || self.data.is_some() || !matches!(self.backing, Backing::None)
+    }
+
+    pub fn is_spilled(&self) -> bool {
+        matches!(self.backing, Backing::Spilled(_))
     }
 
     /// Whether anyone but its successor needs its bytes.

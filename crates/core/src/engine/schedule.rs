@@ -245,6 +245,18 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         }
     }
 
+    /// Whether a successor must wait rather than leave `bytes` more of old versions to their readers.
+    pub(super) fn is_over_copy_budget(&self, bytes: u64) -> bool {
+        self.memory.leftovers > 0 && self.memory.leftovers + bytes > self.copy_budget()
+    }
+
+    /// A version that others still need counts against the copy budget from now on, in memory or in the spill file.
+    pub(super) fn begin_leftover(&mut self, key: Key) {
+        if !std::mem::replace(&mut self.versions[key].leftover, true) {
+            self.memory.leftovers += self.versions[key].size();
+        }
+    }
+
     /// A version no longer counts against the copy budget, so a blocked task may be able to copy.
     pub(super) fn end_leftover(&mut self, key: Key) {
         if std::mem::take(&mut self.versions[key].leftover) {
@@ -294,7 +306,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// Works out what a task needs, or returns `None` if it should wait for others to finish with an old version.
     fn memory_need(&mut self, task: TaskKey) -> Option<MemoryNeed> {
         let mut need = MemoryNeed { resident: true, ..MemoryNeed::default() };
-        let (mut for_others, mut for_replay) = (0, 0);
+        let (mut for_others, mut for_replay, mut on_disk) = (0, 0, 0);
         for slot in &self.tasks[task].slots {
             let old = &self.versions[slot.old];
             if slot.first && old.data.is_none() {
@@ -307,14 +319,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 for_others += old.size();
             } else if !reusable || old.successor_needs > u32::from(slot.mode.reads()) {
                 need.fresh += old.size();
+                on_disk += if !reusable && old.is_spilled() && old.is_shared() { old.size() } else { 0 };
             } else if self.keeping.would_keep(old) {
                 for_replay += old.size();
             }
         }
         need.fresh += for_others;
-        let leftovers = self.memory.leftovers;
-        let over_budget = leftovers > 0 && leftovers + for_others > self.copy_budget();
-        if for_others > 0 && (over_budget || !self.has_room(need.loads + need.fresh)) {
+        let over_budget = for_others + on_disk > 0 && self.is_over_copy_budget(for_others + on_disk);
+        if over_budget || for_others > 0 && !self.has_room(need.loads + need.fresh) {
             return None;
         }
         if for_replay > 0 && !self.has_room(need.loads + need.fresh + for_replay) {
@@ -408,9 +420,9 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         for slot in slots.iter().filter(|slot| slot.new.is_some()) {
             let old = &mut self.versions[slot.old];
             (old.successor, old.successor_needs) = (None, 0);
-            if old.data.is_some() && (old.needs > 0 || old.owed > 0 || old.pins > u32::from(slot.pinned)) {
-                old.leftover = true;
-                self.memory.leftovers += old.size();
+            let is_needed = old.needs > 0 || old.owed > 0 || old.pins > u32::from(slot.pinned);
+            if is_needed && (old.data.is_some() || old.is_spilled()) {
+                self.begin_leftover(slot.old);
             }
             self.settle(slot.old);
         }
