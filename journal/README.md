@@ -219,6 +219,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A reshard adopted the work of a node that had made another call](bug-reshard-adopts-diverged-work.md)
 - [After a reshard, a stop could leave out a tile's name](bug-reshard-forgets-names.md)
 - [A restart forgot what was known of a script's variables](bug-restart-forgot-variables.md)
+- [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
 - [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
@@ -251,6 +252,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
 - [Surplus copies of results stay until `rm`](bug-surplus-copies-of-results.md)
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
+- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)

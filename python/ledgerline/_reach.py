@@ -343,6 +343,9 @@ class Reach:
                 if hasattr(type(value), "__get__"):
                     if is_used or (is_special and (is_named or not _HOUSEKEEPING.fullmatch(name))):
                         self._follow(name, value)
+                        if id(value) in self.caches:
+                            place = Place(base, (name,), base, value, name, is_compared_at_once=False)
+                            self.places[f"{base.__name__}.{name}", id(base)] = place
                 elif is_used and not is_special:
                     self._variable(f"{base.__name__}.{name}", Place(base, (name,), base, value, name))
 

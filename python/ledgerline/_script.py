@@ -47,6 +47,13 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
     return False
 
 
+def mentions(name: str) -> bool:
+    """Whether the source of the script, or of its own modules, uses a name."""
+    files = (vars(module).get("__file__") or "" for key, module in _loaded().items() if is_own(key))
+    trees = (tree_of(file) for file in files if file.endswith(".py"))
+    return any(used == name for tree in filter(None, trees) for used, _ in names_in(tree))
+
+
 def _files(frame: types.FrameType, packages: set[str]) -> set[str]:
     """The script's source files: those that led to `frame`, and the loaded modules that might open a flow."""
     modules = _modules_of(packages)

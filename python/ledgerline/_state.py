@@ -16,7 +16,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from . import _process, _processor, _tasks, _trials
+from . import _caches, _process, _processor, _tasks, _trials
 from ._contents import CONTAINERS, OWN_PACKAGES, is_own
 from ._frozen import Frozen
 from ._native import Error, Session, Slot, Watch
@@ -28,6 +28,8 @@ from ._variables import END, Baseline, Outer, Variable
 
 # Arguments up to this size are kept, to run a task again.
 _LARGEST_WITNESS = 64 << 20
+# So many of a function's first runs on a node are tried if they add to a cache.
+_FIRST_RUNS = 8
 
 
 class _Function:
@@ -42,6 +44,8 @@ class _Function:
         # Its first task, and the first since the script last changed one of its variables.
         self.witnesses: list[Witness] = []
         self.is_pure = False
+        # The code of the remembering functions with which one of its tasks has been tried.
+        self.tried: set[types.CodeType] = set()
 
     def last_read(self) -> int:
         """A time after which none of its tasks runs."""
@@ -63,6 +67,7 @@ class State:
         self.frozen: dict[int, Frozen] = {}
         self.reads = Reads(frame)
         self.gate = Gate()
+        self.caches = _caches.Caches(session)
         self._by_code: dict[object, _Function] = {}
         self._outers: weakref.WeakValueDictionary[object, Outer] = weakref.WeakValueDictionary()
         # The first name under which each place and each container was met, with what keeps its id from being reused.
@@ -153,7 +158,7 @@ class State:
                 # The script may have used the name for something else since.
                 if variable.latest.slot.is_as_called():
                     variable.trail.add(variable.latest.slot.digest())
-                variable.note_trail(END)
+                variable.note_whole_trail()
                 if variable.changed:
                     _note_changed_arrays(variable.changed)
                 # Addresses may differ. But if it is none on any node, all nodes' values are compared.
@@ -170,6 +175,7 @@ class Watcher:
         self.native = Watch(lambda calls: (at_call() or int)(calls))
         self._outers: dict[Slot, Outer] = {}
         self._frozen: list[Frozen] = []
+        self._caches: list[Any] = []
         self._subject = Subject("", body, [], [], [], [])
 
     def _at_call(self, calls: int) -> int:
@@ -179,12 +185,12 @@ class Watcher:
                 self._look_around(calls)
             except Finding as finding:
                 self._state.refuse(finding)
-        # A resumed run must have the same values as far as its save, wherever in the list that was cut.
+        # Once a task changes a variable, the nodes compare its values only as far as the last mark before that.
         count = calls if self._function.calls == 1 else self._function.calls * (not calls)
         if _process.ON_NODE and count and count == _next_mark(count - 1):
             for variable in (outer.variable for outer in self._subject.read):
                 if variable.trail.varies() and not variable.changer:
-                    variable.note_trail(Watch.now())
+                    variable.trail.mark(Watch.now())
         return _next_mark(calls)
 
     def _look_around(self, calls: int) -> None:
@@ -212,7 +218,7 @@ class Watcher:
             for outer in self._subject.read:
                 outer.variable.trail.add(outer.slot.digest())
                 if _is_power(self._function.calls):
-                    outer.variable.note_trail(Watch.now())
+                    outer.variable.trail.mark(Watch.now())
 
     def _note_callers(self) -> None:
         if self._state.reads.note_callers(self._function.name, list(self._outers.values())):
@@ -239,6 +245,8 @@ class Watcher:
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
         self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities)
         self.native.set_slots(list(self._outers))
+        self._caches = [cache for cache in caches if _process.ON_NODE and hasattr(cache, "cache_parameters")]
+        state.caches.meet(self._caches, outers)
         found = reach.dispatchers.items() if _process.ON_NODE and not self._pure else ()
         self._frozen = [state.frozen.setdefault(key, Frozen(dispatcher, state.session)) for key, dispatcher in found]
         for name in _processor.functions_used(reach.attributes, reach.libraries) if compare else ():
@@ -275,13 +283,33 @@ class Watcher:
                 if _is_power(function.doubtful_runs):
                     _trials.try_changes(self._subject, args, self._state.gate)
                 function.doubtful_runs += 1
+            if not run and _process.ON_NODE:
+                _trials.try_identities(self._subject, args, self._state.gate)
+        before = (_tasks.copied(args), _caches.uses(self._caches)) if self._caches and self._tries_caches(run) else None
         returned = self._subject.body(*args)
         for frozen, count in versions:
             frozen.note_since(count)
         if due:
             for slot in Watch.after(due):
                 self._changed_by_a_task(self._outers[slot])
+        if before:
+            self._try_caches(*before)
         return returned
+
+    def _tries_caches(self, run: int) -> bool:
+        """A save may get a task as soon as it ends, and no later start could try it."""
+        has_untried = any(cache.__wrapped__.__code__ not in self._function.tried for cache in self._caches)
+        return not self._pure and (has_untried or run < _FIRST_RUNS or _is_power(run))
+
+    def _try_caches(self, args: tuple[Any, ...], uses: list[tuple[int, int]]) -> None:
+        """Tries the task with those that it has added to, or that its function has used for the first time."""
+        due, tried = [], self._function.tried
+        for cache, then, now in zip(self._caches, uses, _caches.uses(self._caches), strict=True):
+            if now[1] > then[1] or (now != then and cache.__wrapped__.__code__ not in tried):
+                tried.add(cache.__wrapped__.__code__)
+                due.append(cache)
+        if due:
+            self._state.caches.try_empty(self._subject, due, args, self._state.gate)
 
     def _wants_a_witness(self, run: int) -> bool:
         function, subject = self._function, self._subject
@@ -363,6 +391,7 @@ class Watcher:
         """Looks for what has changed, or come into reach, since the last look."""
         if not self._pure:
             self._discover(compare=False)
+            self._state.caches.note_forgetful(self._caches)
             large = [slot for slot, outer in self._outers.items() if outer.scripts and slot.is_large()]
             for slot in Watch.after(large):
                 self._changed_meanwhile(self._outers[slot])

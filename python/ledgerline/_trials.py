@@ -6,7 +6,7 @@ A task is run only with the variables of its own call, while no pure task runs, 
 import contextlib
 import threading
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -145,27 +145,41 @@ def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
         outer.variable.note_cleared(subject.name)
 
 
-def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
-    """Runs a task as if in another process, and with empty caches. They stay empty, so it is for the list's end."""
-
-    def outcome() -> object:
-        with _undone(subject):
-            return _tasks.outcome(subject.body, args)
-
+def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+    """Runs a task as if in another process."""
     with gate.closed():
         for module, name in subject.identities:
-            here = outcome()
+            here = outcome_of(subject, args)
             with _tasks.as_if_elsewhere(module, name):
-                if outcome() != here:
+                if outcome_of(subject, args) != here:
                     raise Finding(f"{subject.name} depends on `{module.__name__}.{name}`, which differs between nodes")
+
+
+def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+    """Runs a task as if in another process, and with empty caches. They stay empty, so it is for the list's end."""
+    with gate.closed():
+        try_identities(subject, args, gate)
         for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
-            remembered = outcome()
+            remembered = outcome_of(subject, args)
             cache.cache_clear()
-            if outcome() != remembered:
-                raise Finding(
-                    f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "
-                    "when it is called again. Each node has a cache of its own"
-                )
+            if outcome_of(subject, args) != remembered:
+                raise for_a_cache(subject, cache)
+
+
+def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, object] = {}) -> object:
+    """What a task would leave in its tiles, if some of its variables had these values."""
+    with _undone(subject):
+        for outer, value in values.items():
+            outer.assign(value)
+        return _tasks.outcome(subject.body, args)
+
+
+def for_a_cache(subject: Subject, cache: Any) -> Finding:
+    """For a task that gives other bytes with an empty cache."""
+    return Finding(
+        f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "
+        "when it is called again. Each node has a cache of its own"
+    )
 
 
 def refuse_overwritten(variable: Variable) -> None:

@@ -7,7 +7,7 @@ import types
 
 import numpy as np
 
-from ._native import Session, Slot, Trail
+from ._native import Session, Slot
 from ._reach import Place
 from ._snapshot import LARGEST_ARRAY, Snapshot
 
@@ -26,7 +26,7 @@ class Variable:
         scope, closing, path = scope.partition(")")
         self.shown = f"`{name}{path}`{bracket}{scope}{closing}"
         self.what = f"the variable {self.shown}"
-        self.trail = Trail()
+        self.trail = session.trail(self.what)
         # The names of the first function that changed it, and of the first that broke rule 2 if any task reads it.
         self.changer: str | None = None
         self.overwriter: str | None = None
@@ -45,9 +45,9 @@ class Variable:
         """It and its twins."""
         return [self, *self.twins]
 
-    def note_trail(self, time: int) -> None:
-        """Has the nodes, and the run's later starts, compare the values so far."""
-        self._session.note_variable(self.what, digests={time: self.trail.digest()})
+    def note_whole_trail(self) -> None:
+        """The list has ended. Has the nodes, and the run's later starts, compare all its values."""
+        self._session.note_variable(self.what, digests={END: self.trail.digest()})
 
     def note_change(self, function: str, since: int) -> None:
         """A task of `function` has changed it, at a call no earlier than `since`."""

@@ -31,9 +31,3 @@ def test_known_issue_data_that_differs_in_a_work_array(scene):
 def test_known_issue_data_that_differs_in_a_compiled_object(scene):
     before = "from scipy.sparse import csc_array, linalg\nlu = linalg.splu(csc_array(np.random.rand(1, 1)))"
     assert is_refused(program(scene, before + kernel("h[:] = lu.solve(h + 1)"), "step.map(y)"))
-
-
-@known("each node fills the cache with a fresh value, and never uses it again")
-def test_known_issue_a_stale_cache_that_each_node_uses_once(scene):
-    before = "@functools.cache\ndef rate(): return n" + kernel("h += rate()")
-    assert is_refused(program(scene, before, "for n in (0, 5):\n    step(y[n])"))

@@ -84,11 +84,18 @@ def test_so_is_one_that_differs_only_in_a_stretch_of_the_saved_calls(stopped):
     assert "`rain`, which step reads, differs" in stopped.refusal(2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no digest is kept of the last few saved calls")
-def test_known_issue_a_value_that_differs_only_in_the_last_saved_call(stopped):
-    stopped.begin(kernel("h += rain"), "for t in range(40):\n    rain = t + value * (t == 39)\n    step(y[0])")
+@layouts
+@pytest.mark.parametrize("rain", ["t + value * (t == 39)", "(value - 5000000) * (t > 20)"])
+def test_so_is_one_that_differs_only_in_the_last_saved_calls(stopped, rain, nodes):
+    stopped.begin(kernel("h += rain"), f"for t in range(40):\n    rain = {rain}\n    step(y[0])")
     stopped.value.write_text("6000000")
-    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
+    assert "`rain`, which step reads, differs" in stopped.refusal(nodes)
+
+
+@layouts
+def test_values_that_vary_alike_in_each_start_are_resumed(stopped, nodes):
+    stopped.begin(kernel("h += rain"), "for t in range(45):\n    rain = t\n    step(y[t % 6])")
+    assert stopped.result(nodes).tolist() == [sum(range(tile, 45, 6)) for tile in range(6)]
 
 
 @layouts
@@ -116,17 +123,39 @@ def test_a_run_that_the_audit_has_failed_is_not_resumed(stopped):
     assert (stopped.scene.run("--nodes", 2, "--fresh", stopped.script)["y"] == STEPS).all()
 
 
-def test_nor_is_one_that_a_last_trial_has_failed(stopped):
-    # The cache is tried at the list's end, and only by a process that has run its kernel.
+def test_nor_is_one_that_a_trial_has_failed(stopped):
     before = "@functools.cache\ndef draw(): return time.time()" + kernel("h += draw()")
     stopped.begin(before, "", last="step.map(y)")
     assert "`draw` has remembered" in stopped.refusal(2)
     assert "the run can't be resumed" in stopped.refusal(2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cache is tried only at the end, on a task of that start"
+@pytest.mark.parametrize(
+    ("before", "value", "cause"),
+    [
+        ("@functools.cache\ndef draw(): return time.time()", "draw()", "`draw` has remembered"),
+        ("@functools.lru_cache\ndef draw(): return time.time()\ndraw()", "draw()", "`draw` has remembered"),
+        ("@functools.cache\ndef draw(): return time.time()", "draw() if h[0] == 11 else 1", "`draw` has remembered"),
+        ("", "os.getpid()", "`os.getpid`"),
+    ],
 )
-def test_known_issue_a_cached_draw_that_only_saved_tasks_used(stopped):
-    stopped.begin("@functools.cache\ndef draw(): return time.time()" + kernel("h += draw()"), "step.map(y)")
-    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
+def test_no_task_is_saved_that_used_a_cached_draw_or_the_process(scene, before, value, cause):
+    # The script never gets to its end, where a later start would have no such task to try.
+    block = "for _ in range(13):\n    step.map(y)\nflow.read(y)\nraise ValueError('it got here')"
+    assert cause in scene.fail("--nodes", 2, "--audit", 0, program(scene, before + kernel(f"h += {value}"), block))
+
+
+@layouts
+def test_a_cache_may_not_be_filled_anew_with_another_value_after_a_stop(stopped, nodes):
+    before = "@functools.cache\ndef rate(): return n" + kernel("h += rate()")
+    stopped.begin(before, "n = 1\nstep.map(y)", last="n = 2\nstep.map(y)")
+    assert "`rate` (line" in stopped.refusal(nodes)
+
+
+@layouts
+def test_work_space_and_a_folder_from_a_cache_may_differ_after_a_stop(stopped, nodes):
+    before = "setup = {'size': 1, 'in': '.'}\n@functools.cache\ndef work(): return np.zeros(setup['size'])\n"
+    before += "@functools.cache\ndef folder(): return tempfile.mkdtemp(dir=setup['in'])"
+    before += kernel("h[:] = np.add(h, setup['t'] * os.path.isdir(folder()), out=work())")
+    stopped.begin(before, "setup['t'] = 1\nstep.map(y)", last="setup['t'] = 2\nstep.map(y)")
+    assert (stopped.result(nodes) == 3).all()

@@ -272,3 +272,43 @@ def test_nodes_may_not_compile_a_helper_with_different_values(scene):
 def test_a_helper_may_be_compiled_anew_for_each_value(scene):
     block = "for n in range(6):\n    fast = numba.njit(rate)\n    step(y[n])"
     assert scene.run("--nodes", 2, program(scene, RATE + kernel("h += fast()"), block))["y"].tolist() == list(range(6))
+
+
+# What is set up, how a kernel gets the value, and what the block sets.
+CACHES = {
+    "a function": ("@functools.cache\ndef rate(): return n", "rate()", "n"),
+    "a small cache": ("setup = {}\n@functools.lru_cache(4)\ndef rate(of): return setup[of]", "rate('a')", "setup['a']"),
+    "a method": (
+        "class Soil:\n    @functools.cache\n    def rate(self): return self.n\nsoil = Soil()",
+        "soil.rate()",
+        "soil.n",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CACHES)
+def test_a_stale_cache_is_found_although_each_node_uses_it_once(scene, case):
+    before, value, target = CACHES[case]
+    script = program(
+        scene, before + kernel(f"h += {value}"), f"for tile in (0, 5):\n    {target} = tile\n    step(y[tile])"
+    )
+    error = scene.fail("--nodes", 2, "--audit", 0, script)
+    assert "`rate` (line" in error and "has remembered" in error
+
+
+@pytest.mark.parametrize(
+    ("before", "value", "each_round"),
+    [
+        ("@functools.cache\ndef rate(): return n", "rate()", "rate.cache_clear()"),
+        ("", "rate()", "rate = functools.cache(lambda: n)"),
+        ("@functools.cache\ndef rate(_): return n", "rate(n)", ""),
+        ("@functools.lru_cache(1)\ndef rate(t): return n * t", "rate(0) + rate(1)", ""),
+        ("setup = {'a': 1}\n@functools.cache\ndef rate(): return setup['a']", "rate() * setup['n']", "setup['n'] = n"),
+        (CACHES["a method"][0], "soil.rate()", "soil = Soil(); soil.n = n"),
+        ("@functools.cache\ndef up_to(k): return k and up_to(k - 1) + 1", "up_to(400) - 400 + n", ""),
+    ],
+    ids=["emptied", "made anew", "another key", "dropped", "another item", "another object", "recursive"],
+)
+def test_a_cache_that_is_never_stale_may_read_what_the_script_changes(scene, before, value, each_round):
+    script = program(scene, before + kernel(f"h += {value}"), f"for n in range(6):\n    {each_round}\n    step(y[n])")
+    assert scene.run("--nodes", 3, script)["y"].tolist() == list(range(6))

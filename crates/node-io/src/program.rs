@@ -1,5 +1,6 @@
 //! The program's own thread on a node: it walks the list, and hands what it finds to the node.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -24,12 +25,23 @@ const BATCH: usize = 512;
 pub type WaitWrapper = fn(&mut (dyn FnMut() + Send));
 
 /// Takes what a program learns of its variables. Any thread may use it, also inside a kernel.
+#[derive(Clone, Copy)]
 pub struct VariableLog(&'static Process);
 
 impl VariableLog {
     /// Adds to what is known of the variable with this description.
     pub fn note(&self, what: String, variable: &Variable) {
         self.0.lock().node.note_variable(what, variable);
+    }
+
+    /// Notes the variable's digest at `time`, in place of the one at `earlier`, which it covers.
+    pub fn advance(&self, what: &str, earlier: Option<u64>, time: u64, digest: u64) {
+        self.0.lock().node.advance_variable(what, earlier, time, digest);
+    }
+
+    /// The times at which the variable has a digest, from this start or from the save that it began with.
+    pub fn times_of(&self, what: &str) -> BTreeSet<u64> {
+        self.0.lock().node.variable(what).into_iter().flat_map(|variable| variable.digests.keys().copied()).collect()
     }
 
     /// Fails the run for good, as the audit does: tasks depend on more than their tiles.

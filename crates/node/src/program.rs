@@ -137,6 +137,24 @@ impl<K: Named> Node<K> {
         Arc::make_mut(&mut self.variables).entry(what).or_default().merge(variable);
     }
 
+    /// Notes a variable's digest at a time that has none yet, in place of the one at `earlier`.
+    pub fn advance_variable(&mut self, what: &str, earlier: Option<u64>, time: u64, digest: u64) {
+        let variables = Arc::make_mut(&mut self.variables);
+        let variable = match variables.get_mut(what) {
+            Some(variable) => variable,
+            None => variables.entry(what.into()).or_default(),
+        };
+        variable.digests.insert(time, Some(digest));
+        if let Some(earlier) = earlier {
+            variable.digests.remove(&earlier);
+        }
+    }
+
+    /// What is known of a variable.
+    pub fn variable(&self, what: &str) -> Option<&Variable> {
+        self.variables.get(what)
+    }
+
     /// The list has ended, so the run can judge the variables.
     pub fn compare_variables(&mut self) {
         if !self.variables.is_empty() {

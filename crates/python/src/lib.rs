@@ -12,6 +12,7 @@ mod padding;
 mod session;
 mod tiles;
 mod total;
+mod trail;
 mod value;
 mod views;
 mod walker;
@@ -38,7 +39,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<tiles::Tiles>()?;
     module.add_class::<value::Each>()?;
     module.add_class::<watch::Slot>()?;
-    module.add_class::<watch::Trail>()?;
+    module.add_class::<trail::Trail>()?;
     module.add_class::<watch::Watch>()?;
     module.add_function(wrap_pyfunction!(own::without_mirror, module)?)?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)

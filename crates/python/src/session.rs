@@ -17,6 +17,7 @@ use crate::grid::{Grid, GridSpec};
 use crate::padding::Padding;
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
 use crate::total::{Newest, Round};
+use crate::trail::Trail;
 use crate::views::{Axes, invoke, lend};
 use crate::walker::Walker;
 
@@ -376,6 +377,11 @@ impl Session {
             flow.compare_value(what, digest, earlier);
             Ok(())
         })
+    }
+
+    /// A new one, for the variable with this description.
+    fn trail(&self, what: String) -> Trail {
+        self.variable_log.map_or_else(Trail::default, |log| Trail::noted_in(log, what))
     }
 
     /// The keywords are the fields of a [`Variable`]. Tasks may call it too.

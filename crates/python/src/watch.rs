@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use ledgerline::Arg;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFloat, PyInt, PyString};
 
 use crate::digest::{Purpose, digest, digest_and_cost, digests_of_arrays, is_function};
 use crate::own;
+use crate::trail::Trail;
 
 /// What a node spends on a variable at each call that it passes.
 const AT_A_CALL: u64 = 128;
@@ -30,42 +30,6 @@ fn is_constant(value: &Bound<PyAny>) -> PyResult<bool> {
     Ok(is_number || value.is_exact_instance_of::<PyString>() || is_function(value)?)
 }
 
-/// A digest of all the values that a variable has had at calls.
-#[pyclass(frozen, module = "ledgerline._native")]
-#[derive(Default)]
-pub struct Trail {
-    digest: AtomicU64,
-    /// Whether any was no address.
-    has_data: AtomicBool,
-    /// The digest at the last call, or 0, and whether two calls in a row have had different ones.
-    last: AtomicU64,
-    varies: AtomicBool,
-}
-
-#[pymethods]
-impl Trail {
-    #[new]
-    fn new() -> Self {
-        Self::default()
-    }
-
-    fn add(&self, digest: u64) {
-        self.digest.store(digest.fold(self.digest()), Relaxed);
-    }
-
-    fn digest(&self) -> u64 {
-        self.digest.load(Relaxed)
-    }
-
-    fn varies(&self) -> bool {
-        self.varies.load(Relaxed)
-    }
-
-    fn has_only_addresses(&self) -> bool {
-        self.digest() != 0 && !self.has_data.load(Relaxed)
-    }
-}
-
 /// Where a value is found: under a key of a dict or else an attribute, and so on along the keys.
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct Slot {
@@ -79,6 +43,8 @@ pub struct Slot {
     is_settled: AtomicBool,
     /// Its value at the last call.
     at_call: Mutex<Option<Py<PyAny>>>,
+    /// The time of the call from which on it has had that object.
+    since: AtomicU64,
     /// That value's digest if it can't change, or else 0.
     constant: AtomicU64,
 }
@@ -95,6 +61,7 @@ impl Slot {
             cost: 0.into(),
             is_settled: false.into(),
             at_call: Mutex::default(),
+            since: 0.into(),
             constant: 0.into(),
         }
     }
@@ -132,6 +99,10 @@ impl Slot {
     fn is_as_called(&self, py: Python) -> bool {
         let value = self.value(py);
         self.at_call.lock().as_ref().is_some_and(|last| last.is(&value))
+    }
+
+    fn since(&self) -> u64 {
+        self.since.load(Relaxed)
     }
 
     /// Whether the value has changed since the last look.
@@ -187,10 +158,8 @@ impl Slot {
         let is_new = !self.at_call.lock().as_ref().is_some_and(|last| last.is(&value));
         if is_new {
             let _last = self.at_call.lock().replace(value.clone().unbind());
-            let has_data = &self.trail.get().has_data;
-            if !has_data.load(Relaxed) && !own::as_pointer(&value).is_some_and(own::is_placed_at_random) {
-                has_data.store(true, Relaxed);
-            }
+            self.since.store(CALLS.load(Relaxed), Relaxed);
+            self.trail.get().meet(&value);
         }
         let mut digest = self.constant.load(Relaxed);
         if is_new || digest == 0 {
@@ -198,11 +167,7 @@ impl Slot {
             digest = self::digest(&value, Purpose::Glance(most))?;
             self.constant.store(if is_constant(&value)? { digest } else { 0 }, Relaxed);
         }
-        let trail = self.trail.get();
-        if ![0, digest].contains(&trail.last.swap(digest, Relaxed)) {
-            trail.varies.store(true, Relaxed);
-        }
-        trail.add(digest);
+        self.trail.get().add_glance(digest);
         Ok(())
     }
 }
@@ -255,18 +220,21 @@ impl Watch {
     pub fn pass_call(&self, py: Python) -> PyResult<()> {
         let calls = self.calls.load(Relaxed);
         self.calls.store(calls + 1, Relaxed);
-        self.last_call.store(CALLS.fetch_add(1, Relaxed) + 1, Relaxed);
+        let time = CALLS.fetch_add(1, Relaxed) + 1;
+        self.last_call.store(time, Relaxed);
         if calls == self.due.load(Relaxed) {
             self.due.store(self.at_call.call1(py, (calls,))?.extract(py)?, Relaxed);
         }
         for slot in (0..).map_while(|index| self.slot(py, index)) {
             slot.get().glance(py)?;
         }
+        self.slots.lock().iter().for_each(|slot| slot.get().trail.get().end_call(time));
         Ok(())
     }
 
     /// Looks at the slots that are due before a function's run with this number. Returns them, and those that changed.
     fn before(&self, py: Python, run: u64) -> PyResult<(Slots, Slots)> {
+        self.slots.lock().iter().for_each(|slot| slot.get().trail.get().cover_task());
         let is_due = |slot: &Py<Slot>| run.is_multiple_of(slot.get().cost.load(Relaxed) / AT_A_TASK + 1);
         let due: Vec<_> = (0..).map_while(|index| self.slot(py, index)).filter(is_due).collect();
         let changed = Self::after(py, due.iter().map(|slot| slot.clone_ref(py)).collect())?;
