@@ -19,9 +19,8 @@ A segment holds whole values and never changes. The store addresses bytes by dig
 with no new code, and the spill file takes the old ones. The unfinished tail stays in the cut. That made the migration
 small: a version 1 cut is one whose tail is the whole log.
 
-Not writing the log again was not enough. Each save reads back what it reuses, which is quadratic too. Segments are now
-checked in turns, so the reading grows with the logarithm of the log's length. The cost is that rot in a late segment
-goes unmended for longer.
+Not writing the log again was not enough. Each save reads back what it reuses, which is quadratic too. Segments were for a time
+checked in turns, so that the reading grew with the logarithm of the log's length. That left [rot unmended](bug-rot-late-in-a-log-of-reads.md), and is gone.
 
 ## Arguments
 

@@ -18,9 +18,6 @@ use crate::{Key, Spilled, StoreError};
 /// A version that goes into a save, from memory or from the spill file.
 pub type Item = engine::Item<Arc<Spilled>>;
 
-/// A save reads back the first this many segments of the log of reads, half of the next as many, a third of the next,
-/// and so on. Reading all of a growing log at every save would take quadratic time.
-const SEGMENTS_CHECKED: u64 = 64;
 /// The kernel drops only whole pages from its cache, and its largest are of this size.
 const CACHE_REGION: u64 = 2 << 20;
 /// The disk writes what has been received in steps of this size, while the network brings more.
@@ -40,8 +37,6 @@ pub struct Draft {
     blobs: Blobs,
     written: BTreeSet<Key>,
     failed_syncs: u64,
-    /// Rises by one with each save on this shelf.
-    turn: u64,
     /// Once a write has failed, the draft can't be sealed.
     failure: Option<StoreError>,
     arriving: Option<Arriving>,
@@ -59,7 +54,6 @@ impl Draft {
     pub(crate) fn new(shelf: Arc<Shelf>, rules: Rules) -> Self {
         Self {
             failed_syncs: shelf.failed_syncs(),
-            turn: shelf.filed(),
             writer: Writer::new(shelf.heap.clone()),
             shelf,
             rules,
@@ -88,7 +82,6 @@ impl Draft {
             Content::Spilled(spilled) => Some(spilled.digest()),
         };
         let entry = Entry { name: item.name, stamp: item.stamp, bytes: item.bytes, digest };
-        self.take_unchecked(&entry);
         let Some(key) = Key::of(&entry).filter(|key| !self.holds(*key)) else { return Ok(entry) };
         let blob = self.shelf.heap.allocate(key);
         let written = match &item.content {
@@ -110,20 +103,9 @@ impl Draft {
 
     /// Like [`Draft::lacking`], to begin a backup's copy, which is read only after a loss.
     pub(crate) fn lacking_as_backup(&mut self, manifest: &Manifest) -> Vec<Key> {
-        manifest.log_segments().for_each(|segment| self.take_unchecked(segment));
         let lacking = self.lacking(manifest);
         self.writer = Writer::cold(self.shelf.heap.clone(), lacking.iter().map(|key| u64::from(key.bytes)).sum());
         lacking
-    }
-
-    /// Takes a segment of the log of reads from an earlier save without reading it back, unless its turn has come.
-    fn take_unchecked(&mut self, entry: &Entry) {
-        if let Some((index, key)) = entry.name.log_segment().zip(Key::of(entry))
-            && !self.turn.wrapping_add(index).is_multiple_of(1 + index / SEGMENTS_CHECKED)
-            && let Some(blob) = self.shelf.copies(key).pop()
-        {
-            self.blobs.entry(key).or_insert(blob);
-        }
     }
 
     /// Whether the draft has these bytes. Those of an earlier save are read back before they are relied on, or rot

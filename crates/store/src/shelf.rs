@@ -49,7 +49,6 @@ pub(crate) struct Shelf {
     /// Held from a sync until its failure is counted, because a second sync at the same time would not fail too.
     syncing: Mutex<()>,
     failed_syncs: AtomicU64,
-    filed: AtomicU64,
 }
 
 impl Shelf {
@@ -61,7 +60,6 @@ impl Shelf {
             filing: Mutex::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
-            filed: AtomicU64::new(0),
         }
     }
 
@@ -126,11 +124,6 @@ impl Shelf {
         sound.or_else(|| self.kept.lock().iter().find_map(|kept| kept.blobs.get(&key).cloned()))
     }
 
-    /// How many manifests this process has filed here.
-    pub fn filed(&self) -> u64 {
-        self.filed.load(Ordering::Relaxed)
-    }
-
     pub fn failed_syncs(&self) -> u64 {
         self.failed_syncs.load(Ordering::SeqCst)
     }
@@ -156,7 +149,6 @@ impl Shelf {
             old.blobs.iter().for_each(|(key, blob)| _ = kept.blobs.entry(*key).or_insert_with(|| blob.clone()));
         }
         filing.serial += 1;
-        self.filed.fetch_add(1, Ordering::Relaxed);
         let places = kept.blobs.values().map(|blob| (blob.key, blob.extents.clone())).collect();
         let file = ManifestFile { serial: filing.serial, manifest: kept.manifest.clone(), places }.encode();
         let (fs, save) = (&self.heap.fs, kept.manifest.save);

@@ -1,6 +1,6 @@
 //! What disks store, send, refuse and delete.
 
-use ledgerline_core::{Rule, Rules, SaveId};
+use ledgerline_core::{Name, Rule, Rules, SaveId};
 use ledgerline_store::*;
 
 use crate::pair::*;
@@ -91,6 +91,25 @@ fn rot_in_an_unchanged_tile_is_mended_by_the_next_save() {
         assert_eq!(node.tiles(id(2)), Some(three()));
         assert_eq!(node.tiles(id(1)), Some(three()));
     }
+}
+
+#[test]
+fn rot_late_in_a_long_log_of_reads_is_mended_by_the_next_save() {
+    let (mut pair, segments) = (Pair::new(), Vec::from_iter((1..=1000).map(|seed| tile(seed, 1000))));
+    let save = |pair: &mut Pair, number| {
+        let mut draft = pair.owner.store.draft();
+        let items =
+            segments.iter().enumerate().map(|(at, it)| Item { name: Name::of_log_segment(at), ..item(0, 0, it) });
+        let entries = items.map(|item| draft.put(item).unwrap()).collect();
+        pair.owner.store.seal(draft, manifest(id(number), entries)).unwrap();
+        pair.copy(id(number)).unwrap();
+    };
+    save(&mut pair, 1);
+    pair.owner.damage(900_100);
+    pair.backup.damage(950_100);
+    save(&mut pair, 2);
+    assert!(pair.owner.tiles(id(2)).as_ref() == Some(&segments), "the owner's copy is damaged");
+    assert!(pair.backup.tiles(id(2)).as_ref() == Some(&segments), "the backup's copy is damaged");
 }
 
 #[test]
