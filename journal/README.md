@@ -229,6 +229,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
 - [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
+- [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
 - [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
 - [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
@@ -259,6 +260,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Times were read in whichever way met the run](bug-times-read-to-fit-the-run.md)
 - [The checks' reruns disturbed correct Python scripts](bug-trials-disturbed-the-script.md)
 - [`--trust-disk` did nothing for a moved folder](bug-trust-disk-ignores-a-moved-folder.md)
+- [Two `cluster up` at once could pick one port](bug-two-clusters-pick-one-port.md)
 - [Two old images vouched for each other](bug-two-images-vouch-for-each-other.md)
 - [Undeclared gaps became ground or water, even by our own advice](bug-undeclared-gaps-in-rasters.md)
 - [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)

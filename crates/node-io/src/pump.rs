@@ -129,8 +129,10 @@ impl Pump {
 impl Process {
     /// Accepts connections for as long as the process lives.
     pub fn listen(&'static self, listener: TcpListener) {
+        let mut door = wire::Door::default();
         for socket in listener.incoming() {
-            let greet = move |socket| match wire::accept(&Identity::from(&self.launch), socket) {
+            let socket = socket.and_then(|socket| Ok((door.admit(&socket)?, socket)));
+            let greet = move |(waiting, socket)| match wire::accept(&Identity::from(&self.launch), socket, waiting) {
                 Ok((hello, stream)) if hello.purpose == Purpose::Saves => self.serve(hello, stream),
                 Ok((Hello { node, incarnation, .. }, stream)) => {
                     let Ok(opened) = sharing::negotiate(self.pump.arena, stream) else { return };

@@ -10,5 +10,6 @@ pub mod link;
 pub mod node;
 mod socket;
 mod tls;
-#[cfg(feature = "agent")]
 mod unproved;
+
+pub use socket::Reserved;

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -175,16 +176,19 @@ where
     let mut config = credentials.server_config()?;
     config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec(), b"http/1.1".to_vec()];
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
-    let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new());
+    let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new(1));
+    // One more than the limit, for the connection that takes another's place. The next waits until that has closed.
+    let places = Arc::new(Semaphore::new(unproved.limit + 1));
     loop {
-        let place = unproved.place().await;
+        let place = places.clone().acquire_owned().await.expect("it is never closed");
         let Ok((socket, from)) = listener.accept().await else {
             // Descriptors have run out, most likely. Time-outs will free some.
             tokio::time::sleep(Duration::from_millis(50)).await;
             continue;
         };
         while connections.try_join_next().is_some() {}
-        let (shared, crowded_out) = (shared.clone(), unproved.admit(from.ip()));
+        let (shared, (end, crowded_out)) = (shared.clone(), oneshot::channel::<()>());
+        drop(unproved.admit(from.ip(), end, |end| !end.is_closed()));
         connections.spawn(async move {
             let (acceptor, handle) = &*shared;
             let (service, link) = tokio::select! {

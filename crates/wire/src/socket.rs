@@ -1,4 +1,4 @@
-//! The options that every TCP connection gets.
+//! The options that every TCP connection gets, and ports that are kept for a listener.
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
@@ -32,5 +32,41 @@ pub(crate) fn connect(address: SocketAddr, timeout: Duration) -> io::Result<TcpS
 fn unpace(socket: &Socket, address: SocketAddr) {
     if address.ip().is_loopback() {
         _ = socket.set_tcp_congestion(b"reno");
+    }
+}
+
+/// A port that is kept for another process to listen on. Until this is dropped, it is given to no connection, and can't be
+/// reserved again.
+pub struct Reserved {
+    /// What is reserved.
+    pub address: SocketAddr,
+    _socket: Socket,
+}
+
+impl Reserved {
+    /// Fails if anything has the port.
+    pub fn new(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.bind(&address.into())?;
+        // Set only now, this lets in a listener, which sets it before it binds, and keeps out another reservation.
+        socket.set_reuse_address(true)?;
+        Ok(Self { address, _socket: socket })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_reserved_port_takes_listeners_in_turn_and_no_other_reservation() {
+        let reserved = (10_000..32_000).find_map(|port| Reserved::new(([127, 0, 0, 1], port).into()).ok()).unwrap();
+        for _ in 0..2 {
+            assert!(Reserved::new(reserved.address).is_err());
+            let _listener = TcpListener::bind(reserved.address).unwrap();
+            TcpStream::connect(reserved.address).unwrap();
+        }
     }
 }

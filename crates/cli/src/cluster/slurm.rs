@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::BufRead;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::time::Duration;
@@ -23,7 +23,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::time::timeout;
 
-use super::up::{PATIENCE, SEEDS, free_addresses, until_ready};
+use super::up::{PATIENCE, SEEDS, free_ports, until_ready};
 use crate::agent::{self, Policy};
 use crate::connect::Connect;
 use crate::exit::{self, bad_input};
@@ -235,9 +235,8 @@ pub async fn task() -> Result<()> {
     let mut stop = Stop::new()?;
     let name = variable("SLURMD_NODENAME")?;
     // The agent will listen on an address that is not known yet.
-    let is_free_on_all = |port: &u16| TcpListener::bind((Ipv4Addr::UNSPECIFIED, *port)).is_ok();
-    let port = free_addresses().map(|address| address.port()).find(is_free_on_all).context("no port is free")?;
-    crate::text::say(format!("{name} {port}"))?;
+    let reserved = free_ports(Ipv4Addr::UNSPECIFIED).next().context("no port is free")?;
+    crate::text::say(format!("{name} {}", reserved.address.port()))?;
     let (sender, mut lines) = tokio::sync::mpsc::unbounded_channel();
     std::thread::spawn(move || {
         std::io::stdin().lock().lines().map_while(Result::ok).try_for_each(|it| sender.send(it))

@@ -1,7 +1,7 @@
 //! `ledgerline cluster up`: real agents, each with its own folder and port, all on this machine's loopback.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ledgerline_api::options::{Size, random};
 use ledgerline_host::Machine;
+use ledgerline_wire::Reserved;
 use ledgerline_wire::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -70,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
     let lock = File::open(&dir)?;
     lock.try_lock().map_err(|_| bad_input(format!("a cluster is up in {} already", dir.display())))?;
     make_credentials(&dir)?;
-    let addresses = addresses(&dir, args.machines.into())?;
+    let (addresses, _reserved) = addresses(&dir, args.machines.into())?;
     let seeds: Vec<String> = addresses.iter().take(SEEDS).map(SocketAddr::to_string).collect();
     let parent = Machine::on_loopback()?;
     let (mut agents, mut machines) = (JoinSet::new(), Vec::new());
@@ -118,8 +119,9 @@ fn make_credentials(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The addresses of all the machines that this folder has had, and of new ones up to `count`.
-fn addresses(dir: &Path, count: usize) -> Result<Vec<SocketAddr>> {
+/// The addresses of all the machines that this folder has had, and of new ones up to `count`. They are reserved,
+/// so that no other cluster picks one before its agent listens, or while that is down.
+fn addresses(dir: &Path, count: usize) -> Result<(Vec<SocketAddr>, Vec<Reserved>)> {
     let path = dir.join(LIST);
     let mut addresses = Vec::new();
     if path.exists() {
@@ -127,17 +129,19 @@ fn addresses(dir: &Path, count: usize) -> Result<Vec<SocketAddr>> {
         let list = list.ok_or_else(|| bad_input(format!("{} is damaged, or from another release", path.display())))?;
         addresses.extend(list.machines.iter().map(|machine| machine.address));
     }
-    let free = free_addresses().filter(|address| !addresses.contains(address));
+    // An old port may still have closing connections, which keep out a reservation but no agent.
+    let mut reserved = Vec::from_iter(addresses.iter().flat_map(|&address| Reserved::new(address)));
+    let free = free_ports(Ipv4Addr::LOCALHOST).filter(|port| !addresses.contains(&port.address));
     let new: Vec<_> = free.take(count.saturating_sub(addresses.len())).collect();
-    addresses.extend(new);
-    Ok(addresses)
+    addresses.extend(new.iter().map(|port| port.address));
+    reserved.extend(new);
+    Ok((addresses, reserved))
 }
 
-/// Loopback addresses whose ports nothing listens on, from a random port on.
-pub(super) fn free_addresses() -> impl Iterator<Item = SocketAddr> {
+/// Reserves the ports of `ip` that nothing has, from a random one on.
+pub(super) fn free_ports(ip: Ipv4Addr) -> impl Iterator<Item = Reserved> {
     let start = usize::from(u16::from_le_bytes(random()));
-    let ports = PORTS.cycle().skip(start).take(PORTS.len()).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    ports.filter(|address| TcpListener::bind(address).is_ok())
+    PORTS.cycle().skip(start).take(PORTS.len()).flat_map(move |port| Reserved::new((ip, port).into()))
 }
 
 fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[String]) -> Result<StandIn> {

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
+use ledgerline_wire::Reserved;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -31,6 +32,8 @@ pub struct StandIn<'a> {
     pub enter: Vec<String>,
     /// `cluster up`, and the agents that have been started again.
     processes: Vec<Run<'a>>,
+    /// The agents' ports, unless `cluster up` keeps them.
+    _ports: Vec<Reserved>,
 }
 
 impl<'a> StandIn<'a> {
@@ -50,7 +53,13 @@ impl<'a> StandIn<'a> {
         let up = Run::start(scene, command);
         wait_for("the cluster to come up", || scene.path("cluster/env").exists().then_some(()));
         let list: Value = serde_json::from_slice(&fs::read(scene.path("cluster/machines.json")).unwrap()).unwrap();
-        Self { scene, machines: Vec::deserialize(&list["machines"]).unwrap(), enter: Vec::new(), processes: vec![up] }
+        Self {
+            scene,
+            machines: Vec::deserialize(&list["machines"]).unwrap(),
+            enter: Vec::new(),
+            processes: vec![up],
+            _ports: Vec::new(),
+        }
     }
 
     /// Starts an agent on each of the first `count` machines of `network`.
@@ -65,7 +74,8 @@ impl<'a> StandIn<'a> {
             Machine { dir: scene.path("cluster").join(&name), name, address, pid: 0, command }
         };
         let machines = (0..count).map(machine).collect();
-        let mut cluster = Self { scene, machines, enter: network.enter(None).into(), processes: Vec::new() };
+        let mut cluster =
+            Self { scene, machines, enter: network.enter(None).into(), processes: Vec::new(), _ports: Vec::new() };
         (0..count).for_each(|machine| cluster.restart(machine));
         wait_for("all machines to vote", || (cluster.count_machines("voter") == count).then_some(()));
         cluster
@@ -104,9 +114,8 @@ impl<'a> StandIn<'a> {
         make_credentials(scene);
         // The system gives no connection a port this low, so an agent finds its own free when it starts again.
         let ports = (0..).map(|draw: u32| 2000 + (RandomState::new().hash_one(draw) % 5000) as u16);
-        let listeners =
-            Vec::from_iter(ports.filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).take(count));
-        let addresses = Vec::from_iter(listeners.into_iter().map(|listener| listener.local_addr().unwrap()));
+        let ports = Vec::from_iter(ports.flat_map(|port| Reserved::new(([127, 0, 0, 1], port).into())).take(count));
+        let addresses = Vec::from_iter(ports.iter().map(|port| port.address));
         let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
         let machine = |(number, &address)| {
             let name = format!("m{number}");
@@ -116,7 +125,7 @@ impl<'a> StandIn<'a> {
             Machine { dir: scene.path("cluster").join(&name), name, address, pid: 0, command }
         };
         let machines = addresses.iter().enumerate().map(machine).collect();
-        Self { scene, machines, enter: Vec::new(), processes: Vec::new() }
+        Self { scene, machines, enter: Vec::new(), processes: Vec::new(), _ports: ports }
     }
 
     /// `ledgerline` with these arguments, and the credentials of `user`.

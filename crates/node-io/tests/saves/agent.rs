@@ -16,7 +16,7 @@ use ledgerline_core::{Access, Mode, NodeId, SaveId, TileId};
 use ledgerline_node_io::Program;
 use ledgerline_node_io::kernel::Kernel;
 use ledgerline_wire::frame;
-use ledgerline_wire::node::{Identity, Stream, accept};
+use ledgerline_wire::node::{Door, Identity, Stream, accept};
 use tempfile::TempDir;
 
 pub const EPOCH: u64 = 77;
@@ -68,7 +68,8 @@ fn launch(node: NodeId, incarnation: u32, dir: PathBuf, memory: u64) -> (Launch,
 /// A backup that accepts connections, and never answers on them.
 pub fn silent_backup() -> (Peer, Receiver<Stream>) {
     let ((launch, peer, listener), (ignore, ignored)) = (launch(BACKUP, 1, PathBuf::new(), 0), channel());
-    let greet = move |socket| accept(&Identity::from(&launch), socket).ok();
+    let mut door = Door::default();
+    let greet = move |socket| door.admit(&socket).and_then(|it| accept(&Identity::from(&launch), socket, it)).ok();
     thread::spawn(move || listener.incoming().flatten().filter_map(greet).for_each(|(_, it)| _ = ignore.send(it)));
     (peer, ignored)
 }

@@ -11,6 +11,7 @@
 //!
 //! Deriving the key from the transcript ties the TLS session to the greeting, so the two can't be spliced.
 
+mod door;
 mod secure;
 mod stream;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use ledgerline_core::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{frame, socket};
+pub use door::{Door, Waiting};
 pub use stream::Stream;
 
 /// How long a whole handshake may take, however slowly its bytes drip in.
@@ -91,7 +93,7 @@ pub fn dial(identity: &Identity, peer: Peer, purpose: Purpose) -> io::Result<Str
 }
 
 /// Answers a connection. It blocks for up to [`HANDSHAKE_TIMEOUT`], so a listener calls it on another thread.
-pub fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Hello, Stream)> {
+pub fn accept(identity: &Identity, socket: TcpStream, _waiting: Waiting) -> io::Result<(Hello, Stream)> {
     let is_local = stays_on_machine(socket.local_addr()?, socket.peer_addr()?);
     answer(identity, socket, is_local, HANDSHAKE_TIMEOUT)
 }
