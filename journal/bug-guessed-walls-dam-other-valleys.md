@@ -31,9 +31,6 @@ falls outward. It expects the refusal, and then runs with an inflow in both.
 
 ## Still open
 
-- Rain ponds in gullies under six cells wide on a river's wall, until it spills along the wall. It also ponds against a lake's or a sea's.
-- A bed that rises towards the edge is a wall, except in the terrain's lowest valley. So a sill dams a second river's outlet. Refusing deep water at such walls would also refuse every
-  pit on the edge of a rainy terrain, and every flood plain with a little noise along its side.
-- Water leaves through a building that is cut out as nodata at the border. By its shape it could as well be an inlet of a sea that is nodata.
+- Rain ponds in gullies under six cells wide on a river's wall, until it spills along the wall.
 
-The last two have tests named `known_issue_…`.
+Sills, seas and buildings have [their own page](bug-walls-and-openings-in-the-wrong-places.md).

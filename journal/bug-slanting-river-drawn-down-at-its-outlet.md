@@ -18,8 +18,7 @@ edge. The same river is 1.73 m deep at the edge, and 1.78 m at 300 m. A valley t
 | regressing the slope inward on the slope along the edge | It needs the two to cancel to 1%, and a plane bank gives no answer |
 | the slope across the whole terrain | It is wrong for a river that turns. It still counts where the sections are too uneven to show a fall |
 
-**What is left.** Only the terrain's lowest valleys are traced, and only those with a bank on each side. Any other stream that leaves at a slant is still drawn down near the edge, which a test named
-`known_issue_…` shows.
+**What is left.** Only valleys with a bank on each side are traced. At first only the terrain's lowest was, and [now all are](bug-walls-and-openings-in-the-wrong-places.md).
 
 **The test** is `a_river_that_leaves_at_a_slant_is_as_deep_as_where_the_terrain_goes_on`, with two shapes of channel at 5° to 45°. It failed before, even at 5°.
 **The cost** is one read of 96 by 2,049 cells for each outlet.

@@ -65,24 +65,21 @@ def test_known_issue_depths_near_their_beds_height_are_refused_as_levels():
     assert attempt("out", 60, WET + 'edges = "closed"').returncode == 0
 
 
-@known_issue
-def test_known_issue_rain_drains_a_lake_at_an_edge_if_there_is_a_level_elsewhere():
+def test_rain_does_not_drain_a_lake_at_an_edge_if_there_is_a_level_elsewhere():
     write_grid(40, 60, 10, lambda x, y: bay(x, y) - np.maximum(100 - x, 0) / 10)
     write_grid(40, 60, 10, lambda x, y: np.maximum(98 - bay(x, y), 0), "h.asc")
     got = volume(solve("out", 14400, WET + 'rain_mm_h = [[0, 8], [3600, 0]]\n[[level]]\nedge = "west"\nlevel_m = 91'))
     assert got["outflow_by_edge_m3"]["east"] < 0.3 * got["initial_m3"]
 
 
-@known_issue
-def test_known_issue_a_lake_whose_depths_are_in_centimetres_drains_at_an_edge():
+def test_a_lake_whose_depths_are_in_centimetres_stays_at_an_edge():
     write_grid(40, 60, 10, bay)
     write_grid(40, 60, 10, lambda x, y: np.round(np.maximum(98 - bay(x, y), 0), 2), "h.asc")
     got = volume(solve("out", 14400, WET))
     assert got["stored_m3"] > 0.9 * got["initial_m3"]
 
 
-@known_issue
-def test_known_issue_a_lowland_river_that_starts_wet_is_held_as_a_lake():
+def test_a_lowland_river_that_starts_wet_is_not_held_as_a_lake():
     write_grid(30, 300, 1, lambda x, y: 7 - 1e-4 * x + 0.15 * abs(y - 15))
     write_grid(30, 300, 1, lambda x, y: np.maximum(2 - 0.15 * abs(y - 15), 0), "h.asc")
     got = volume(solve("out", 3600, WET + "manning = 0.03\nrain_mm_h = 10"))

@@ -11,7 +11,6 @@ use ledgerline_flood_io::Cell;
 
 use crate::Model;
 use crate::edges::faces::{Face, Judge, Law, Opening};
-use crate::edges::notes::Reason;
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::{FILM_M, culverts, sections, weirs};
@@ -186,7 +185,8 @@ impl Boundary {
         if outline.is_empty() || self.inflows.is_empty() && !edges::has_free(&model.scenario) {
             return Ok(());
         }
-        let (mut judge, mut openings, mut closed) = (Judge::new(model, window)?, Vec::new(), Vec::new());
+        let mut judge = Judge::new(&model.scenario, &model.edges, &model.verdicts);
+        let (mut openings, mut closed) = (Vec::new(), Vec::new());
         for (row, col, facing) in outline {
             if self.fed.row(row).contains(&(col, true)) {
                 continue;
@@ -198,17 +198,17 @@ impl Boundary {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
                     let (at, along) = (row * block.stride + col, if edges::is_row(facing) { 1 } else { block.stride });
                     let has_flanks = [at - along, at + along].map(|at| ground.bed[at] < OUTSIDE);
-                    let pool = judge.pool(cell, facing);
+                    let pool = judge.pool(cell, facing)?;
                     openings.push((row, Opening { col, facing, edge, manning, law, pool, has_flanks }));
                 }
                 Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));
                 }
-                Face::Gap(bit) if ground::owns(block, row, col) => {
-                    closed.push((row, Closed { col, bit: Reason::River.bit(edge) }));
+                Face::Gap(reason, bit) if ground::owns(block, row, col) => {
+                    closed.push((row, Closed { col, bit: reason.bit(edge) }));
                     self.gaps.push((row, col, bit));
                 }
-                Face::Wall(_) | Face::Gap(_) => {}
+                Face::Wall(_) | Face::Gap(..) => {}
             }
         }
         (self.openings, self.closed) = (openings.into_iter().collect(), closed.into_iter().collect());

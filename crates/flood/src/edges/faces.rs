@@ -1,13 +1,14 @@
 //! The faces between the terrain and what is outside it: which are walls, and what flows through the others.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Window};
+use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Scenario};
 
-use super::nodata::Search;
+use super::nodata::{Search, Verdicts};
 use super::notes::Reason;
-use super::{FLAT_SLOPE, fitted_slope, gaps, is_row, outward, place, ring, stated, sure_slope};
+use super::walk::Land;
+use super::{ALL, FLAT_SLOPE, LEVEL_M, fitted_slope, gaps, is_row, opposite, outward, place, ring, stated, sure_slope};
+use crate::GRAVITY;
 use crate::kernel::{FILM_M, U, V};
-use crate::{GRAVITY, Model};
 
 /// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
 const SLOPE_CELLS: usize = 16;
@@ -15,7 +16,7 @@ const SLOPE_CELLS: usize = 16;
 const STILL_M_S: f32 = 1e-3;
 /// The greatest Froude number of water that leaves with no current behind it. No step can then empty a corner's cell.
 const UNCARRIED: f32 = 0.25;
-/// Water whose levels differ by no more than this is at rest. A raster of depths is rounded.
+/// Water whose levels differ by no more than this has no slope that shows in a few cells.
 const AT_REST_M: f64 = 2e-3;
 
 /// Water leaves a flat bed at least this many times as fast as it arrives. At 1 it would pond without limit.
@@ -25,8 +26,8 @@ const FLAT_GAIN: f32 = 1.1;
 pub enum Face {
     /// A wall, with the reason if the scenario has it free.
     Wall(Option<Reason>),
-    /// A river's wall on a bed that falls outward, in the [gap](gaps) that has this bit.
-    Gap(u64),
+    /// A wall on ground that falls outward, in the [gap](gaps) that has this bit.
+    Gap(Reason, u64),
     /// Not a plain wall.
     Open(Law),
 }
@@ -178,101 +179,105 @@ impl Opening {
     }
 }
 
-/// Judges the faces of the cells in a window.
+/// Some beds from a face inward, without those behind a ridge. Water on this side can't run back to them.
+fn up_to_a_ridge(beds: &[f64]) -> &[f64] {
+    let higher = beds.iter().enumerate().take_while(|(_, bed)| **bed >= beds[0]);
+    let ridge = higher.max_by(|a, b| a.1.total_cmp(b.1)).filter(|(_, top)| **top > beds[0] + LEVEL_M);
+    ridge.map_or(beds, |(at, _)| &beds[..=at])
+}
+
+/// Judges faces.
 pub struct Judge<'a> {
-    model: &'a Model,
-    /// The window, and as much around it as the rules look at.
-    window: Window,
-    beds: Vec<f64>,
-    /// The depths at time 0, likewise. Empty if it starts dry.
-    depths: Vec<f64>,
+    scenario: &'a Scenario,
+    edges: &'a super::Edges,
+    land: Land<'a>,
     search: Search<'a>,
 }
 
 impl<'a> Judge<'a> {
-    /// Reads the terrain.
-    pub fn new(model: &'a Model, cells: Window) -> Result<Self> {
-        let (window, terrain) = (cells.grown(SLOPE_CELLS), &model.scenario.terrain);
-        let beds = terrain.read(window)?;
-        let depths = match &model.scenario.initial {
-            Initial::Dry => Vec::new(),
-            Initial::Level(level_m) => beds.iter().map(|&bed| level_m - f64::from(bed as f32)).collect(),
-            // They are rounded as a kept state has them.
-            Initial::Depth(raster) => raster.read(window)?.into_iter().map(|depth| f64::from(depth as f32)).collect(),
-        };
-        Ok(Self { model, window, beds, depths, search: Search::new(terrain, &model.verdicts) })
+    /// Reads nothing yet.
+    pub fn new(scenario: &'a Scenario, edges: &'a super::Edges, verdicts: &'a Verdicts) -> Self {
+        Self { scenario, edges, land: Land::new(scenario), search: Search::new(&scenario.terrain, verdicts) }
     }
 
-    /// The place in the window that is some rows and columns from a cell.
-    fn at(&self, cell: Cell, (down, right): (isize, isize)) -> usize {
-        let (row, col) = (cell.row as isize + down - self.window.row, cell.col as isize + right - self.window.col);
-        row as usize * self.window.cols + col as usize
-    }
-
-    /// The bed there, or NaN outside the terrain.
-    fn bed(&self, cell: Cell, away: (isize, isize)) -> f64 {
-        self.beds[self.at(cell, away)]
-    }
-
-    /// The pool at a face, if the water that starts there is level on its way inward.
-    pub fn pool(&self, cell: Cell, facing: Edge) -> Option<Pool> {
-        let (scenario, (down, right)) = (&self.model.scenario, outward(facing));
-        let depth_m = |at: usize| self.depths.get(at).copied().filter(|&m| m > 0.0 && !self.beds[at].is_nan());
-        let inward = (0..SLOPE_CELLS as isize).map(|cells| self.at(cell, (-cells * down, -cells * right)));
-        let levels_m = inward.map_while(|at| Some(self.beds[at] + depth_m(at)?));
-        let spread_m = levels_m.clone().reduce(f64::max)? - levels_m.reduce(f64::min)?;
-        let gives_way = !scenario.inflows.is_empty() || !scenario.levels.is_empty();
-        (spread_m <= AT_REST_M).then_some(Pool { depth_m: depth_m(self.at(cell, (0, 0)))? as f32, gives_way })
+    /// The pool at an open face, unless its first water slopes towards it or away.
+    pub fn pool(&mut self, cell: Cell, facing: Edge) -> Result<Option<Pool>> {
+        let (depth_m, level_m) = (self.land.depth_m(cell)?, self.land.surface_m(cell)?);
+        if let Some(body) = self.edges.pools.iter().find(|body| depth_m > 0.0 && body.has(cell, level_m)) {
+            // A depth that was rounded down would be a notch in the lake outside.
+            let depth_m = (depth_m + (body.level_m - level_m).max(0.0)) as f32;
+            return Ok(Some(Pool { depth_m, gives_way: body.is_fed }));
+        }
+        // A river that is level on its way inward may run along the edge, and has nothing to leave by until it runs.
+        let mut is_level = depth_m > 0.0;
+        for inner in self.inward(cell, facing)? {
+            if self.land.depth_m(inner)? == 0.0 {
+                break;
+            }
+            is_level &= (self.land.surface_m(inner)? - level_m).abs() <= AT_REST_M;
+        }
+        Ok(is_level.then_some(Pool { depth_m: depth_m as f32, gives_way: true }))
     }
 
     /// The side of the terrain that a face is on.
-    pub fn side(&self, cell: Cell, facing: Edge) -> Result<Edge> {
-        ring::side(&self.model.scenario.terrain, cell, facing, |cell| Ok(self.bed(cell, (0, 0))))
+    pub fn side(&mut self, cell: Cell, facing: Edge) -> Result<Edge> {
+        ring::side(&self.scenario.terrain, cell, facing, |cell| self.land.beds.bed(cell))
+    }
+
+    /// The cells from a face inward.
+    fn inward(&mut self, cell: Cell, facing: Edge) -> Result<Vec<Cell>> {
+        let (mut cells, mut next) = (Vec::new(), Some(cell));
+        while let Some(cell) = next.filter(|_| cells.len() < SLOPE_CELLS) {
+            cells.push(cell);
+            next = self.land.beds.next(cell, opposite(facing))?;
+        }
+        Ok(cells)
     }
 
     /// What a face on a side is. `is_fed` says that its cell has an inflow.
     pub fn face(&mut self, cell: Cell, facing: Edge, side: Edge, is_fed: bool) -> Result<Face> {
-        let (scenario, (down, right)) = (&self.model.scenario, outward(facing));
-        let beds = (0..SLOPE_CELLS as isize).map(|cells| self.bed(cell, (-cells * down, -cells * right)));
-        let beds: Vec<f64> = beds.take_while(|bed| !bed.is_nan()).collect();
-        let slope = fitted_slope(&beds, self.model.cell_m());
+        let (scenario, edges, cell_m) = (self.scenario, self.edges, self.scenario.terrain.grid().cell_m());
+        let beds = self.inward(cell, facing)?.into_iter().map(|cell| self.land.beds.bed(cell));
+        let beds: Vec<f64> = beds.collect::<Result<_>>()?;
+        let slope = fitted_slope(&beds, cell_m);
         if is_fed {
             return Ok(if slope < -FLAT_SLOPE { Face::Open(Law::Inlet(-slope as f32)) } else { Face::Wall(None) });
         }
-        let given = stated(scenario, side, cell);
+        // All of a building's faces are stated with the edge that it stands on.
+        let beyond = ring::beyond(&scenario.terrain, cell, facing);
+        let building = beyond.and_then(|beyond| edges.buildings.iter().find(|it| it.area.has(beyond)));
+        let (own_side, abreast) = building.zip(beyond).map_or((side, cell), |(it, beyond)| (ALL[it.side], beyond));
+        let given = stated(scenario, own_side, abreast);
         if given.unwrap_or(scenario.edges) == Edges::Closed || beds.len() < 2 {
             return Ok(Face::Wall(None));
         }
-        if let Some(beyond) = ring::beyond(&scenario.terrain, cell, facing)
-            && !self.search.joins_border(beyond)?
+        let mut outlets = edges.outlets.iter().filter(|outlet| outlet.edge == own_side as usize);
+        let outlet = outlets.find(|outlet| facing == own_side && outlet.places.contains(&place(own_side, cell)));
+        if building.is_some() && given.is_none() && outlet.is_none()
+            || !beyond.map_or(Ok(true), |beyond| self.search.joins_border(beyond))?
         {
             return Ok(Face::Wall(Some(Reason::Hole)));
         }
-        let mut outlets = self.model.edges.outlets.iter().filter(|outlet| outlet.edge == side as usize);
-        let outlet = outlets.find(|outlet| facing == side && outlet.places.contains(&place(side, cell)));
-        let sure = sure_slope(&beds, self.model.cell_m());
-        let (slope, falls) =
-            (outlet.map_or(slope, |outlet| outlet.slope(sure)), sure.is_some_and(|sure| sure > FLAT_SLOPE));
-        Ok(match given.map_or_else(|| self.reason_to_close(cell, side, slope), |_| None) {
-            Some(Reason::River) if falls && let Some(bit) = gaps::bit_at(&self.model.edges.gaps, side, cell) => {
-                Face::Gap(bit)
+        let beds = if slope < -FLAT_SLOPE { up_to_a_ridge(&beds) } else { &beds };
+        let sure = sure_slope(beds, cell_m);
+        let slope = outlet.map_or(fitted_slope(beds, cell_m), |outlet| outlet.slope(sure));
+        let falls = sure.is_some_and(|sure| sure > FLAT_SLOPE) || outlet.is_some_and(|it| it.brim_m.is_some());
+        Ok(match given.map_or_else(|| self.reason_to_close(cell, beds[0], side, slope), |_| None) {
+            Some(reason) if falls && let Some(bit) = gaps::bit_at(&edges.gaps, reason, side, cell) => {
+                Face::Gap(reason, bit)
             }
             Some(reason) => Face::Wall(Some(reason)),
             None if slope > FLAT_SLOPE => Face::Open(Law::Outlet(slope as f32)),
-            None => Face::Open(Law::FlatOutlet {
-                fall_m: beds[1] as f32 - beds[0] as f32,
-                cell_m: self.model.cell_m() as f32,
-            }),
+            None => Face::Open(Law::FlatOutlet { fall_m: beds[1] as f32 - beds[0] as f32, cell_m: cell_m as f32 }),
         })
     }
 
-    fn reason_to_close(&self, cell: Cell, side: Edge, slope: f64) -> Option<Reason> {
-        let (Model { scenario, edges, .. }, bed_m) = (self.model, self.bed(cell, (0, 0)));
-        if edges.walls.contains(&(cell.row, cell.col, side as usize)) {
+    fn reason_to_close(&self, cell: Cell, bed_m: f64, side: Edge, slope: f64) -> Option<Reason> {
+        if self.edges.walls.contains(&(cell.row, cell.col, side as usize)) {
             Some(Reason::River)
-        } else if edges.seas_m[side as usize].is_some_and(|sea_m| bed_m < sea_m) {
+        } else if self.edges.seas.cover(side, cell, bed_m) {
             Some(Reason::Sea)
-        } else if matches!(scenario.initial, Initial::Level(level_m) if bed_m < level_m) {
+        } else if matches!(self.scenario.initial, Initial::Level(level_m) if bed_m < level_m) {
             Some(Reason::Lake)
         } else {
             (slope < -FLAT_SLOPE).then_some(Reason::Rise)

@@ -1,4 +1,4 @@
-//! Other valleys on the side where a river enters.
+//! Other valleys on the side where a river enters, and valleys that only a high tide gets to.
 //!
 //! One that is high above the river is not the river's, and gets no wall. A low one may be an arm behind an island, by
 //! which the river would run back out, or a stream's outlet. It is walled, and the run stops if water gathers there.
@@ -10,7 +10,7 @@ use ledgerline_flood_io::{Cell, Edge};
 use serde::{Deserialize, Serialize};
 
 use super::mouths::{BANK_M, Walls};
-use super::notes::{self, coordinates};
+use super::notes::{self, Reason, coordinates};
 use super::ring::Post;
 use super::{ALL, LEVEL_M, place};
 use crate::Model;
@@ -57,9 +57,16 @@ pub struct Gap {
     /// The number of its side.
     side: usize,
     places: Range<usize>,
+    /// Whether the wall is a sea's, and not a river's.
+    is_sea: bool,
 }
 
 impl Gap {
+    /// Some places on a side, in a sea's wall.
+    pub fn of_sea(side: usize, places: Range<usize>) -> Self {
+        Self { side, places, is_sea: true }
+    }
+
     /// Whether it is on a side, and abreast of a cell.
     pub fn has(&self, side: Edge, cell: Cell) -> bool {
         self.side == side as usize && self.places.contains(&place(side, cell))
@@ -73,7 +80,7 @@ pub fn of(faces: &Walls) -> Vec<Gap> {
     places.dedup();
     let runs =
         places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1).filter(|run| run.len() >= LEAST_CELLS);
-    runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1 }).collect()
+    runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1, is_sea: false }).collect()
 }
 
 /// The bit of a gap among a tally's walls. Very many gaps have to share them.
@@ -81,9 +88,10 @@ fn bit(gap: usize) -> u64 {
     1 << (notes::REASON_BITS + gap % (u64::BITS as usize - notes::REASON_BITS))
 }
 
-/// That of the gap which a cell on a side is in, if any.
-pub fn bit_at(gaps: &[Gap], side: Edge, cell: Cell) -> Option<u64> {
-    gaps.iter().position(|gap| gap.has(side, cell)).map(bit)
+/// That of the gap which a cell on a side is in, if any, given the reason for its wall.
+pub fn bit_at(gaps: &[Gap], reason: Reason, side: Edge, cell: Cell) -> Option<u64> {
+    let is_own = |gap: &Gap| reason == if gap.is_sea { Reason::Sea } else { Reason::River };
+    gaps.iter().position(|gap| is_own(gap) && gap.has(side, cell)).map(bit)
 }
 
 /// Refuses a flood that has gathered in a gap by a time, with the lines that settle it.
@@ -94,12 +102,18 @@ pub fn check(model: &Model, tally: &Tally, time_s: f64) -> Result<()> {
         format!("\n\n[[boundary]]\nedge = \"{edge}\"\nkind = \"free\"\nfrom = {from:.2}\nto = {to:.2}")
     };
     let wet = model.edges.gaps.iter().enumerate().filter(|(gap, _)| tally.walls & bit(*gap) != 0);
-    match String::from_iter(wet.map(lines)) {
-        lines if lines.is_empty() => Ok(()),
-        lines => Err(bad_input(format!(
-            "by {time_s:.0} s, water stood {GATHERED_M} m deep against the edge that an inflow enters by, in another valley \
-             than the inflow's. The ground falls outward there. If that is a way out, add these lines at the scenario's \
-             end. If it is an arm of the river that enters, add them with kind = \"closed\":{lines}"
-        ))),
-    }
+    let Some((_, first)) = wet.clone().next() else { return Ok(()) };
+    let (there, or_else) = if first.is_sea {
+        ("the edge, in a valley that a [[level]] reaches only when it is high", "the level stands outside it too")
+    } else {
+        (
+            "the edge that an inflow enters by, in another valley than the inflow's",
+            "it is an arm of the river that enters",
+        )
+    };
+    Err(bad_input(format!(
+        "by {time_s:.0} s, water stood {GATHERED_M} m deep against {there}. The ground falls outward there. If that is a \
+         way out, add these lines at the scenario's end. If {or_else}, add them with kind = \"closed\":{}",
+        String::from_iter(wet.filter(|(_, gap)| gap.is_sea == first.is_sea).map(lines))
+    )))
 }

@@ -3,27 +3,34 @@
 //! [`Edges`] is what has to be known of the whole outline: it is found once, by one task. Each block then judges its
 //! own faces, in [`faces`].
 
+mod buildings;
 pub mod faces;
 pub mod gaps;
 mod inlets;
 mod mouths;
 pub mod nodata;
 pub mod notes;
+mod outlets;
 mod outline;
+mod pools;
 mod profile;
 mod ring;
+mod seas;
 mod valley;
+mod walk;
 
 use std::ops::Range;
 
 use ledgerline::{Flow, Read, Result, bad_input};
-use ledgerline_flood_io::{Cell, Edge, Scenario, Series, Window};
+use ledgerline_flood_io::{Cell, Edge, Initial, Scenario, Series, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::MOST_READ_BYTES;
 pub use inlets::{Inlet, Spread};
 use mouths::Walls;
-use outline::{Outlet, Outline};
+use outlets::Outlet;
+use outline::Outline;
+use seas::Seas;
 
 /// The four edges, in the order of their numbers.
 pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
@@ -46,8 +53,9 @@ pub struct Edges {
     walls: Walls,
     gaps: Vec<gaps::Gap>,
     outlets: Vec<Outlet>,
-    /// For each side, the height under which a level's water would run out by it.
-    seas_m: [Option<f64>; 4],
+    seas: Seas,
+    buildings: Vec<buildings::Building>,
+    pools: Vec<pools::Body>,
     /// What the scenario has yet to say about its edges.
     refusal: Option<String>,
 }
@@ -58,10 +66,10 @@ impl Edges {
         let inflow_cells = scenario.inflows.iter().map(|inflow| inlets::most(scenario, inflow));
         // A level also has room for its refusal.
         let level_cells = scenario.levels.iter().map(|level| level.cells.cells() + 8);
-        // No source's cell takes more than 32 bytes. The rest has room for walls twice round the grid.
+        // No source's cell takes more than 32 bytes. Walls, outlets and pools each have that for half of the border.
         let grid = scenario.terrain.grid();
-        let walls = if scenario.inflows.is_empty() { 0 } else { grid.rows + grid.cols };
-        let outline = has_free(scenario).then_some(walls + 32);
+        let kinds = 1 + usize::from(!scenario.inflows.is_empty()) + usize::from(starts_wet(scenario));
+        let outline = has_free(scenario).then_some(kinds * (grid.rows + grid.cols) + 32);
         let most_bytes: usize = inflow_cells.chain(level_cells).chain(outline).map(|cells| 32 * cells + 96).sum();
         if most_bytes == 0 {
             return Ok(Self::default());
@@ -75,7 +83,7 @@ impl Edges {
             let bytes = postcard::to_stdvec(&Self::of(&scenario)?)?;
             if bytes.len() > most_bytes {
                 let fix = "Write edges = \"closed\", and open the outlet with a [[boundary]]";
-                return Err(bad_input(format!("the outline is too ragged to be walled where an inflow enters. {fix}")));
+                return Err(bad_input(format!("the outline is too ragged for its free edges to be judged. {fix}")));
             }
             for (output, bytes) in outputs.into_iter().zip(bytes.chunks(MOST_READ_BYTES)) {
                 output[..bytes.len()].copy_from_slice(bytes);
@@ -100,18 +108,17 @@ impl Edges {
             return Ok(edges);
         }
         let outline = Outline::of(scenario)?;
-        edges.outlets = outline.outlets()?;
+        edges.buildings = buildings::of(scenario, &outline)?;
+        edges.outlets = outlets::of(scenario, &outline, &edges.buildings)?;
         if scenario.edges == ledgerline_flood_io::Edges::Free {
             let (walls, doubts);
             (walls, edges.gaps, doubts) = mouths::walls(scenario)?;
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
-            for level in &scenario.levels {
-                let (is_sea, top_m) = (outline.is_sea(level), level.level_m.peak());
-                for side in ALL.into_iter().filter(|&side| is_sea || side == level.edge) {
-                    let sea_m = &mut edges.seas_m[side as usize];
-                    *sea_m = Some(sea_m.map_or(top_m, |other_m| other_m.max(top_m)));
-                }
-            }
+            edges.seas = Seas::of(scenario, &outline, &edges.levels)?;
+            edges.gaps.extend(edges.seas.gaps(scenario, &edges.outlets));
+        }
+        if edges.refusal.is_none() && starts_wet(scenario) {
+            (edges.pools, edges.refusal) = pools::of(scenario, &edges, &outline)?;
         }
         Ok(edges)
     }
@@ -132,6 +139,35 @@ impl Edges {
         let levels = self.levels.iter().flatten().map(|&(row, col)| Cell { row, col });
         self.inflows.iter().flatten().map(Inlet::cell).chain(levels)
     }
+}
+
+/// The rows and columns that some cells span.
+#[derive(Serialize, Deserialize)]
+struct Area([Range<usize>; 2]);
+
+impl Area {
+    fn of(cell: Cell) -> Self {
+        Self([cell.row..cell.row + 1, cell.col..cell.col + 1])
+    }
+
+    fn add(&mut self, cell: Cell) {
+        for (span, at) in self.0.iter_mut().zip([cell.row, cell.col]) {
+            *span = span.start.min(at)..span.end.max(at + 1);
+        }
+    }
+
+    fn has(&self, cell: Cell) -> bool {
+        self.0[0].contains(&cell.row) && self.0[1].contains(&cell.col)
+    }
+
+    /// The cells along its longer side.
+    fn longest(&self) -> usize {
+        self.0[0].len().max(self.0[1].len())
+    }
+}
+
+fn starts_wet(scenario: &Scenario) -> bool {
+    !matches!(scenario.initial, Initial::Dry)
 }
 
 /// The refusal of a level that changes, and yet is too low to matter. One that is constant may be meant as a free fall.

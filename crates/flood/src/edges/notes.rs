@@ -27,7 +27,7 @@ pub enum Reason {
     Lake,
     /// The bed rises towards it.
     Rise,
-    /// The nodata beyond it is inside the terrain.
+    /// The nodata beyond it is inside the terrain, or a building at its border.
     Hole,
 }
 
@@ -112,6 +112,12 @@ pub fn coordinates(grid: &Grid, side: Edge, places: &Range<usize>) -> (char, [f6
     } else {
         ('y', [places.end, places.start].map(|row| grid.north - row as f64 * grid.cell_height))
     }
+}
+
+/// The lines of a scenario that name some places on a side.
+pub fn stretch(grid: &Grid, side: Edge, places: &Range<usize>) -> String {
+    let (_, [from, to]) = coordinates(grid, side, places);
+    format!("edge = \"{}\"\nfrom = {from:.2}\nto = {to:.2}", name(side))
 }
 
 /// An edge as a scenario names it.

@@ -1,45 +1,15 @@
-//! The outline as a whole: where the terrain drains, what a sea covers, and what the scenario has to say itself.
+//! The outline as a whole: what a sea covers, and what the scenario has to say itself.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Edge, Edges, Initial, LevelBoundary, Scenario};
-use serde::{Deserialize, Serialize};
+use ledgerline_flood_io::{Cell, Edge, Edges, Initial, LevelBoundary, Scenario};
 
 use super::mouths::{Doubt, NEAR_CELLS, Walls};
 use super::profile::{self, Foot, extents};
-use super::ring::Post;
-use super::valley::{self, Course};
+use super::ring::{Post, Tracer};
 use super::{ALL, LEVEL_M, REACH_M, along, is_held, notes, opposite, place, stated};
-
-/// An outlet is lower than the opposite edge by more than this.
-const FALL_M: f64 = 0.02;
-/// Its valley ends at ground this far above its floor, in a scenario with no inflow and in one with any.
-const VALLEY_M: [f64; 2] = [2.0, 5.0];
-
-/// Where the terrain drains. A bed that rises there is a sill or the end of a pool, and no hillside.
-#[derive(Serialize, Deserialize)]
-pub struct Outlet {
-    /// The number of its edge.
-    pub edge: usize,
-    /// Its places along that.
-    pub places: Range<usize>,
-    /// The fall to it from the lowest place on the opposite edge, over their distance.
-    slope: f64,
-    /// Its valley's course, if that slants.
-    course: Option<Course>,
-}
-
-impl Outlet {
-    /// The slope on which uniform flow has the speed that leaves one of its faces, given the bed's own there if that is sure.
-    pub fn slope(&self, own: Option<f64>) -> f64 {
-        match self.course {
-            // A share `cos` of the river's speed crosses the edge, and its slope is that share of the fall.
-            Some(Course { fall, cos }) => fall.map_or(self.slope, |fall| fall * cos) * cos * cos,
-            None => own.unwrap_or(self.slope),
-        }
-    }
-}
 
 /// The terrain as it is seen from all four edges.
 pub struct Outline<'a> {
@@ -48,7 +18,7 @@ pub struct Outline<'a> {
 }
 
 /// What water has to pass over at a foot.
-fn crest_m(foot: &Foot) -> f64 {
+pub fn crest_m(foot: &Foot) -> f64 {
     foot.bed_m.max(foot.floor_m)
 }
 
@@ -59,25 +29,33 @@ impl<'a> Outline<'a> {
         Ok(Self { scenario, feet: feet.into_iter().collect::<Result<_>>()? })
     }
 
-    /// The outline's lowest valleys, if the terrain as a whole falls towards them.
-    pub fn outlets(&self) -> Result<Vec<Outlet>> {
-        let least_m = self.all().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
-        let valley_m = VALLEY_M[usize::from(!self.scenario.inflows.is_empty())];
-        let outlet = |edge: Edge| {
-            let (foot, across) = (self.lowest(edge)?, self.lowest(opposite(edge))?);
-            let apart = [foot.cell.row.abs_diff(across.cell.row), foot.cell.col.abs_diff(across.cell.col)];
-            let length_m =
-                libm::hypot(apart[0] as f64, apart[1] as f64).max(1.0) * self.scenario.terrain.grid().cell_m();
-            (crest_m(foot) < least_m + LEVEL_M && crest_m(foot) < across.floor_m - FALL_M).then(|| {
-                Ok(Outlet {
-                    edge: edge as usize,
-                    places: self.around(edge, foot, |other| other.floor_m <= foot.floor_m + valley_m),
-                    slope: (across.floor_m - foot.floor_m) / length_m,
-                    course: valley::course(&self.scenario.terrain, edge, foot.cell)?,
-                })
-            })
-        };
-        ALL.into_iter().filter_map(outlet).collect()
+    /// What is seen from one edge, at each of its places.
+    pub fn feet(&self, edge: Edge) -> &[Option<Foot>] {
+        &self.feet[edge as usize]
+    }
+
+    /// Whether a cell is the first that is seen from an edge.
+    pub fn is_foot_of(&self, edge: Edge, cell: Cell) -> bool {
+        self.feet(edge)[place(edge, cell)].is_some_and(|foot| foot.cell == cell)
+    }
+
+    /// Whether it is so from an edge that the scenario does not close there.
+    pub fn may_leave(&self, cell: Cell) -> bool {
+        let is_free = |edge| stated(self.scenario, edge, cell).unwrap_or(self.scenario.edges) == Edges::Free;
+        ALL.into_iter().any(|edge| self.is_foot_of(edge, cell) && (is_free(edge) || is_held(self.scenario, edge, cell)))
+    }
+
+    /// Every face of the outline, seen or not.
+    pub fn posts(&self, beds: &mut Tracer<'_>) -> Result<Vec<Post>> {
+        let (mut posts, mut traced) = (Vec::new(), HashSet::new());
+        for (edge, foot) in self.all() {
+            if !traced.contains(&(foot.cell.row, foot.cell.col, edge as usize)) {
+                let ring = beds.ring((foot.cell, edge))?;
+                traced.extend(ring.iter().map(|post| (post.cell.row, post.cell.col, post.facing as usize)));
+                posts.extend(ring);
+            }
+        }
+        Ok(posts)
     }
 
     /// Whether a level is a sea: the terrain rises from it, and none of the outline is lower.
@@ -176,16 +154,18 @@ impl<'a> Outline<'a> {
         held.map(|foot| foot.bed_m).fold(f64::INFINITY, f64::min)
     }
 
-    fn all(&self) -> impl Iterator<Item = (Edge, &Foot)> {
+    /// Every foot, with the edge that it is seen from.
+    pub fn all(&self) -> impl Iterator<Item = (Edge, &Foot)> {
         ALL.into_iter().flat_map(|edge| self.feet[edge as usize].iter().flatten().map(move |foot| (edge, foot)))
     }
 
-    fn lowest(&self, edge: Edge) -> Option<&Foot> {
+    /// The foot of an edge that water passes first.
+    pub fn lowest(&self, edge: Edge) -> Option<&Foot> {
         self.feet[edge as usize].iter().flatten().min_by(|a, b| crest_m(a).total_cmp(&crest_m(b)))
     }
 
     /// The unbroken run of places around a foot that pass a test.
-    fn around(&self, edge: Edge, foot: &Foot, passes: impl Fn(&Foot) -> bool) -> Range<usize> {
+    pub fn around(&self, edge: Edge, foot: &Foot, passes: impl Fn(&Foot) -> bool) -> Range<usize> {
         let (feet, start) = (&self.feet[edge as usize], place(edge, foot.cell));
         let fails = |&place: &usize| !feet[place].as_ref().is_some_and(&passes);
         (0..start).rfind(fails).map_or(0, |end| end + 1)..(start + 1..feet.len()).find(fails).unwrap_or(feet.len())

@@ -33,13 +33,23 @@ fn from_edge(grid: &Grid, edge: Edge, index: usize) -> usize {
     if outward(edge) < (0, 0) { index } else { extents(grid, edge).1 - 1 - index }
 }
 
+/// The cell at a place along an edge, and some cells inward.
+fn cell_at(grid: &Grid, edge: Edge, place: usize, inward: usize) -> Cell {
+    match from_edge(grid, edge, inward) {
+        row if is_row(edge) => Cell { row, col: place },
+        col => Cell { row: place, col },
+    }
+}
+
+/// The raster's outermost cell at a place along an edge.
+pub fn border_cell(grid: &Grid, edge: Edge, place: usize) -> Cell {
+    cell_at(grid, edge, place, 0)
+}
+
 /// The foot at each of some places along an edge, unless all its row or column is nodata.
 pub fn feet(terrain: &Raster, edge: Edge, places: Range<usize>) -> Result<Vec<Option<Foot>>> {
     let grid = terrain.grid();
-    let cell = |place: usize, inward: usize| match from_edge(grid, edge, inward) {
-        row if is_row(edge) => Cell { row, col: place },
-        col => Cell { row: place, col },
-    };
+    let cell = |place: usize, inward: usize| cell_at(grid, edge, place, inward);
     let mut walks = vec![Walk::default(); places.len()];
     for (first, walks) in places.clone().step_by(LINES).zip(walks.chunks_mut(LINES)) {
         let (mut read, across) = (0..0, extents(grid, edge).1);

@@ -17,6 +17,8 @@ const SQUARE: usize = 64;
 pub struct Post {
     /// Its cell.
     pub cell: Cell,
+    /// Which of that cell's faces it is.
+    pub facing: Edge,
     /// The side of the terrain that it is on.
     pub side: Edge,
     /// Its cell's bed.
@@ -49,7 +51,7 @@ pub fn side(terrain: &Raster, cell: Cell, facing: Edge, mut bed: impl FnMut(Cell
     Ok(ALL.into_iter().max_by_key(|&edge| weight(edge)).unwrap_or(facing))
 }
 
-/// Reads the terrain where it is asked about, and keeps what it has read.
+/// Reads a raster where it is asked about, and keeps what it has read.
 pub struct Tracer<'a> {
     terrain: &'a Raster,
     squares: HashMap<(usize, usize), Vec<f64>>,
@@ -82,7 +84,7 @@ impl<'a> Tracer<'a> {
         let (mut ring, (mut cell, mut facing)) = (Vec::new(), first);
         loop {
             let side = side(self.terrain, cell, facing, |cell| self.bed(cell))?;
-            ring.push(Post { cell, side, bed_m: self.bed(cell)? });
+            ring.push(Post { cell, facing, side, bed_m: self.bed(cell)? });
             let ahead = clockwise(facing);
             (cell, facing) = match self.next(cell, ahead)? {
                 None => (cell, ahead),

@@ -261,6 +261,25 @@ fn a_level_or_a_lake_that_may_cover_an_outlet_is_refused() {
 }
 
 #[test]
+fn level_first_water_that_an_inflow_runs_into_is_refused_with_the_lines_for_a_lake_and_for_a_river() {
+    let depth = |row: u32, col: u32| {
+        let bed_m = -0.001 * (5.0 + 10.0 * f64::from(col));
+        format!("{:.2} ", if row.is_multiple_of(11) || col < 20 { 0.0 } else { 0.6 - bed_m })
+    };
+    let cells: String = (0..12).flat_map(|row| (0..100).map(move |col| depth(row, col))).collect();
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("depth.asc");
+    std::fs::write(&path, format!("ncols 100\nnrows 12\nxllcorner 0\nyllcorner 0\ncellsize 10\n{cells}")).unwrap();
+    let text = format!("initial_depth = {path:?}\n{}", at(5.0, 65.0, 100.0));
+    let refusal = format!("{:#}", written(&text, 40.0).unwrap_err());
+    let parts: Vec<&str> = refusal.split("\n\n").collect();
+    assert!(parts[0].contains("may be a lake or a river's outlet"), "{refusal}");
+    for (lines, depth_m) in [(parts[1], 1.595), (parts[3], NORMAL_M)] {
+        assert_within(written(&format!("{text}{lines}"), 40.0).unwrap().map("depth.tif")[699], depth_m, 0.01);
+    }
+}
+
+#[test]
 fn a_stage_that_is_far_under_the_terrain_is_refused() {
     let level = |level_m: &str| {
         written(&format!("edges = 'closed'\n[[level]]\nedge = 'east'\nfrom = 50\nto = 60\nlevel_m = {level_m}"), 2.0)

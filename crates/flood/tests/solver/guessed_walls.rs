@@ -1,4 +1,6 @@
-//! A wall that the scenario never stated holds a river's own water. It dams no other valley.
+//! A wall that the scenario never stated holds a river's own water, or a sea's. It dams no other valley.
+
+use ledgerline_flood::io::Weir;
 
 use crate::turned::Turned;
 use crate::*;
@@ -64,34 +66,121 @@ fn a_second_outlet_on_the_side_of_the_mouth_is_not_dammed_unasked() {
     assert!(refusal(&scenario).contains("in another valley than the inflow's"));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_water_leaves_through_a_building_that_is_cut_out_at_the_border() {
-    let turned = Turned::each(60, 12, 10.0)[0];
-    let bed = |x: f64, y: f64| match y {
-        ..30.0 if (300.0..330.0).contains(&x) => f64::NAN,
-        10.0..110.0 => -0.001 * x,
+/// A reach between banks with 100 m³/s, and nodata where `is_out`.
+fn reach(turned: Turned, is_out: fn(f64, f64) -> bool) -> Scenario {
+    let bed = move |x: f64, y: f64| match y {
+        _ if is_out(x, y) => f64::NAN,
+        10.0..110.0 => 0.02 * noise(Cell { row: x as usize, col: y as usize }) - 0.001 * x,
         _ => 5.0,
     };
     let mut scenario = turned.scenario(3600.0, 0.035, bed);
     scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
-    scenario.sections = vec![Section { name: "below".into(), faces: turned.faces(&[[500.0, 0.0], [500.0, 120.0]]) }];
-    let m3_s = Run::of(&scenario).rows("sections.csv").pop().unwrap()[1].abs();
-    assert!(m3_s > 95.0, "known issue: {m3_s} of 100 m³/s pass the building");
+    scenario
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_sill_dams_an_outlet_that_is_not_the_lowest() {
+fn a_building_that_is_cut_out_at_the_border_is_a_wall() {
+    let shapes: [fn(f64, f64) -> bool; 4] = [
+        |x, y| y < 30.0 && (300.0..330.0).contains(&x),
+        |x, y| y > 70.0 + (x - 300.0).abs(),
+        |x, y| y < 40.0 && (540.0..580.0).contains(&x),
+        |x, y| y < 20.0 && (200.0..350.0).contains(&x) || y > 90.0 && (400.0..420.0).contains(&x),
+    ];
+    for (turned, is_out) in Turned::each(60, 12, 10.0).into_iter().zip(shapes) {
+        let mut scenario = reach(turned, is_out);
+        scenario.sections = vec![Section { name: "end".into(), faces: turned.faces(&[[590.0, 0.0], [590.0, 120.0]]) }];
+        for is_stated in [false, true] {
+            if is_stated {
+                scenario.boundaries = vec![turned.boundary(turned.end, Edges::Free)];
+            }
+            assert_within(Run::of(&scenario).rows("sections.csv").pop().unwrap()[1].abs(), 100.0, 0.002);
+        }
+    }
+}
+
+#[test]
+fn a_river_whose_last_cells_are_nodata_leaves_by_them() {
+    let shapes: [fn(f64, f64) -> bool; 2] =
+        [|x, y| x > 520.0 && (10.0..110.0).contains(&y), |x, y| x > 570.0 && y % 30.0 > 10.0 && y < 100.0];
+    for (turned, is_out) in Turned::each(60, 12, 10.0).into_iter().zip(shapes.into_iter().cycle()) {
+        assert_within(turned.map(&Run::of(&reach(turned, is_out)), "depth.tif")(495.0, 55.0), 1.063, 0.04);
+    }
+}
+
+#[test]
+fn a_sill_dams_no_outlet_though_another_is_lower() {
     // Two valleys drain the same way. The higher one's bed rises by 20 cm over its last 160 m.
-    let turned = Turned::each(100, 20, 10.0)[0];
     let bed = |x: f64, y: f64| match y {
         ..10.0 | 90.0..110.0 | 190.0.. => 40.0,
         ..90.0 => -0.002 * x,
         _ => 10.0 - 0.002 * x.min(840.0) + 0.00125 * (x - 840.0).max(0.0),
     };
-    let mut scenario = turned.scenario(3600.0, 0.035, bed);
-    scenario.inflows = vec![turned.point(0.0, 50.0, 50.0), turned.point(0.0, 150.0, 50.0)];
-    let depth_m = turned.map(&Run::of(&scenario), "depth.tif")(995.0, 150.0);
-    assert!(depth_m < 1.5, "known issue: the river stands {depth_m} m deep at its outlet");
+    for (turned, has_rivers) in Turned::each(100, 20, 10.0).into_iter().zip([true, false, false, true]) {
+        let mut scenario = turned.scenario(5400.0, 0.035, bed);
+        if has_rivers {
+            scenario.inflows = vec![turned.point(0.0, 50.0, 50.0), turned.point(0.0, 150.0, 50.0)];
+        } else {
+            scenario.rain = vec![rain(0.0, 300.0)];
+        }
+        let m2_s = if has_rivers { 50.0 } else { 300.0 / 3.6e6 * 1000.0 * 100.0 } / 80.0;
+        // Normal depth on the valley's mean slope.
+        let normal_m = f64::powf(m2_s * 0.035 / 0.0015_f64.sqrt(), 0.6);
+        assert_within(turned.map(&Run::of(&scenario), "depth.tif")(995.0, 150.0), normal_m, 0.1);
+    }
+}
+
+#[test]
+fn a_gully_leaves_by_the_edge_though_there_is_lower_ground_behind_its_ridge() {
+    for turned in Turned::each(40, 21, 10.0) {
+        let ridge_m = |x: f64| if x < 360.0 { 0.2 * (x - 360.0) } else { 0.05 * (360.0 - x) };
+        let mut scenario = turned.scenario(3600.0, 0.035, move |x, y| ridge_m(x) + 0.002 * (y - 105.0).abs());
+        scenario.rain = vec![rain(0.0, 100.0)];
+        let run = Run::of(&scenario);
+        // Three cells of forty drain that way, and half of the crest.
+        let left_m3 = run.json("volume.json")["outflow_by_edge_m3"][format!("{:?}", turned.end).to_lowercase()].clone();
+        assert_within(left_m3.as_f64().unwrap(), 3.5 / 40.0 * run.m3("rain"), 0.07);
+        assert!(turned.map(&run, "max_depth.tif")(395.0, 105.0) < 0.02);
+    }
+}
+
+/// A coast, and behind a bank a valley under the highest tide that runs along it and out by the side.
+fn polder(turned: Turned, bank_m: f64) -> Scenario {
+    let bed = move |x: f64, y: f64| match x {
+        ..200.0 => 0.02 * x - 4.0,
+        ..220.0 => bank_m,
+        ..340.0 => 0.002 * y + 0.01 * (x - 280.0).abs(),
+        _ => 6.0,
+    };
+    let mut scenario = turned.scenario(3600.0, 0.03, bed);
+    scenario.levels = vec![turned.level(turned.start, &[(0.0, -1.0), (7200.0, -1.0), (9000.0, 2.5)])];
+    scenario.rain = vec![rain(0.0, 200.0)];
+    scenario
+}
+
+#[test]
+fn rain_leaves_by_low_ground_that_the_sea_cannot_get_to() {
+    for (turned, is_thin) in Turned::each(40, 60, 10.0).into_iter().zip([false, true, true, false]) {
+        let mut scenario = polder(turned, if is_thin { 1.5 } else { 3.0 });
+        let faces = turned.faces(&[[210.0, 0.0], [210.0, 600.0]]);
+        scenario.weirs = Vec::from_iter(is_thin.then_some(Weir { faces, crest_m: 3.0, breach: None }));
+        let run = Run::of(&scenario);
+        assert!(turned.map(&run, "max_depth.tif")(275.0, 5.0) < 0.3, "{}", run.notes());
+        // The sea itself keeps its sides.
+        assert_within(turned.map(&run, "depth.tif")(55.0, 5.0), 1.9, 0.02);
+    }
+}
+
+#[test]
+fn rain_that_ponds_where_only_a_high_tide_gets_stops_the_run_until_the_edge_is_stated() {
+    for turned in Turned::each(40, 60, 10.0) {
+        let mut scenario = polder(turned, 2.0);
+        let refusal = refusal(&scenario);
+        assert!(refusal.contains("reaches only when it is high") && refusal.contains("[[boundary]]"), "{refusal}");
+        let cells = ledgerline_flood::io::Window::around([turned.cell(225.0, 0.0), turned.cell(335.0, 0.0)]);
+        scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.side, cells, kind: Edges::Free }];
+        assert!(turned.map(&Run::of(&scenario), "max_depth.tif")(275.0, 5.0) < 0.3);
+        // With the sea's water alone, it is the sea's.
+        (scenario.boundaries, scenario.rain, scenario.duration_s) = (Vec::new(), Vec::new(), 12_000.0);
+        assert_within(turned.map(&Run::of(&scenario), "depth.tif")(275.0, 5.0), 2.44, 0.02);
+    }
 }

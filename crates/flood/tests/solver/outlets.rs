@@ -83,6 +83,62 @@ fn a_lake_against_a_free_edge_keeps_its_level_after_rain() {
     }
 }
 
+/// A lake at 98 m in a bay on the far edge, and behind a ridge a ditch that runs out by both sides.
+fn bay(x: f64, y: f64) -> f64 {
+    let hollow_m = 6.0 * (-((x - 625.0) / 250.0).powi(2) - ((y - 200.0) / 120.0).powi(2)).exp();
+    100.0 - hollow_m - 0.1 * (100.0 - x).max(0.0) + grain(x, y) - 0.002 * y * f64::from(x < 100.0)
+}
+
+fn lake(turned: Turned, rounding_m: f64) -> Scenario {
+    let mut scenario = turned.scenario(7200.0, 0.035, bay);
+    let depth_m = move |x, y| (f64::from(x > 100.0) * (98.0 - bay(x, y)).max(0.0) / rounding_m).round() * rounding_m;
+    (scenario.initial, scenario.edges_are_stated) = (Initial::Depth(turned.raster(depth_m)), false);
+    scenario
+}
+
+fn lake_level_m(turned: Turned, scenario: &Scenario) -> f64 {
+    turned.map(&Run::of(scenario), "depth.tif")(555.0, 205.0) + bay(555.0, 205.0)
+}
+
+#[test]
+fn a_lake_keeps_its_level_however_its_depths_are_rounded() {
+    for (turned, rounding_m) in Turned::each(60, 40, 10.0).into_iter().zip([0.005, 0.01, 0.03048, 0.1]) {
+        let mut scenario = lake(turned, rounding_m);
+        scenario.rain = vec![rain(0.0, 20.0), rain(1800.0, 0.0)];
+        let level_m = lake_level_m(turned, &scenario);
+        assert!((level_m - 98.0).abs() < 0.003 + 0.2 * rounding_m, "{level_m} m, rounded to {rounding_m} m");
+    }
+}
+
+#[test]
+fn a_lake_keeps_its_level_under_rain_whatever_sources_never_meet_it() {
+    for (index, turned) in Turned::each(60, 40, 10.0).into_iter().enumerate() {
+        let mut scenario = lake(turned, 1e-6);
+        scenario.rain = vec![rain(0.0, 30.0), rain(1800.0, 0.0)];
+        if index % 2 == 0 {
+            scenario.levels = vec![turned.level(turned.start, &[(0.0, [91.0, 99.0][index / 2])])];
+            scenario.edges = Edges::Closed;
+            scenario.boundaries = vec![turned.boundary(turned.end, Edges::Free)];
+        } else {
+            (scenario.inflows, scenario.edges_are_stated) = (vec![turned.point(55.0, 105.0, 5.0)], true);
+        }
+        let level_m = lake_level_m(turned, &scenario);
+        assert!((level_m - 98.0).abs() < 0.003, "{level_m} m in case {index}");
+    }
+}
+
+#[test]
+fn a_lowland_river_that_starts_wet_is_no_lake_though_its_numbers_are_rounded() {
+    for (turned, rounding_m) in Turned::each(300, 15, 2.0).into_iter().zip([1e-6, 0.01, 0.001, 0.01]) {
+        let round = move |m: f64| (m / rounding_m).round() * rounding_m;
+        let bank_m = |y: f64| 0.153 * (y - 15.0).abs();
+        let mut scenario = turned.scenario(3600.0, 0.03, move |x, y| round(7.0 - 5e-5 * x + bank_m(y)));
+        scenario.initial = Initial::Depth(turned.raster(move |_, y| round((2.0 - bank_m(y)).max(0.0))));
+        let run = Run::of(&scenario);
+        assert!(run.m3("outflow") > 0.5 * run.m3("initial"), "{} m³, rounded to {rounding_m} m", run.m3("outflow"));
+    }
+}
+
 #[test]
 fn water_that_starts_on_a_slope_is_no_lake() {
     for turned in Turned::each(50, 4, 10.0) {

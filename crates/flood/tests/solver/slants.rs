@@ -51,8 +51,7 @@ fn a_drowned_weir_at_a_slant_holds_a_river_back_no_more_than_a_square_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_river_that_leaves_at_a_slant_is_drawn_down_unless_its_outlet_is_the_lowest() {
+fn a_river_that_leaves_at_a_slant_is_as_deep_though_another_outlet_is_lower() {
     let (sin, cos) = 30_f64.to_radians().sin_cos();
     let turned = Turned::each(70, 120, 5.0)[0];
     let [lowest_m, second_m] = [0.0, -9.0].map(|ditch_m| {
@@ -65,5 +64,7 @@ fn known_issue_a_river_that_leaves_at_a_slant_is_drawn_down_unless_its_outlet_is
         scenario.inflows = vec![turned.point(0.0, 120.0, 100.0)];
         turned.map(&Run::of(&scenario), "depth.tif")(342.0, 120.0 + 342.0 * sin / cos)
     });
-    assert!(second_m > 0.93 * lowest_m, "known issue: it is {second_m} m deep, for {lowest_m} m");
+    assert_within(second_m, lowest_m, 0.01);
+    // Uniform flow in that channel is 1.486 m deep.
+    assert_within(second_m, 1.486, 0.02);
 }

@@ -1,0 +1,107 @@
+//! How far a level's water reaches. The outline is a wall there, since that water stands outside it too.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Cell, Edge, Scenario};
+use serde::{Deserialize, Serialize};
+
+use super::gaps::Gap;
+use super::outlets::Outlet;
+use super::outline::Outline;
+use super::ring::Tracer;
+use super::walk::{Walk, Works, apart};
+use super::{ALL, Area, place};
+
+/// The walls of a scenario's levels.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Seas {
+    /// For each side, the height under which a level's water would run out by it.
+    tops_m: [Option<f64>; 4],
+    /// The stretches under that which it can't get to: the side's number, the places, and the low ground behind them.
+    inland: Vec<(usize, Range<usize>, Area)>,
+}
+
+impl Seas {
+    /// Given the rows and columns of the cells that each level holds.
+    pub fn of(scenario: &Scenario, outline: &Outline<'_>, held: &[Vec<(usize, usize)>]) -> Result<Self> {
+        let mut seas = Self::default();
+        for level in &scenario.levels {
+            let (is_sea, top_m) = (outline.is_sea(level), level.level_m.peak());
+            for side in ALL.into_iter().filter(|&side| is_sea || side == level.edge) {
+                let sea_m = &mut seas.tops_m[side as usize];
+                *sea_m = Some(sea_m.map_or(top_m, |other_m| other_m.max(top_m)));
+            }
+        }
+        let (mut beds, works) = (Tracer::new(&scenario.terrain), Works::of(scenario));
+        let Some(&(row, col)) = held.iter().find_map(|cells| cells.get(cells.len() / 2)) else { return Ok(seas) };
+        let middle = Cell { row, col };
+        for side in ALL {
+            let Some(top_m) = seas.tops_m[side as usize] else { continue };
+            let mut sea: Cells = held.iter().flatten().copied().collect();
+            let low = |at: usize| outline.feet(side).get(at).copied().flatten().filter(|foot| foot.bed_m < top_m);
+            let mut at = 0;
+            while at < outline.feet(side).len() {
+                let first = at;
+                at += 1;
+                if let Some(foot) = low(first)
+                    && let Some((walk, area)) = inland(&works, &mut beds, &mut sea, (foot.cell, top_m), middle)?
+                {
+                    at += (at..).map_while(low).take_while(|foot| walk.has_taken(foot.cell)).count();
+                    seas.inland.push((side as usize, first..at, area));
+                }
+            }
+        }
+        Ok(seas)
+    }
+
+    /// Whether they cover a cell on a side, given its bed.
+    pub fn cover(&self, side: Edge, cell: Cell, bed_m: f64) -> bool {
+        let is_inland = |(own, places, area): &(usize, Range<usize>, Area)| {
+            *own == side as usize && places.contains(&place(side, cell)) && area.has(cell)
+        };
+        self.tops_m[side as usize].is_some_and(|top_m| bed_m < top_m) && !self.inland.iter().any(is_inland)
+    }
+
+    /// The outlets that only a high tide gets to. Other water may gather in them, and the sea may not be outside.
+    pub fn gaps(&self, scenario: &Scenario, outlets: &[Outlet]) -> Vec<Gap> {
+        let levels_m = scenario.levels.iter().flat_map(|level| level.level_m.points()).map(|point| point.1);
+        let (low_m, is_fed) =
+            (levels_m.fold(f64::INFINITY, f64::min), scenario.has_rain() || !scenario.inflows.is_empty());
+        let is_in_doubt =
+            |it: &&Outlet| is_fed && self.tops_m[it.edge].is_some() && it.brim_m.is_some_and(|m| m > low_m);
+        outlets.iter().filter(is_in_doubt).map(|it| Gap::of_sea(it.edge, it.places.clone())).collect()
+    }
+}
+
+/// Rows and columns.
+type Cells = HashSet<(usize, usize)>;
+
+/// The ground under a height that joins a cell, unless it joins the cells known to be `sea`, which it then adds to.
+/// The search heads for a cell that a level holds.
+fn inland(
+    works: &Works,
+    beds: &mut Tracer<'_>,
+    sea: &mut Cells,
+    (first, top_m): (Cell, f64),
+    held: Cell,
+) -> Result<Option<(Walk, Area)>> {
+    let (mut walk, mut area, mut way) = (Walk::from(first, 0.0), Area::of(first), Vec::new());
+    let mut is_sea = sea.contains(&(first.row, first.col));
+    while !is_sea && let Some((cell, _)) = walk.take() {
+        area.add(cell);
+        way.push((cell.row, cell.col));
+        for (next, crest_m) in works.onward(beds, cell)? {
+            if beds.bed(next)?.max(crest_m) < top_m {
+                is_sea |= sea.contains(&(next.row, next.col));
+                walk.offer(next, apart(next, held));
+            }
+        }
+    }
+    if is_sea || walk.is_too_long() {
+        sea.extend(way);
+        return Ok(None);
+    }
+    Ok(Some((walk, area)))
+}

@@ -1,0 +1,153 @@
+//! Following water over the terrain before the run, from cell to cell.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, HashSet};
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Cell, Initial, Scenario};
+
+use super::ALL;
+use super::ring::Tracer;
+
+/// No walk takes more cells than this, so that none holds a large grid in memory.
+const MOST_CELLS: usize = 1 << 22;
+
+/// Gives each cell that it is offered once: those of the least rank first, and equals in the order of their offers.
+#[derive(Default)]
+pub struct Walk {
+    /// Ranks as integers that sort as they do, the numbers of the offers, rows and columns.
+    queue: BinaryHeap<Reverse<(i64, usize, usize, usize)>>,
+    offers: usize,
+    taken: HashSet<(u32, u32)>,
+}
+
+/// Turns a float's bits into an integer that sorts as the float does, and back.
+fn sorting(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+impl Walk {
+    /// With one cell on offer.
+    pub fn from(cell: Cell, rank: f64) -> Self {
+        let mut walk = Self::default();
+        walk.offer(cell, rank);
+        walk
+    }
+
+    /// Offers a cell.
+    pub fn offer(&mut self, cell: Cell, rank: f64) {
+        if !self.has_taken(cell) {
+            self.offers += 1;
+            self.queue.push(Reverse((sorting(rank.to_bits().cast_signed()), self.offers, cell.row, cell.col)));
+        }
+    }
+
+    /// Offers the cells beside one, ranked by their beds.
+    pub fn offer_beds(&mut self, beds: &mut Tracer<'_>, cell: Cell) -> Result<()> {
+        for facing in ALL {
+            if let Some(next) = beds.next(cell, facing)? {
+                self.offer(next, beds.bed(next)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The next cell and its rank, unless there is none or the walk [is too long](Self::is_too_long).
+    pub fn take(&mut self) -> Option<(Cell, f64)> {
+        while !self.is_too_long() {
+            let Reverse((rank, _, row, col)) = self.queue.pop()?;
+            if self.taken.insert((row as u32, col as u32)) {
+                return Some((Cell { row, col }, f64::from_bits(sorting(rank).cast_unsigned())));
+            }
+        }
+        None
+    }
+
+    /// Whether it has given a cell.
+    pub fn has_taken(&self, cell: Cell) -> bool {
+        self.taken.contains(&(cell.row as u32, cell.col as u32))
+    }
+
+    /// Whether it has given up.
+    pub fn is_too_long(&self) -> bool {
+        self.taken.len() >= MOST_CELLS
+    }
+}
+
+/// How many cells' sides it is from one cell to another.
+pub fn apart(one: Cell, other: Cell) -> f64 {
+    libm::hypot(one.row.abs_diff(other.row) as f64, one.col.abs_diff(other.col) as f64)
+}
+
+/// The terrain with its first water.
+pub struct Land<'a> {
+    /// The terrain.
+    pub beds: Tracer<'a>,
+    depths: Option<Tracer<'a>>,
+    initial: &'a Initial,
+}
+
+impl<'a> Land<'a> {
+    /// Reads nothing yet.
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let depths = if let Initial::Depth(raster) = &scenario.initial { Some(Tracer::new(raster)) } else { None };
+        Self { beds: Tracer::new(&scenario.terrain), depths, initial: &scenario.initial }
+    }
+
+    /// A cell's depth at time 0.
+    pub fn depth_m(&mut self, cell: Cell) -> Result<f64> {
+        let depth_m = match (self.initial, &mut self.depths) {
+            (Initial::Level(level_m), _) => level_m - f64::from(self.beds.bed(cell)? as f32),
+            // They are rounded as a kept state has them.
+            (_, Some(depths)) => f64::from(depths.bed(cell)? as f32),
+            (_, None) => 0.0,
+        };
+        Ok(depth_m.max(0.0))
+    }
+
+    /// The level of its water then, or of its bed.
+    pub fn surface_m(&mut self, cell: Cell) -> Result<f64> {
+        Ok(self.beds.bed(cell)? + self.depth_m(cell)?)
+    }
+}
+
+/// The weirs and culverts, as they bar water's way or open it.
+pub struct Works {
+    /// The highest crest on each face, by its [cells](ledgerline_flood_io::Face::between).
+    crests_m: HashMap<[[isize; 2]; 2], f64>,
+    /// The other ends of the culverts that end in a row and a column.
+    ends: HashMap<(usize, usize), Vec<Cell>>,
+}
+
+impl Works {
+    /// A weir that is ever breached bars nothing.
+    pub fn of(scenario: &Scenario) -> Self {
+        let breaches = scenario.weirs.iter().flat_map(|weir| &weir.breach);
+        let opened: HashSet<usize> = breaches.flat_map(|breach| &breach.stretches).map(|(weir, _)| *weir).collect();
+        let mut works = Self { crests_m: HashMap::new(), ends: HashMap::new() };
+        for (_, weir) in scenario.weirs.iter().enumerate().filter(|(index, _)| !opened.contains(index)) {
+            for face in &weir.faces {
+                let crest_m = works.crests_m.entry(face.between()).or_insert(weir.crest_m);
+                *crest_m = crest_m.max(weir.crest_m);
+            }
+        }
+        for [one, other] in scenario.culverts.iter().flat_map(|it| [it.ends, [it.ends[1], it.ends[0]]]) {
+            works.ends.entry((one.row, one.col)).or_default().push(other);
+        }
+        works
+    }
+
+    /// The cells that water can go to from one, each with the crest on the way.
+    pub fn onward(&self, beds: &mut Tracer<'_>, cell: Cell) -> Result<Vec<(Cell, f64)>> {
+        let piped = self.ends.get(&(cell.row, cell.col)).into_iter().flatten();
+        let mut onward = Vec::from_iter(piped.map(|&end| (end, f64::NEG_INFINITY)));
+        for facing in ALL {
+            if let Some(next) = beds.next(cell, facing)? {
+                let [here, there] = [cell, next].map(|it| [it.col as isize, it.row as isize]);
+                let crest_m = self.crests_m.get(&[here.min(there), here.max(there)]);
+                onward.push((next, crest_m.copied().unwrap_or(f64::NEG_INFINITY)));
+            }
+        }
+        Ok(onward)
+    }
+}
