@@ -52,7 +52,10 @@ class Stopped:
 
 @pytest.fixture
 def stopped(scene, tmp_path_factory):
-    return Stopped(scene, tmp_path_factory.mktemp("elsewhere"))
+    # The command notes every file that is read, except in a Python environment.
+    hidden = tmp_path_factory.mktemp("elsewhere") / "site-packages"
+    hidden.mkdir()
+    return Stopped(scene, hidden)
 
 
 @layouts
