@@ -19,7 +19,4 @@ any project with a `venv/` would always need `--resume`, so environments are lef
 
 **Cost.** More resumes need `--resume`: those of 0.4.0's programs, of a moved project, and after `chmod` on a file that was read.
 
-**Left open.** Comparing the whole environment would refuse every resume from a new terminal, so that is done only for a Python script that
-visibly computes a name. Any other program's computed names are missed. So is a file elsewhere
-whose path is computed or compiled in, and one that was absent and appears. Seeing those
-needs a trace of the program's system calls, which was not tried.
+Computed names and files that appear [were mended later](bug-resume-missed-computed-names.md).

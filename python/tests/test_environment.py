@@ -5,6 +5,8 @@ import os
 import subprocess
 import sys
 import time
+from base64 import urlsafe_b64encode
+from hashlib import sha256
 from pathlib import Path
 
 import ledgerline as ll
@@ -99,6 +101,43 @@ def test_a_resume_does_not_mix_two_versions_of_a_package(scene, script, old, new
     assert f"has friction {new or 'with hash'}" in scene.command(*RUN, script, code=1)
     install(site, 1, old)
     (site / "unused.py").touch()
+    assert "going on from the saves" in scene.command(*RUN, script)
+    assert ll.load("out")["y"].tolist() == [2000] * 2
+
+
+@pytest.mark.parametrize("name", ["table.csv", "_fast.so", "from a wheel"])
+def test_a_resume_does_not_mix_a_packages_compiled_code_or_data(scene, script, name):
+    site = Path(os.environ["PYTHONPATH"])
+
+    def release(contents):
+        install(site, 1, "1.0")
+        files = ["friction.py", "_fast.so", "table.csv"]
+        for file in files[1:]:
+            (site / file).write_text(contents)
+        digests = [urlsafe_b64encode(sha256((site / it).read_bytes()).digest()).decode().rstrip("=") for it in files]
+        record = "".join(f"{file},sha256={digest},\n" for file, digest in zip(files, digests, strict=True))
+        (site / "friction-0.dist-info/RECORD").write_text(record)
+        if name == "from a wheel":
+            (site / "friction-0.dist-info/direct_url.json").write_text('{"archive_info": {}}')
+
+    release("1")
+    interrupt_locally(scene, script)
+    if name == "from a wheel":
+        release("2")
+    else:
+        (site / name).write_text("2")
+    assert "has friction 1.0 with hash" in scene.command(*RUN, script, code=1)
+    release("1")
+    assert "going on from the saves" in scene.command(*RUN, script)
+
+
+def test_a_resume_does_not_mix_two_values_of_a_variable_that_a_package_reads(scene, script, monkeypatch):
+    (Path(os.environ["PYTHONPATH"]) / "friction.py").write_text("import os\nFACTOR = int(os.getenv('ROUGHNESS', 1))\n")
+    interrupt_locally(scene, script)
+    monkeypatch.setenv("ROUGHNESS", "2")
+    assert "variable ROUGHNESS has changed" in scene.command(*RUN, script, code=2)
+    monkeypatch.delenv("ROUGHNESS")
+    monkeypatch.setenv("SOME_TERMINALS_WINDOW", "2")
     assert "going on from the saves" in scene.command(*RUN, script)
     assert ll.load("out")["y"].tolist() == [2000] * 2
 
@@ -217,8 +256,9 @@ def test_paths_of_a_runs_files_count_as_alike_and_no_others_do(scene, linked_clu
 
 @pytest.mark.parametrize("values", [("'/data/monday'", "'/data/sunday'"), (1_800_000_000, 1_800_003_600)])
 def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
-    module = Path(os.environ["PYTHONPATH"]).parent / f"{scene.folder.name}-day"
-    # The command would watch a path that the script spells out.
+    # The command would note the file in any other folder, or if the script spelled its path out.
+    module = Path(os.environ["PYTHONPATH"]) / "site-packages/day"
+    module.parent.mkdir()
     read = f"day = eval(open({str(module)[::-1]!r}[::-1]).read())\n\n@ll.kernel"
     script.write_text(script.read_text().replace("@ll.kernel", read).replace("x += rate", "x += len(str(day))"))
     module.write_text(str(values[0]))

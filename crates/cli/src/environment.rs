@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ledgerline_api::package::HELD_BACK;
-use ledgerline_host::{Code, is_python, set_variables, settled_environment};
+use ledgerline_host::{Code, set_variables, settled_environment};
 
 use crate::exit::bad_input;
 use crate::job::Job;
@@ -32,6 +32,21 @@ const MACHINES_OWN: [&str; 15] = [
     "TMPDIR",
     "USER",
 ];
+
+/// These describe a login, a terminal, a batch job or where software lies. Libraries ask for them, and they differ from one
+/// shell to the next. One that ends with `_` is the start of many.
+const SESSIONS_OWN: &str = "ALACRITTY_ BASH_ CLICOLOR COLORTERM COLUMNS CONDA_ CUDA_VISIBLE_DEVICES DBUS_ DESKTOP_SESSION DISPLAY \
+    GNOME_ GPG_ INVOCATION_ID ITERM_ JOURNAL_STREAM KDE_ KITTY_ KONSOLE_ KRB5CCNAME LANGUAGE LC_ LD_ LEDGERLINE_ LINES LSB_ \
+    LS_COLORS NO_COLOR PBS_ PMIX_ PMI_ PS1 PYTEST_ PYTHONDONTWRITEBYTECODE PYTHONPATH RUST_ SESSION_MANAGER SGE_ SHLVL SLURMD_ \
+    SLURM_ SSH_ STY SUDO_ SYSTEMD_ TEMP TERMCAP TERMINFO TERM_ TMP TMUX TMUX_ VIRTUAL_ENV VSCODE_ VTE_ WAYLAND_ WINDOW WINDOWID \
+    WSL_ WT_SESSION XAUTHORITY XDG_ _";
+
+/// Whether a variable counts for a resume though the program doesn't mention it, if it may have asked for it.
+pub fn may_be_a_setting(name: &str) -> bool {
+    let is_settled = settled_environment().iter().any(|(settled, _)| settled == name);
+    let is_it = |own: &str| own == name || own.len() > 1 && own.ends_with('_') && name.starts_with(own);
+    !is_settled && !SESSIONS_OWN.split_whitespace().any(is_it) && !MACHINES_OWN.contains(&name)
+}
 
 /// What the user has said about variables.
 #[derive(clap::Args, Clone)]
@@ -78,23 +93,12 @@ impl Mentioned {
 pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
     let files = Vec::from_iter(job.inputs.iter().chain([&job.program]).cloned());
     let Mentioned { mut settings, .. } = Mentioned::in_files(&files)?;
-    let sources = files.iter().filter(|file| is_python(file)).flat_map(std::fs::read);
-    if sources.into_iter().any(|source| computes_a_name(&String::from_utf8_lossy(&source))) {
-        let is_the_shells = |name: &str| ["_", "SHLVL"].contains(&name) || name.starts_with("LEDGERLINE_");
-        settings.extend(set_variables().filter(|name| !is_the_shells(name) && !MACHINES_OWN.contains(&name.as_str())));
+    if Code::source_of(&files).map_err(bad_input)?.computes_a_name() {
+        settings.extend(set_variables().filter(|name| may_be_a_setting(name)));
     }
     let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
     let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
     Ok(settings.into_iter().chain(job.variables.clone()).filter_map(value).chain(settled).collect())
-}
-
-/// Whether a script asks for a variable by anything but a plain string, so that it may read any.
-fn computes_a_name(source: &str) -> bool {
-    let is_plain = |argument: &str| {
-        let after = |quote| Some(argument.trim_start().strip_prefix(quote)?.split_once(quote)?.1.trim_start());
-        after('"').or_else(|| after('\'')).is_some_and(|rest| rest.starts_with([')', ']', ',']))
-    };
-    ["getenv(", "environ[", "environ.get("].into_iter().any(|ask| !source.split(ask).skip(1).all(is_plain))
 }
 
 impl Named {

@@ -201,10 +201,92 @@ fn every_variable_counts_for_a_script_that_computes_a_name() {
 }
 
 #[test]
+fn a_file_counts_wherever_it_lies() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let file = elsewhere.path().join("rate");
+    let reads = [format!("cat {}", file.display()), format!("cd {}; sed 1q rate", elsewhere.path().display())];
+    for read in reads.into_iter().chain([format!("grep -r . {}", elsewhere.path().display())]) {
+        fs::write(&file, "1").unwrap();
+        let scene = scene(&read, &[]);
+        kill(&scene, "./model");
+        fs::write(&file, "2").unwrap();
+        is_refused(&scene, "./model", "rate has changed");
+    }
+    let scene = scene("cat .settings/rate", &[".settings/rate"]);
+    kill(&scene, "./model");
+    fs::write(scene.path(".settings/rate"), "2").unwrap();
+    is_refused(&scene, "./model", "rate has changed");
+}
+
+#[test]
+fn a_link_elsewhere_that_is_turned_is_refused() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let link = elsewhere.path().join("now");
+    let scene = scene(&format!("cat {}", link.display()), &["wet", "dry"]);
+    symlink(scene.path("wet"), &link).unwrap();
+    kill(&scene, "./model");
+    fs::remove_file(&link).and_then(|()| symlink(scene.path("dry"), &link)).unwrap();
+    is_refused(&scene, "./model", "now has changed");
+}
+
+#[test]
+fn a_file_that_was_looked_for_or_listed_counts_when_it_appears() {
+    let looks = ["cat rain/2.csv || true", "if test -f rain/2.csv; then :; fi", "cat rain/*.csv"];
+    for look in looks {
+        let scene = scene(look, &["rain/1.csv"]);
+        kill(&scene, "./model");
+        fs::write(scene.path("rain/2.csv"), "2").unwrap();
+        is_refused(&scene, "./model", "2.csv has");
+    }
+}
+
+#[test]
+fn what_a_program_keeps_elsewhere_and_what_comes_beside_its_files_stops_no_resume() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    fs::create_dir(elsewhere.path().join(".cache")).unwrap();
+    fs::write(elsewhere.path().join(".cache/fonts"), "1").unwrap();
+    let prelude = format!(
+        "cat rain/*.csv\ntest -e stop || true\ncd {}\ntest -d logs || mkdir logs\necho $$ >>logs/all\ncat logs/*\n\
+         test -f table || seq 9 >table\ncat table .cache/fonts\necho $$ >.cache/fonts\nflock lock true\n\
+         temporary=$(mktemp -p .)\nseq 3 | sort -o $temporary\nsed -i s/1/2/ $temporary\ncat $temporary\nrm $temporary",
+        elsewhere.path().display()
+    );
+    let scene = scene(&prelude, &["rain/1.csv"]);
+    (0..2).for_each(|_| kill(&scene, "./model"));
+    ["table", "lock"].iter().for_each(|name| fs::remove_file(elsewhere.path().join(name)).unwrap());
+    fs::write(scene.path("rain/notes.txt"), "wet").and_then(|()| fs::write(scene.path("stop"), "")).unwrap();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
+}
+
+/// The command's exit code if `variables` are set only after a run of `prelude` has been killed.
+fn resumed_with(prelude: &str, variables: &[&str]) -> Option<i32> {
+    let scene = scene(prelude, &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    let mut command = scene.command(&format!("run --out out {OPTIONS} ./model"));
+    command.envs(variables.iter().map(|name| (name, "1000")));
+    Run::start(&scene, command).wait().code
+}
+
+#[test]
+fn a_variable_counts_if_it_is_asked_for_under_any_name() {
+    assert_eq!(resumed_with("printenv $(echo rain_rate | tr a-z A-Z) || true", &["RAIN_RATE"]), Some(2));
+    assert_eq!(resumed_with("du model", &["DU_BLOCK_SIZE"]), Some(2));
+}
+
+#[test]
+fn a_new_shell_stops_no_resume() {
+    let session = ["SSH_CONNECTION", "XDG_SESSION_ID", "COLUMNS", "SLURM_JOB_ID", "TMUX_PANE", "SHLVL", "OLDPWD"];
+    assert_eq!(resumed_with("ls; printenv >/dev/null", &session), Some(0));
+    assert_eq!(resumed_with("ls; du model", &["SOME_TERMINALS_WINDOW"]), Some(0));
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_file_elsewhere_with_a_computed_path_can_change_before_a_resume() {
+fn known_issue_a_file_that_is_read_without_the_preloaded_library_can_change_before_a_resume() {
     let elsewhere = tempfile::NamedTempFile::new().unwrap();
-    let scene = scene(&format!("cat {}", elsewhere.path().display()), &[]);
+    let scene = scene(&format!("env -i cat {}", elsewhere.path().display()), &[]);
     kill(&scene, "./model");
     release(&scene);
     fs::write(&elsewhere, "2").unwrap();
@@ -213,13 +295,12 @@ fn known_issue_a_file_elsewhere_with_a_computed_path_can_change_before_a_resume(
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_variable_with_a_computed_name_can_change_before_a_resume() {
-    let scene = scene("printenv $(echo rain_rate | tr a-z A-Z) || true", &[]);
+fn known_issue_an_empty_file_that_steers_a_program_can_appear_before_a_resume() {
+    let scene = scene("test -e fine || true", &[]);
     kill(&scene, "./model");
     release(&scene);
-    let mut command = scene.command(&format!("run --out out {OPTIONS} ./model"));
-    let status = command.env("RAIN_RATE", "1000").output().unwrap().status;
-    assert!(!status.success(), "known issue: the run went on with another value");
+    fs::write(scene.path("fine"), "").unwrap();
+    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
 }
 
 #[test]

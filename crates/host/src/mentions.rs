@@ -55,6 +55,22 @@ impl Code {
             || self.scripts.iter().any(|text| words(text, name).next().is_some())
     }
 
+    /// Whether a script may read a variable that it doesn't mention. Python and the shells keep a copy of the environment,
+    /// so they are never heard to ask.
+    pub fn computes_a_name(&self) -> bool {
+        let in_python = |text: &Vec<u8>| {
+            let uses = ["environ", "environb", "getenv", "getenvb", "expandvars"].map(|word| words(text, word));
+            !uses.into_iter().flatten().all(|(before, after)| is_plain_use(before, after))
+        };
+        let in_script = |text: &Vec<u8>| {
+            let lists = |(before, after): (&[u8], &[u8])| !before.ends_with(b"/") && is_one_of(after, &["|", ")", "`"]);
+            ["printenv", "eval", "envsubst", "ENV", "ENVIRON"].iter().any(|word| words(text, word).next().is_some())
+                || memmem::find(text, b"${!").is_some()
+                || words(text, "env").any(lists)
+        };
+        self.python.iter().chain(&self.scripts).any(in_python) || self.scripts.iter().any(in_script)
+    }
+
     /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an
     /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {
@@ -62,6 +78,26 @@ impl Code {
             |bytes: &Vec<u8>| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().any(holds)
     }
+}
+
+/// Whether Python's `environ` or the like, between `before` and `after`, is only imported or asked for a plain string.
+fn is_plain_use(before: &[u8], after: &[u8]) -> bool {
+    let line = before.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().trim_ascii();
+    if line.starts_with(b"#") || line.starts_with(b"from ") && !is_one_of(after, &["as "]) {
+        return true;
+    }
+    let tested = line.strip_suffix(b"os.").unwrap_or(line).trim_ascii_end().strip_suffix(b" in");
+    if let Some([.., b'"' | b'\'']) = tested.map(|it| it.strip_suffix(b" not").unwrap_or(it)) {
+        return true;
+    }
+    let argument = ["(", "[", ".get(", ".setdefault(", ".pop("].iter().find_map(|it| after.strip_prefix(it.as_bytes()));
+    let Some([quote @ (b'"' | b'\''), rest @ ..]) = argument.map(<[u8]>::trim_ascii_start) else { return false };
+    memchr::memchr(*quote, rest).is_some_and(|end| is_one_of(&rest[end + 1..], &[")", "]", ","]))
+}
+
+/// Whether `text` goes on with one of `starts`, after any space.
+fn is_one_of(text: &[u8], starts: &[&str]) -> bool {
+    starts.iter().any(|start| text.trim_ascii_start().starts_with(start.as_bytes()))
 }
 
 /// What precedes and follows each place where `word` is no part of a longer one.
@@ -88,6 +124,21 @@ mod tests {
         let names = ["OUT", "A", "B", "C", "D", "E", "F", "G", "H", "I", "J", "K", "J_K"];
         let found = Vec::from_iter(names.into_iter().filter(|name| code.source_mentions(name)));
         assert_eq!(found, ["A", "B", "C", "D", "I", "J_K"]);
+    }
+
+    #[test]
+    fn a_name_is_computed_unless_every_use_of_the_environment_is_plain() {
+        let python = |text: &str| Code { python: vec![text.into()], ..Code::default() }.computes_a_name();
+        let plain = ["os.environ['A'] = 1", "from os import environ, getenv", "if 'A' not in os.environ:", "# environ"];
+        assert!(
+            !plain.into_iter().chain(["getenv( \"A\", b)", "environ.setdefault('A', b)", "environment"]).any(python)
+        );
+        let computed =
+            ["getenv(f'{a}')", "environ['A' + b]", "env = os.environ", "for a in os.environ:", "expandvars(a)"];
+        assert!(computed.into_iter().chain(["os.environ.items()", "from os import getenv as get"]).all(python));
+        let script = |text: &str| Code { scripts: vec![text.into()], ..Code::default() }.computes_a_name();
+        assert!(!script("#!/usr/bin/env bash\nenv A=$B ./model"));
+        assert!(["echo ${!a}", "eval echo \\$$a", "env | grep RAIN", "os.getenv(a)"].into_iter().all(script));
     }
 
     #[test]

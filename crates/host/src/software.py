@@ -46,21 +46,26 @@ def installers(module: str) -> list[metadata.Distribution]:
 
 
 def unreleased_code(distribution: metadata.Distribution) -> list[Path]:
-    """The code that its version doesn't vouch for: what was edited, or all of a build from a folder or a repository."""
-    is_a_build = re.search("dir_info|vcs_info", distribution.read_text("direct_url.json") or "")
+    """The files that its version doesn't vouch for: those replaced, or all the code if it came from no index."""
+    is_a_build = distribution.read_text("direct_url.json") is not None
     found = []
     for listed in sorted(distribution.files or []):
         file = Path(str(listed.locate()))
-        if listed.parts[0] == ".." or file.suffix not in (".py", ".so") or not file.is_file():
+        is_code = file.suffix in (".py", ".so")
+        is_data = listed.hash and file.suffix != ".pyc" and not listed.parts[0].endswith(".dist-info")
+        if listed.parts[0] == ".." or not (is_code or is_data) or not file.is_file():
             continue
-        if is_a_build or (file.suffix == ".py" and not is_as_listed(file, listed.hash)):
+        if (is_a_build and is_code) or not is_as_listed(file, listed.hash):
             found.append(file)
     return found
 
 
 def is_as_listed(file: Path, listed: metadata.FileHash | None) -> bool:
-    digest = base64.urlsafe_b64encode(hashlib.sha256(file.read_bytes()).digest()).rstrip(b"=").decode()
-    return listed is not None and listed.value == digest
+    if listed is None:
+        return False
+    with file.open("rb") as contents:
+        digest = hashlib.file_digest(contents, listed.mode).digest()
+    return listed.value == base64.urlsafe_b64encode(digest).rstrip(b"=").decode()
 
 
 def with_hash(code: list[Path]) -> str:

@@ -1,7 +1,9 @@
 //! `ledgerline run`: one run on this machine.
 
 mod admit;
+mod asked;
 mod notes;
+mod preload;
 mod reads;
 mod watched;
 
@@ -148,9 +150,12 @@ impl Launch {
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        let _watch = self.watch(Some(saves));
+        let (watch, mut exec) = (self.watch(Some(saves)), Exec::of(&job.command()));
+        if let Some(preload) = watch.as_ref().and_then(Watch::preload) {
+            preload.add_to(&mut exec);
+        }
         let request = Request {
-            exec: Exec::of(&job.command()),
+            exec,
             pins: pins.clone(),
             machines: self.args.machines.min(options.nodes),
             options: options.clone(),

@@ -9,8 +9,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
+use ledgerline_host::{Code, is_python, set_variables};
 use serde::{Deserialize, Serialize};
 
 use crate::environment;
@@ -30,6 +32,18 @@ pub(super) enum Note {
     Changed(OsString),
     /// A symbolic link, and where it leads in the end.
     Link(OsString, OsString),
+    /// The program itself has made, written or removed it.
+    Made(OsString),
+    /// The program keeps it in a hidden folder, and both reads and writes it.
+    Cache(OsString),
+    /// The program has looked for it, and whether it [`has_contents`].
+    Looked(OsString, bool),
+    /// The program has listed a folder with these names.
+    Listed(OsString, BTreeSet<OsString>),
+    /// The program has asked for a variable, whose value has this hash.
+    Asked(String, Option<String>),
+    /// Python has loaded it. It keeps a copy of the environment, so only the source shows what this asks for.
+    Module(OsString),
     /// Why reads may have been missed.
     Doubt(String),
 }
@@ -42,28 +56,43 @@ pub(super) struct Setting {
     places: Vec<OsString>,
     /// The hash of each value.
     variables: BTreeMap<String, String>,
+    /// Likewise for all that may be settings, which count if a [`Note::Module`] mentions them.
+    others: BTreeMap<String, Option<String>>,
 }
 
 impl Setting {
     pub fn of(job: &Job) -> anyhow::Result<Self> {
-        let hash = |value: Vec<u8>| blake3::hash(&value).to_hex()[..16].into();
         let files = [&job.program].into_iter().chain(&job.inputs);
         let places = files.flat_map(|file| [std::path::absolute(file), file.canonicalize()]);
         Ok(Self {
             folder: std::env::current_dir()?.into(),
             places: places.map(|place| place.map(Into::into)).collect::<Result<_, _>>()?,
-            variables: environment::of_a_run(job)?.into_iter().map(|(name, value)| (name, hash(value))).collect(),
+            variables: environment::of_a_run(job)?
+                .into_iter()
+                .map(|(name, value)| (name, short_hash(&value)))
+                .collect(),
+            others: set_variables()
+                .filter(|name| environment::may_be_a_setting(name))
+                .map(|name| (name.clone(), value_hash(&name)))
+                .collect(),
         })
     }
 
-    fn difference(&self, then: &Self) -> Option<String> {
+    fn difference(&self, then: &Self, modules: &BTreeSet<&OsString>) -> Option<String> {
         let mut names = then.variables.keys().chain(self.variables.keys());
         if self.folder != then.folder {
             Some(format!("they were made in the working folder {}", then.folder.display()))
         } else if let Some((now, then)) = self.places.iter().zip(&then.places).find(|(now, then)| now != then) {
             Some(format!("they were made with {} in place of {}", then.display(), now.display()))
         } else {
-            let name = names.find(|name| then.variables.get(*name) != self.variables.get(*name))?;
+            let others = then.others.keys().chain(self.others.keys());
+            let others = BTreeSet::from_iter(others.filter(|name| then.others.get(*name) != self.others.get(*name)));
+            let in_a_module = || {
+                let mut codes = modules.iter().filter(|_| !others.is_empty()).flat_map(|it| Code::source_of([it]));
+                codes.find_map(|code| others.iter().copied().find(|name| code.source_mentions(name)))
+            };
+            let name =
+                names.find(|name| then.variables.get(*name) != self.variables.get(*name)).or_else(in_a_module)?;
             Some(has_changed(format_args!("the environment variable {name}")))
         }
     }
@@ -116,20 +145,87 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         Stat::of(path.as_ref(), out).as_ref() == Some(then)
             || hashes.get(&(path, then)).is_some_and(|then| small_files_hash(path.as_ref()).as_ref() == Some(then))
     };
+    let made = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Made(path) => Some(Path::new(path)),
+        _ => None,
+    }));
+    let caches = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Cache(path) => Some(path),
+        _ => None,
+    }));
+    let modules = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Module(path) => Some(path),
+        _ => None,
+    }));
+    let is_own = |path: &Path| out.starts_with(path) || within(&made, path).next().is_some();
+    let mut first_uses = BTreeMap::new();
+    for note in &notes {
+        if let Note::Read(path, ..) | Note::Made(path) = note {
+            first_uses.entry(path).or_insert(note);
+        }
+    }
+    // A reboot clears temporary files that one command has made and the next has read.
+    let is_made_again = |path: &OsString| matches!(first_uses[path], Note::Made(_)) && !Path::new(path).exists();
     notes.iter().find_map(|note| match note {
-        Note::Began(then) => now.difference(then),
+        Note::Began(then) => now.difference(then, &modules),
+        Note::Read(path, ..) if caches.contains(path) || is_made_again(path) => None,
         Note::Opened(path, _) if outputs.contains(path) => None,
         Note::Opened(path, then) | Note::Read(path, then, _) => {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
-        Note::Output(_) => None,
+        Note::Output(_) | Note::Made(_) | Note::Cache(_) | Note::Module(_) => None,
+        Note::Looked(path, then) => {
+            let how = if *then { "has gone" } else { "has appeared" };
+            (has_contents(path.as_ref()) != *then && !is_own(path.as_ref()))
+                .then(|| format!("{} {how} since the program looked for it", path.display()))
+        }
+        Note::Listed(folder, then) => {
+            // The program has shown which kinds of file it wants from the folder, unless that had none.
+            let folder = Path::new(folder);
+            let used = within(&inputs, folder).filter(|input| !is_python(input));
+            let entries = used.filter_map(|input| input.strip_prefix(folder).ok()?.iter().next());
+            let kinds = BTreeSet::from_iter(entries.map(|name| Path::new(name).extension()));
+            let is_wanted = |path: &PathBuf| (then.is_empty() || kinds.contains(&path.extension())) && !is_own(path);
+            let path = names_in(folder).symmetric_difference(then).map(|name| folder.join(name)).find(is_wanted)?;
+            Some(format!("{} has come or gone since the program listed its folder", path.display()))
+        }
+        Note::Asked(name, then) => {
+            (value_hash(name) != *then).then(|| has_changed(format_args!("the environment variable {name}")))
+        }
         Note::Changed(path) => Some(changed(path)),
         Note::Link(link, target) => {
-            let is_used = inputs.range(Path::new(target)..).next().is_some_and(|input| input.starts_with(target));
+            let is_used = within(&inputs, target.as_ref()).next().is_some();
             (is_used && fs::canonicalize(link).ok().is_none_or(|now| now != *target)).then(|| changed(link))
         }
         Note::Doubt(why) => Some(format!("not all that the program read is known: {why}")),
     })
+}
+
+/// Those of `paths` that are `top` or lie in it.
+fn within<'a>(paths: &'a BTreeSet<&'a Path>, top: &'a Path) -> impl Iterator<Item = &'a Path> {
+    paths.range(top..).copied().take_while(move |path| path.starts_with(top))
+}
+
+/// An empty file counts as none: it is a lock, or a sign to wait or stop, which comes and goes around an interruption.
+pub(super) fn has_contents(path: &Path) -> bool {
+    let has_entries = || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
+    fs::metadata(path).is_ok_and(|file| if file.is_dir() { has_entries() } else { file.len() > 0 })
+}
+
+/// The entries of a folder that have contents, but for hidden ones and Python's own.
+pub(super) fn names_in(folder: &Path) -> BTreeSet<OsString> {
+    let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+    let names = names.filter(|name| !name.as_encoded_bytes().starts_with(b".") && name != "__pycache__");
+    names.filter(|name| has_contents(&folder.join(name))).collect()
+}
+
+/// That of a variable that is set.
+pub(super) fn value_hash(name: &str) -> Option<String> {
+    std::env::var_os(name).map(|value| short_hash(value.as_encoded_bytes()))
+}
+
+fn short_hash(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex()[..16].into()
 }
 
 /// Reading a large file would hold the watch up.
@@ -143,9 +239,10 @@ fn has_changed(what: impl std::fmt::Display) -> String {
 }
 
 /// Adds to the notes.
+#[derive(Clone)]
 pub(super) struct Notes {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
     /// Another thread waits for the disk, so that no event is lost meanwhile.
     sync: SyncSender<()>,
 }
@@ -156,7 +253,7 @@ impl Notes {
         let file = File::options().create(true).append(true).open(path).inspect_err(|_| _ = fs::remove_file(path))?;
         let ((sync, wanted), synced) = (sync_channel(1), file.try_clone()?);
         std::thread::spawn(move || wanted.iter().try_for_each(|()| synced.sync_data()));
-        Ok(Self { path: path.into(), file, sync })
+        Ok(Self { path: path.into(), file: file.into(), sync })
     }
 
     pub fn add(&mut self, note: &Note) {

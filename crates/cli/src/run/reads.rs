@@ -19,7 +19,9 @@ use ledgerline_files::Pin;
 use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
+use super::asked::Asked;
 use super::notes::{Note, Notes, Setting, Stat, small_files_hash};
+use super::preload::Preload;
 use super::watched::Watched;
 use crate::job::Job;
 
@@ -29,6 +31,7 @@ const IDLE: Duration = Duration::from_millis(5);
 pub(super) struct Watch {
     is_over: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
+    preload: Option<Preload>,
 }
 
 impl Watch {
@@ -43,17 +46,25 @@ impl Watch {
         });
         let doubt = |error: &anyhow::Error| Note::Doubt(format!("nothing could be watched ({error:#})"));
         let mut watched = watched.inspect_err(|error| notes.iter_mut().for_each(|notes| notes.add(&doubt(error))))?;
+        let (known, mut preload) = (Known::of(job), None);
         if let Some(notes) = &mut notes {
             watched.add_surroundings(job);
             watched.notes.drain(..).for_each(|note| notes.add(&note));
+            let mut asked =
+                Asked::new(job, notes.clone(), watched.paths.values().cloned().collect(), known.clone(), out);
+            preload = Preload::start(move |kind, name| asked.hear(kind, name))
+                .inspect_err(|error| notes.add(&Note::Doubt(format!("what it asked for could not be heard ({error})"))))
+                .ok();
         }
-        let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].map(PathBuf::from);
-        let known = job.inputs.iter().chain([&job.program]).chain(&printed).flat_map(fs::metadata);
-        let known = known.map(|file| (file.dev(), file.ino())).collect();
         let mut files = Files { seen: HashMap::new(), known, options, notes, out: out.into() };
         let is_over = Arc::<AtomicBool>::default();
         let ends = is_over.clone();
-        Ok(Self { is_over, thread: Some(std::thread::spawn(move || files.follow(&watched, &ends))) })
+        Ok(Self { is_over, thread: Some(std::thread::spawn(move || files.follow(&watched, &ends))), preload })
+    }
+
+    /// What the program must load, if the run has saves.
+    pub fn preload(&self) -> Option<&Preload> {
+        self.preload.as_ref()
     }
 }
 
@@ -61,6 +72,22 @@ impl Drop for Watch {
     fn drop(&mut self) {
         self.is_over.store(true, Ordering::Release);
         let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// The device and inode of each declared input, which counts by its hash, and of this command's own output.
+#[derive(Clone)]
+pub(super) struct Known(HashSet<(u64, u64)>);
+
+impl Known {
+    fn of(job: &Job) -> Self {
+        let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].map(PathBuf::from);
+        let files = job.inputs.iter().chain([&job.program]).chain(&printed).flat_map(fs::metadata);
+        Self(files.map(|file| (file.dev(), file.ino())).collect())
+    }
+
+    pub fn has(&self, path: &Path) -> bool {
+        fs::metadata(path).is_ok_and(|file| self.0.contains(&(file.dev(), file.ino())))
     }
 }
 
@@ -74,8 +101,7 @@ enum Use {
 
 struct Files {
     seen: HashMap<PathBuf, Use>,
-    /// The device and inode of each declared input, which counts by its hash, and of this command's own output.
-    known: HashSet<(u64, u64)>,
+    known: Known,
     options: Vec<(PathBuf, Pin)>,
     notes: Option<Notes>,
     out: PathBuf,
@@ -142,7 +168,7 @@ impl Files {
     }
 
     fn is_known(&self, path: &Path) -> bool {
-        fs::metadata(path).is_ok_and(|file| !file.is_file() || self.known.contains(&(file.dev(), file.ino())))
+        path.exists() && !path.is_file() || self.known.has(path)
     }
 
     fn note(&mut self, note: Note) {
@@ -151,7 +177,7 @@ impl Files {
 }
 
 /// Python reads only the compiled form of a module that it has imported before.
-fn source_of(cached: &Path) -> Option<PathBuf> {
+pub(super) fn source_of(cached: &Path) -> Option<PathBuf> {
     let (module, _) = cached.file_name()?.to_str()?.strip_suffix(".pyc")?.split_once('.')?;
     Some(cached.parent()?.with_file_name(format!("{module}.py"))).filter(|source| source.is_file())
 }

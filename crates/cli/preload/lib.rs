@@ -1,0 +1,232 @@
+//! A library that `ledgerline run` preloads into a user's program, to hear which files and variables it asks for.
+//!
+//! It stands in front of the C library's functions, tells the launcher of each new path or name, and passes the call on
+//! unchanged. It may be called in a signal handler, in a forked child or by an allocator, so it neither locks nor
+//! allocates. If it can't reach the launcher it says nothing. `build.rs` compiles it.
+
+#![no_std]
+
+mod protocol;
+
+use core::ffi::{CStr, c_char, c_int, c_void};
+use core::ptr::{null, null_mut};
+use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+
+use protocol::*;
+
+const RTLD_NEXT: *mut c_void = -1_isize as _;
+const AT_FDCWD: c_int = -100;
+const O_ACCMODE: c_int = 3;
+const O_WRONLY: c_int = 1;
+const O_RDWR: c_int = 2;
+const O_CREAT: c_int = 0o100;
+const O_EXCL: c_int = 0o200;
+const O_TRUNC: c_int = 0o1000;
+const O_APPEND: c_int = 0o2000;
+const O_CLOEXEC: c_int = 0o2000000;
+const O_PATH: c_int = 0o10000000;
+const EINTR: c_int = 4;
+const ENOSYS: c_int = 38;
+/// A pipe takes this many bytes in one piece.
+const PIPE_BUF: usize = 4096;
+
+unsafe extern "C" {
+    static environ: *const *const c_char;
+    fn __errno_location() -> *mut c_int;
+    fn abort() -> !;
+    fn close(file: c_int) -> c_int;
+    fn dlerror() -> *const c_char;
+    fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
+    fn getcwd(to: *mut u8, bytes: usize) -> *mut u8;
+    fn readlink(link: *const u8, to: *mut u8, bytes: usize) -> isize;
+    fn write(file: c_int, from: *const u8, bytes: usize) -> isize;
+}
+
+/// Not a constant, so that the launcher's text is read.
+static mut PIPE: [u8; 48] = PIPE_PLACEHOLDER;
+/// Until the library has been initialised it only passes calls on.
+static IS_READY: AtomicBool = AtomicBool::new(false);
+/// The hashes of recent records. One that has been pushed out is sent again.
+static SENT: [AtomicU64; 4096] = [const { AtomicU64::new(0) }; 4096];
+
+/// The function of this name that the program would have called without this library.
+struct Next(&'static str, AtomicPtr<c_void>);
+
+impl Next {
+    unsafe fn find(&self) -> *mut c_void {
+        if self.1.load(Relaxed).is_null() {
+            self.1.store(dlsym(RTLD_NEXT, self.0.as_ptr().cast()), Relaxed);
+        }
+        self.1.load(Relaxed)
+    }
+
+    /// Every function here takes at most five numbers or pointers, which all travel in registers.
+    unsafe fn call(&self, [a, b, c, d, e]: [usize; 5]) -> isize {
+        match core::mem::transmute::<_, Option<unsafe extern "C" fn(usize, ...) -> isize>>(self.find()) {
+            Some(next) => next(a, b, c, d, e),
+            None => {
+                *__errno_location() = ENOSYS;
+                -1
+            }
+        }
+    }
+}
+
+/// Defines each function, to do `before` and `after` with its arguments around the call that it passes on.
+macro_rules! stand_in {
+    ($($($name:ident)+: |$args:ident| $before:expr $(, then $after:expr)?;)+) => {
+        $(stand_in!(@each [$($name)+] $args { $before } { $($after)? });)+
+
+        #[allow(non_upper_case_globals)]
+        mod next {
+            use super::*;
+            $($(pub static $name: Next = Next(concat!(stringify!($name), "\0"), AtomicPtr::new(null_mut()));)+)+
+        }
+
+        unsafe extern "C" fn initialise() {
+            $($(next::$name.find();)+)+
+            // No C library has them all.
+            dlerror();
+            IS_READY.store(true, Relaxed);
+        }
+    };
+    (@each [$($name:ident)+] $args:ident $before:block $after:block) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize) -> isize {
+            let $args = [a, b, c, d, e];
+            $before;
+            let result = next::$name.call($args);
+            $after;
+            result
+        }
+    )+};
+}
+
+const HERE: usize = AT_FDCWD as usize;
+
+stand_in! {
+    open open64 __open_2 __open64_2: |it| tell(of_flags(it[1] as c_int), HERE, it[0]);
+    openat openat64 __openat_2 __openat64_2: |it| tell(of_flags(it[2] as c_int), it[0], it[1]);
+    fopen fopen64 freopen freopen64: |it| tell(of_mode(it[1]), HERE, it[0]);
+    stat stat64 lstat lstat64 access eaccess euidaccess: |it| tell(FINDS, HERE, it[0]);
+    __xstat __xstat64 __lxstat __lxstat64: |it| tell(FINDS, HERE, it[1]);
+    fstatat fstatat64 statx faccessat: |it| tell(FINDS, it[0], it[1]);
+    __fxstatat __fxstatat64: |it| tell(FINDS, it[1], it[2]);
+    opendir: |it| tell(LISTS, HERE, it[0]);
+    creat creat64 mkdir remove unlink: |it| tell(MAKES, HERE, it[0]);
+    mkdirat unlinkat: |it| tell(MAKES, it[0], it[1]);
+    rename: |it| (tell(MAKES, HERE, it[0]), tell(MAKES, HERE, it[1]));
+    renameat renameat2: |it| (tell(MAKES, it[0], it[1]), tell(MAKES, it[2], it[3]));
+    link symlink: |it| tell(MAKES, HERE, it[1]);
+    linkat: |it| tell(MAKES, it[2], it[3]);
+    symlinkat: |it| tell(MAKES, it[1], it[2]);
+    mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64 mkdtemp:
+        |it| (), then tell(MAKES, HERE, it[0]);
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static INITIALISE: unsafe extern "C" fn() = initialise;
+
+/// An allocator may call this as it starts, when looking for the next function could call it back.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getenv(name: *const c_char) -> *const c_char {
+    tell(ASKS, HERE, name as usize);
+    let (name, mut entry) = (CStr::from_ptr(name).to_bytes(), environ);
+    while !name.is_empty() && !entry.is_null() && !(*entry).is_null() {
+        if let Some([b'=', ..]) = CStr::from_ptr(*entry).to_bytes().strip_prefix(name) {
+            return (*entry).add(name.len() + 1);
+        }
+        entry = entry.add(1);
+    }
+    null()
+}
+
+/// AddressSanitizer would otherwise refuse to start behind another library.
+#[unsafe(no_mangle)]
+extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
+}
+
+fn of_flags(flags: c_int) -> u8 {
+    match flags & O_ACCMODE {
+        _ if flags & O_PATH != 0 => FINDS,
+        _ if flags & (O_TRUNC | O_EXCL | O_APPEND) != 0 => MAKES,
+        O_WRONLY => MAKES,
+        _ if flags & O_CREAT != 0 => UPDATES_OR_MAKES,
+        O_RDWR => UPDATES,
+        _ => READS,
+    }
+}
+
+/// Which of the two depends on whether the file exists.
+const UPDATES_OR_MAKES: u8 = b'?';
+
+unsafe fn of_mode(mode: usize) -> u8 {
+    match text(mode) {
+        [b'r', rest @ ..] if rest.contains(&b'+') => UPDATES,
+        [b'r', ..] => READS,
+        _ => MAKES,
+    }
+}
+
+/// Some programs pass no path, to see whether a function is there.
+unsafe fn text<'a>(pointer: usize) -> &'a [u8] {
+    if pointer == 0 { &[] } else { CStr::from_ptr(pointer as _).to_bytes() }
+}
+
+unsafe fn tell(kind: u8, folder: usize, path: usize) {
+    if IS_READY.load(Relaxed) && !text(path).is_empty() {
+        let errno = *__errno_location();
+        send(kind, folder as c_int, path);
+        *__errno_location() = errno;
+    }
+}
+
+unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {
+    let (mut record, name) = ([0; PIPE_BUF], text(path));
+    let start = 1 + if kind == ASKS || name.starts_with(b"/") { 0 } else { put_folder(folder, &mut record[1..])? };
+    let record = record.get_mut(..start + name.len() + 1)?;
+    record[start..][..name.len()].copy_from_slice(name);
+    record[0] = kind;
+    let hash = record.iter().fold(0xcbf29ce484222325_u64, |hash, &it| (hash ^ it as u64).wrapping_mul(0x100000001b3));
+    // This also ends the calls that another preloaded library makes in answer to those below.
+    if SENT[(hash >> 20) as usize % SENT.len()].swap(hash, Relaxed) == hash {
+        return None;
+    }
+    let is_missing = || next::faccessat.call([folder as usize, path, 0, 0, 0]) as c_int != 0;
+    record[0] = match kind {
+        READS | UPDATES | FINDS | LISTS if is_missing() => MISSES,
+        UPDATES_OR_MAKES if is_missing() => MAKES,
+        UPDATES_OR_MAKES => UPDATES,
+        _ => kind,
+    };
+    // The program may close or reuse any descriptor, so none is kept. A pipe with a reader raises no signal.
+    let pipe = next::open.call([&raw const PIPE as usize, (O_RDWR | O_CLOEXEC) as usize, 0, 0, 0]) as c_int;
+    if pipe >= 0 {
+        while write(pipe, record.as_ptr(), record.len()) < 0 && *__errno_location() == EINTR {}
+        close(pipe);
+    }
+    Some(())
+}
+
+/// Writes the path of an open folder and a slash, and says how many bytes that is.
+unsafe fn put_folder(folder: c_int, to: &mut [u8]) -> Option<usize> {
+    let bytes = if folder == AT_FDCWD {
+        text(getcwd(to.as_mut_ptr(), to.len()) as usize).len()
+    } else {
+        let mut link = *b"/proc/self/fd/\0\0\0\0\0\0\0\0\0\0\0";
+        let (number, digits) = (u32::try_from(folder).ok()?, folder.checked_ilog10().unwrap_or(0));
+        (0..=digits).for_each(|at| link[14 + at as usize] = b'0' + (number / 10_u32.pow(digits - at) % 10) as u8);
+        readlink(link.as_ptr(), to.as_mut_ptr(), to.len()).try_into().ok()?
+    };
+    *to.get_mut(bytes).filter(|_| bytes > 0)? = b'/';
+    Some(bytes + 1)
+}
+
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo) -> ! {
+    // SAFETY: it takes nothing.
+    unsafe { abort() }
+}

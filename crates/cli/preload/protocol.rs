@@ -1,0 +1,19 @@
+//! What the preloaded library tells the launcher. A record is one of these bytes, a path or a name, and a zero.
+
+/// The library holds this text, and the launcher writes its pipe's path over it.
+pub const PIPE_PLACEHOLDER: [u8; 48] = *b"the launcher puts the path of its pipe here.....";
+
+/// The program is about to open a file that exists, for reading.
+pub const READS: u8 = b'r';
+/// It is about to open one that exists, for reading and writing.
+pub const UPDATES: u8 = b'u';
+/// It makes, writes or removes a file or a folder.
+pub const MAKES: u8 = b'm';
+/// It asks about a file that exists.
+pub const FINDS: u8 = b'f';
+/// It asks about or opens a file that does not exist.
+pub const MISSES: u8 = b'x';
+/// It lists a folder.
+pub const LISTS: u8 = b'l';
+/// It asks for an environment variable.
+pub const ASKS: u8 = b'v';

@@ -1,0 +1,170 @@
+//! Notes what a user's program is heard to ask for: variables, files wherever they lie, and files that are not there.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::{env, fs};
+
+use ledgerline_host::is_python;
+use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
+
+use super::notes::{Note, Notes, Stat, has_contents, names_in, small_files_hash, value_hash};
+use super::preload::protocol::{ASKS, FINDS, LISTS, MAKES, MISSES, READS, UPDATES};
+use super::reads::{Known, source_of};
+use crate::environment;
+use crate::job::Job;
+
+/// What is here changes with a reboot or an update of the system, and is nobody's input.
+const SYSTEMS: [&str; 13] = [
+    "/bin",
+    "/lib",
+    "/lib64",
+    "/proc",
+    "/run/lock",
+    "/run/user",
+    "/sbin",
+    "/sys",
+    "/usr/bin",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/sbin",
+    "/var/cache",
+];
+
+/// Without one of these words, a script lists a folder only to import from it.
+const WORDS_OF_LISTING: [&str; 8] =
+    ["glob", "iglob", "iterdir", "listdir", "open_mfdataset", "rglob", "scandir", "walk"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Looked,
+    Read,
+    Made,
+}
+
+pub(super) struct Asked {
+    notes: Notes,
+    /// The files and folders in which the watch sees reads.
+    watched: HashSet<PathBuf>,
+    known: Known,
+    out: PathBuf,
+    /// The words of the program's Python files.
+    words: HashSet<String>,
+    python_path: Vec<PathBuf>,
+    seen: HashMap<PathBuf, Use>,
+}
+
+impl Asked {
+    pub fn new(job: &Job, notes: Notes, watched: HashSet<PathBuf>, known: Known, out: &Path) -> Self {
+        let sources = [&job.program].into_iter().chain(&job.inputs).filter(|file| is_python(file)).flat_map(fs::read);
+        let mut words = HashSet::new();
+        for source in sources {
+            let is_apart = |it: char| !it.is_alphanumeric() && it != '_';
+            words.extend(String::from_utf8_lossy(&source).split(is_apart).map(String::from));
+        }
+        let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
+        let python_path = env::split_paths(&python_path).flat_map(fs::canonicalize).collect();
+        Self { notes, watched, known, out: out.into(), words, python_path, seen: HashMap::new() }
+    }
+
+    pub fn hear(&mut self, kind: u8, name: &OsStr) {
+        if kind == ASKS {
+            let name = name.to_str().filter(|name| environment::may_be_a_setting(name));
+            return name.into_iter().for_each(|name| self.notes.add(&Note::Asked(name.into(), value_hash(name))));
+        }
+        let named = Path::new(name);
+        if named.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
+            let source = source_of(named).filter(|_| kind == READS);
+            return source.into_iter().for_each(|source| self.hear(READS, source.as_os_str()));
+        }
+        if kind == READS && is_python(named) {
+            self.notes.add(&Note::Module(name.into()));
+        }
+        if self.is_no_input(named) {
+            return;
+        }
+        let path = without_links(named);
+        if self.is_no_input(&path) || self.known.has(&path) {
+            return;
+        }
+        // There is nothing to read in a lock.
+        let kind = if kind == UPDATES && !has_contents(&path) { MAKES } else { kind };
+        match (kind, self.seen.get(&path).copied()) {
+            (LISTS, _) => self.note_listing(&path),
+            (_, Some(Use::Made)) => {}
+            (MAKES, before) => {
+                // Libraries keep caches in hidden folders, which they read and then write.
+                if before == Some(Use::Read) && path.parent().is_some_and(is_hidden) {
+                    self.notes.add(&Note::Cache(path.clone().into()));
+                }
+                self.notes.add(&Note::Made(path.clone().into()));
+                self.seen.insert(path, Use::Made);
+            }
+            (READS | UPDATES, before) if !path.exists() || path.is_file() => {
+                if path != named {
+                    self.notes.add(&Note::Link(named.into(), path.clone().into()));
+                }
+                if before != Some(Use::Read) && !path.ancestors().take(2).any(|it| self.watched.contains(it)) {
+                    let stat = Stat::of(&path, &self.out);
+                    self.notes.add(&Note::Read(path.clone().into(), stat, small_files_hash(&path)));
+                    if kind == UPDATES && path.parent().is_some_and(is_hidden) {
+                        self.notes.add(&Note::Cache(path.clone().into()));
+                    }
+                }
+                self.seen.insert(path, Use::Read);
+            }
+            (FINDS | MISSES, None) if kind == MISSES || path.is_file() => {
+                self.notes.add(&Note::Looked(path.clone().into(), kind == FINDS && has_contents(&path)));
+                self.seen.insert(path, Use::Looked);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_listing(&mut self, folder: &Path) {
+        let names = names_in(folder);
+        let may_list = WORDS_OF_LISTING.iter().any(|word| self.words.contains(*word));
+        let is_for_imports = !may_list && names.iter().any(|name| is_python(name.as_ref()));
+        if !is_for_imports && !self.python_path.iter().any(|it| it == folder) {
+            self.notes.add(&Note::Listed(folder.into(), names));
+        }
+    }
+
+    /// The system's files, Ledgerline's own, and Python's packages, which the coordinator compares.
+    fn is_no_input(&self, path: &Path) -> bool {
+        let is_apart = |part: &[u8]| {
+            [".git", "site-packages", "dist-packages", "__pycache__"].iter().any(|it| part == it.as_bytes())
+                || [".dist-info", ".egg-info"].iter().any(|it| part.ends_with(it.as_bytes()))
+                || [".ledgerline-", "ledgerline-state", EARLIER_FOLDER, PARTIAL_FOLDER]
+                    .iter()
+                    .any(|it| part.starts_with(it.as_bytes()))
+        };
+        let is_pythons = |it: &Path| {
+            it.file_name().is_some_and(|name| name.as_bytes().starts_with(b"python3"))
+                && it.parent().is_some_and(|folder| folder.ends_with("lib") || folder.ends_with("lib64"))
+        };
+        let is_imported = |folder: &PathBuf| {
+            let module =
+                path.strip_prefix(folder).ok().and_then(|it| Path::new(it.iter().next()?).file_stem()?.to_str());
+            is_python(path) && module.is_some_and(|module| self.words.contains(module))
+        };
+        SYSTEMS.iter().any(|top| path.starts_with(top))
+            || path.starts_with("/dev") && !path.starts_with("/dev/shm")
+            || path.iter().any(|part| is_apart(part.as_bytes()))
+            || path.ends_with("pyvenv.cfg")
+            || path.ancestors().any(is_pythons)
+            || self.python_path.iter().any(is_imported)
+            || [REPORT_FILE, TILES_FILE].iter().any(|name| path == self.out.join(name))
+    }
+}
+
+fn is_hidden(folder: &Path) -> bool {
+    folder.components().any(|part| matches!(part, Component::Normal(name) if name.as_bytes().starts_with(b".")))
+}
+
+/// Where `path` leads, as far as it exists.
+fn without_links(path: &Path) -> PathBuf {
+    let mut places = path.ancestors().filter_map(|it| Some((it.canonicalize().ok()?, path.strip_prefix(it).ok()?)));
+    places.next().map_or(path.into(), |(place, rest)| place.components().chain(rest.components()).collect())
+}

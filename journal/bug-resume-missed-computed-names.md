@@ -1,0 +1,29 @@
+# A resume mixed in files and variables with computed names
+
+A known issue, shown by a model testing the known issues. A run was stopped, and went on from its saves with exit code 0 after any of these: a changed file outside
+the watched folders or in a hidden one, a file that the program had looked for and that had appeared since, a changed variable that only a library or a computed name asked for.
+
+**Cause.** The launcher guessed from the program's text and place what it might read.
+
+| option | outcome |
+| --- | --- |
+| Compare the whole environment | No list has every terminal's variables, so resumes from a new shell would be refused. It is kept for scripts that may compute a name |
+| Python's audit hook | It misses `stat`, netCDF, GDAL and the other languages |
+| A seccomp filter that notifies the supervisor | It sees static executables too. But it needs `no_new_privs`, which breaks `sudo` and `fusermount` in a program, and a signal can make `stat` fail with `EINTR`. Not built |
+| `ptrace` | It shuts debuggers out, and changes how a stopped node looks. Not built |
+| **A preloaded library** | chosen. Where it can't load, the watch sees as much as before |
+
+**Fix.** crates/cli/preload stands in front of `open`, `stat`, `opendir`, `getenv` and their kin, and writes each new name to the launcher's pipe. `run/asked.rs` makes notes of
+them. Since it knows who made a file, a program's logs, locks and temporary files stop no resume. Python and the shells copy the environment as they start, so for them the library shows
+only which modules were loaded, and a resume searches those for the names of variables that differ.
+
+[An earlier page](resuming.md) ruled `LD_PRELOAD` out because it changes how programs run. So the library keeps no descriptor, lock or heap, restores `errno`, names no version of
+the C library, and tells AddressSanitizer to accept its place.
+
+**Tests.** In crates/cli/tests/undeclared.rs, from `a_file_counts_wherever_it_lies` to `a_new_shell_stops_no_resume`, and
+`test_a_resume_does_not_mix_two_values_of_a_variable_that_a_package_reads`.
+
+**Cost.** Four system calls for each new path. More resumes need `--resume`, such as those of a script that hands `os.environ` on, from a terminal with variables of its own.
+
+**What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. An empty
+file counts as none: nothing tells a sign that steers the result from one that asked for the stop. A cluster's `resume` has only the files that were shipped, and takes no notes.
