@@ -11,13 +11,18 @@
 The tests are `an_input_that_is_swapped_and_swapped_back_fails_the_run` and `a_write_through_an_old_mapping_fails_the_run`.
 `new_files_beside_an_input_and_its_links_fail_no_run` holds the other side.
 
-## What is left
+## Folders, and files in memory
 
-- A *folder* on the path that is renamed away and back. Its times would show that, but any new file in it moves them too, so pinning them
-  would fail most runs.
-- A mapped write on tmpfs, whose pages are never clean. Hashing again at the end would see one that stays, and not one that is undone.
+Two ways stayed open at first, as known issues.
+
+**A folder on the path is renamed away and back.** Its times can't be pinned, since any new file moves them. A change time that differs from the time of modification would
+show most swaps, but also `chmod` and `rsync`. So each folder gets an inotify watch that ends at its first move. Reading events would need a thread, and a way to tell a sequential run's
+process in time. The kernel's list of watches in `/proc` needs neither. A move that another machine makes on a network file system raises no event, and is still missed.
+
+**A write through a mapping on a tmpfs** moves no time, since its pages are never clean. Such an input is now hashed whenever something is to outlive a node. A write that is undone between
+two hashes leaves no trace at all. It could be ruled out only by refusing any file that is open for writing, and so the usual way to share an array in memory.
 
 ## Cost
 
-Starting a run waits for its inputs to reach the disk, if they have just been written. Making a link anew, even to the same target, fails a run
+Starting a run waits for its inputs to reach the disk, if they have just been written. Inputs on a tmpfs are read through at each save. Making a link anew, even to the same target, fails a run
 that reads through it.

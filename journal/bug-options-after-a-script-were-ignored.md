@@ -7,5 +7,9 @@ arguments would break every script with a `--nodes` of its own.
 
 **Test.** `an_option_of_ours_after_a_script_...` in crates/cli/tests/unchecked.rs.
 
-**Left open.** Executables and shell scripts are not checked. The library's own messages put most of those words into every executable, and a
-wrapper hands its arguments on without naming them.
+**Other programs** were left unchecked at first, since every executable seemed to hold those words. Most were only in its symbols: the part that is loaded has no `copies`, `fresh` or
+`save-every`. So that part is searched, and for a wrapper that hands its arguments on, the files that it names. A program may take an option in a way that no search shows, so `--` before its
+name, or the same option before it, turns the check off. The test is `an_option_of_ours_after_any_other_program_...`.
+
+**Left open.** The library's own messages put `nodes`, `state`, `input`, `memory` and a few more into every Rust executable. An argument parser stores an option as just such a word, so
+refusing those would refuse programs that have a `--nodes` or `--input` of their own.

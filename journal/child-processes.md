@@ -46,6 +46,5 @@ The builds differ in more than the supervisor, so this shows only that the start
 
 ## What is left
 
-If the supervisor itself gets SIGKILL, the node dies with it, and a live agent kills the node's group. Children outside
-that group survive, though they hold no lock. Children that another service starts, as `docker run` does, are not
+A supervisor that gets SIGKILL has [its own page](bug-children-outlive-a-killed-supervisor.md). Children that another service starts, as `docker run` does, are not
 descendants at all.

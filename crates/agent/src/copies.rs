@@ -4,36 +4,19 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Instant;
 
-use futures_util::FutureExt;
 use ledgerline_api::package::Package;
 use ledgerline_blobs::Blob;
-use ledgerline_host::disk::blocking;
+use ledgerline_files::Pin;
 use ledgerline_host::{Reread, Unready};
-use tokio::sync::Mutex;
 
-/// Checks those of `used` that are copies of the package's files under `root`. It blocks.
-pub fn reread<'a>(package: &Package, root: &Path, used: impl Iterator<Item = &'a Path>, machine: &str) -> Reread {
-    let used = HashSet::<_>::from_iter(used);
+/// Checks the `pins`, and those of them and `program` that are copies of the package's files under `root`. It blocks.
+pub fn reread(package: &Package, root: &Path, pins: &[Pin], program: &Path, machine: &str) -> Reread {
+    let used = HashSet::<_>::from_iter(pins.iter().map(Pin::path).chain([program]));
     let places = package.files.iter().map(|file| (Package::mirror(root, &file.path), file.blob));
-    let copies = Arc::new(Vec::from_iter(places.filter(|(place, _)| used.contains(&**place) && !place.is_symlink())));
-    let (machine, passed) = (Arc::<str>::from(machine), Arc::new(Mutex::new(None)));
-    Arc::new(move || {
-        let (asked, copies, machine, passed) = (Instant::now(), copies.clone(), machine.clone(), passed.clone());
-        let check = async move {
-            // One pass serves all the nodes that asked before it began.
-            let mut passed = passed.lock().await;
-            if passed.is_none_or(|began| began <= asked) {
-                let began = Instant::now();
-                blocking(move || copies.iter().try_for_each(|copy| check(copy, &machine))).await?;
-                *passed = Some(began);
-            }
-            Ok(())
-        };
-        check.boxed()
-    })
+    let copies = Vec::from_iter(places.filter(|(place, _)| used.contains(&**place) && !place.is_symlink()));
+    let machine = machine.to_owned();
+    ledgerline_host::reread(pins, move || copies.iter().try_for_each(|copy| check(copy, &machine)))
 }
 
 /// Wrong bytes fail the run, since what was computed from them may have reached any of its nodes.

@@ -15,7 +15,7 @@ use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
-use ledgerline_files::{Pin, about, create_durably, remove_tree};
+use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
@@ -351,8 +351,8 @@ impl Runs {
                 let laid_out =
                     if repairs { Ok((copier(), Vec::new())) } else { spec.package.lay_out(&files, &agent.store) };
                 let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
-                let used = pins.iter().map(Pin::path).chain([exec.program.as_ref()]);
-                let reread = Some(copies::reread(&spec.package, &files, used, &agent.config.name));
+                let reread =
+                    Some(copies::reread(&spec.package, &files, &pins, exec.program.as_ref(), &agent.config.name));
                 let workplace = Workplace::new(run, files, &dir)?;
                 if let Some(runs) = runs.upgrade() {
                     runs.state.lock().hosted.entry(run).and_modify(|hosted| hosted.workplace = Some(workplace));

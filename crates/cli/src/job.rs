@@ -12,7 +12,7 @@ use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
-use ledgerline_host::{Exec, is_python};
+use ledgerline_host::{Code, Exec, is_python};
 use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
 use ledgerline_tasks::List;
 
@@ -88,21 +88,27 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
         }
     }
 
-    /// Refuses an option of the subcommand `A` that has been put after a script which has no word of it.
+    /// Refuses an option of the subcommand `A` that has been put after a program which has no word of it.
     pub fn check_options<A: clap::Args>(&self) -> Result<()> {
         let ours = A::augment_args(clap::Command::new("ledgerline"));
-        let given = self.args.iter().filter_map(|arg| arg.to_str()?.strip_prefix("--")?.split('=').next());
-        let mut given = given.filter(|name| ours.get_arguments().any(|option| option.get_long() == Some(name)));
-        let is_mentioned = |name: &str| {
-            let scripts = [&self.program].into_iter().chain(&self.inputs).filter(|file| is_python(file));
-            let mut sources = scripts.flat_map(std::fs::read).map(|it| String::from_utf8_lossy(&it).replace('_', "-"));
-            sources.any(|source| source.contains(name))
+        let words = Vec::from_iter(env::args_os());
+        let before = &words[..words.len().saturating_sub(self.args.len() + 1)];
+        // A user who has set our option, or has ended our options, knows whose the rest are.
+        let is_ours = |name: &&str| {
+            ours.get_arguments().any(|option| option.get_long() == Some(name))
+                && !option_names(before).any(|given| given == *name)
         };
-        match given.find(|name| is_python(&self.program) && !is_mentioned(name)) {
+        let given = Vec::from_iter(option_names(&self.args).filter(is_ours));
+        if given.is_empty() || before.last().is_some_and(|word| word == "--") {
+            return Ok(());
+        }
+        let files = Vec::from_iter([&self.program].into_iter().chain(&self.inputs).cloned());
+        let code = Code::with_wrapped(&files).map_err(bad_input)?;
+        match given.into_iter().find(|name| !code.may_take_option(name)) {
             None => Ok(()),
             Some(name) => Err(bad_input(format!(
-                "--{name} goes before the script's name, since all that follows that is the script's own. \
-                 If the script does take --{name}, mention it there, as in a comment"
+                "--{name} goes before the program's name, since all that follows that is the program's own. \
+                 If the program does take --{name}, put -- before its name"
             ))),
         }
     }
@@ -140,6 +146,10 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
         }
         Ok(())
     }
+}
+
+fn option_names(words: &[OsString]) -> impl Iterator<Item = &str> {
+    words.iter().filter_map(|word| word.to_str()?.strip_prefix("--")?.split('=').next())
 }
 
 /// Checks the input that `words` name, before anything starts. A task list is compiled into the folder `scratch`,

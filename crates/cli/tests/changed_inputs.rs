@@ -61,6 +61,8 @@ fn an_input_that_is_swapped_and_swapped_back_fails_the_run() {
         ("dry/rain.txt", "mv dry/rain.txt aside; mv aside dry/rain.txt"),
         ("newest", "ln -sf wet/rain.txt newest; ln -sf now/rain.txt newest"),
         ("newest", "ln -sfn wet now; ln -sfn dry now"),
+        ("dry/rain.txt", "mv dry aside; mv wet dry; mv dry wet; mv aside dry"),
+        ("newest", "mv dry aside; mv aside dry; touch dry/notes"),
     ];
     for options in ["--sequential", "--nodes 1"] {
         for (input, swap) in swaps {
@@ -75,7 +77,10 @@ fn an_input_that_is_swapped_and_swapped_back_fails_the_run() {
 fn new_files_beside_an_input_and_its_links_fail_no_run() {
     for options in ["--sequential", "--nodes 1"] {
         let scene = linked_rain();
-        scene.script("model", "touch dry/notes notes\nexec ./program sum");
+        scene.script(
+            "model",
+            "touch dry/notes notes; chmod g+w dry; touch -d 2020-01-01 dry; mv wet aside\nexec ./program sum",
+        );
         scene.run(options, "./model newest").complete();
     }
 }
@@ -94,13 +99,15 @@ fn linked_rain() -> Scene {
 
 #[test]
 fn a_write_through_an_old_mapping_fails_the_run() {
-    // The usual folder for temporary files may be a tmpfs, which notes no such write.
-    let input = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    with_a_write_through_an_old_mapping(input).failed(1, &["changed while the run was using it"]);
+    // A tmpfs moves no time for such a write.
+    for folder in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
+        with_writes_through_an_old_mapping(folder, &[2]).failed(1, &["changed while the run was using it"]);
+    }
+    with_writes_through_an_old_mapping("/dev/shm", &[]).complete();
 }
 
-fn with_a_write_through_an_old_mapping(input: tempfile::NamedTempFile) -> Ended {
-    let scene = Scene::new();
+fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
+    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in(folder).unwrap());
     input.as_file().set_len(1).unwrap();
     // SAFETY: nothing else changes the file.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(input.as_file()) }.unwrap();
@@ -108,24 +115,16 @@ fn with_a_write_through_an_old_mapping(input: tempfile::NamedTempFile) -> Ended 
     let options = format!("--nodes 2 --input {}", input.path().display());
     let mut run = scene.start(&options, &scene.braked(&List::ring(2, 64, 40), 4));
     run.until("a task", |now| now.tasks_done > 0);
-    mapping[0] = 2;
+    for &byte in bytes {
+        mapping[0] = byte;
+        std::hint::black_box(&mapping[0]);
+    }
     scene.release();
     run.wait()
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_an_inputs_folder_can_be_swapped_and_swapped_back() {
-    let scene = linked_rain();
-    scene.script("model", "mv dry aside; mv wet dry; cat $1; mv dry wet; mv aside dry\nexec ./program sum");
-    let ended = scene.run("--nodes 1", "./model dry/rain.txt");
-    assert!(ended.output.contains("wet") && ended.code != Some(2));
-    assert_eq!(ended.code, Some(1), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_input_in_memory_can_be_written_through_an_old_mapping() {
-    let ended = with_a_write_through_an_old_mapping(tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
-    assert_eq!(ended.code, Some(1), "known issue");
+fn known_issue_an_input_in_memory_can_be_changed_and_changed_back_through_a_mapping() {
+    assert_eq!(with_writes_through_an_old_mapping("/dev/shm", &[2, 1]).code, Some(1), "known issue");
 }

@@ -131,19 +131,36 @@ fn a_nodes_death_is_noticed_though_the_launchers_parent_ignores_its_children() {
     Run::start(&scene, command).wait().failed(1, &["task 51 (bad)", "SIGSEGV"]);
 }
 
-/// Only the supervisor knows of them. Finding them without it takes a control group or a namespace.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_child_outside_the_programs_group_ends_even_if_the_supervisor_is_killed() {
+fn a_child_outside_the_programs_group_ends_even_if_the_supervisor_is_killed() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
     let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
     let mut run = scene.start(OPTIONS, "./model");
     let node = run.until_saved(FREE).nodes[1].pid();
     let status = fs::read_to_string(format!("/proc/{node}/status")).unwrap();
     let supervisor = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
+    let others = family.of(run.until_saved(FREE).nodes[0].pid());
     signal(supervisor, libc::SIGKILL);
     run.until_recovered(1);
+    assert!(others.iter().all(|child| family.alive().contains(child)));
     scene.release();
     run.wait().right(&list);
+    assert!(family.alive().is_empty());
+}
+
+/// Nothing of Ledgerline's is left to look for them.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_child_outside_the_programs_group_ends_even_if_supervisor_and_launcher_are_killed_together() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
+    let mut run = scene.start(OPTIONS, "./model");
+    let status = fs::read_to_string(format!("/proc/{}/status", run.until_saved(FREE).nodes[1].pid())).unwrap();
+    let supervisor = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
+    signal(run.pid(), libc::SIGSTOP);
+    [supervisor, run.pid()].into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
+    run.wait();
+    scene.release();
+    scene.start(OPTIONS, "./model").wait().right(&list);
     assert!(family.alive().is_empty(), "known issue: children outlive the run");
 }

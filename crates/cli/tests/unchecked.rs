@@ -110,11 +110,23 @@ fn an_option_of_ours_after_a_script_that_does_not_know_it_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_option_of_ours_after_a_program_that_is_not_python_is_ignored() {
+fn an_option_of_ours_after_any_other_program_that_does_not_know_it_is_refused() {
     let scene = Scene::new();
     scene.script("model", "exec ./program sum");
-    assert!(scene.run("--nodes 2", "./model --copies 3").tiles.is_none(), "known issue: the option was ignored");
+    scene.script("wrapper", "exec ./model \"$@\"");
+    for what in ["./model --copies 3", "./program sum --copies=3", "./program sum --fresh", "./wrapper --nodes 3"] {
+        scene.run("--sequential", what).says(2, &["goes before"]);
+    }
+    scene.run("--sequential", "-- ./model --copies 3").complete();
+    scene.run("--sequential --copies 2", "./model --copies 3").complete();
+    scene.script("model", "test $1 = --nodes\nexec ./program sum");
+    scene.run("--sequential", "./wrapper --nodes 3").complete();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_option_of_ours_is_ignored_after_an_executable_that_holds_its_word() {
+    assert_eq!(Scene::new().run("--sequential", "./program sum --nodes 3").code, Some(2), "known issue");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A file's bytes survive a power loss only after [`sync`], and its name only after [`sync_parent`].
 
 mod framing;
+mod moves;
 mod parallel;
 mod pin;
 

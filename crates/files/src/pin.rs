@@ -10,8 +10,11 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::about;
+use crate::moves::Moves;
 
 const OUTPUT: &str = "output";
+/// The numbers of tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// A file as it was when a run began.
@@ -24,6 +27,10 @@ pub struct Pin {
     stat: Stat,
     /// The symbolic links on the way to an input. One that is turned and turned back is a new link.
     links: Vec<(OsString, Stat)>,
+    /// The folders on the way.
+    folders: Moves,
+    /// For an input in memory, whose times no write through a mapping moves.
+    hash: Option<[u8; 32]>,
     /// For a file that the program may write instead of reading it: where [`Pin::settle`] says which.
     verdict: Option<OsString>,
 }
@@ -49,15 +56,19 @@ impl Pin {
         let pin = Self::new(path, Kind::Input)?;
         // A write through a mapping moves the file's times only if its page is clean. Not every file system can sync.
         _ = File::open(path).and_then(|file| file.sync_data());
-        let mut links = Vec::new();
-        note_links(pin.absolute.as_ref(), &mut links).map_err(about(path))?;
-        Ok(Self { links, ..pin })
+        let (mut links, mut folders) = (Vec::new(), Vec::new());
+        note_way(pin.absolute.as_ref(), &mut links, &mut folders).map_err(about(path))?;
+        let folders = Moves::watch(folders);
+        let is_in_memory = rustix::fs::statfs(path).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)));
+        let hash = is_in_memory.then(|| hash_of(path)).transpose().map_err(about(path))?;
+        Ok(Self { links, folders, hash, ..pin })
     }
 
     /// Pins a file that is an input unless it proves to be an output. Whoever watches it says so in the file `verdict`.
     pub fn input_or_output(path: &Path, verdict: &Path) -> io::Result<Self> {
         let _ = fs::remove_file(verdict);
-        Ok(Self { verdict: Some(std::path::absolute(verdict)?.into()), ..Self::input(path)? })
+        // Hashing it would look like a read.
+        Ok(Self { verdict: Some(std::path::absolute(verdict)?.into()), hash: None, ..Self::input(path)? })
     }
 
     /// Whether it is a [`Pin::input_or_output`].
@@ -107,6 +118,8 @@ impl Pin {
             kind,
             stat: Stat::of(&metadata, kind),
             links: Vec::new(),
+            folders: Moves::default(),
+            hash: None,
             verdict: None,
         })
     }
@@ -139,7 +152,12 @@ impl Pin {
         // A network file system may answer from its cache, unless the file is opened. A watcher would take that for a read.
         let open = || File::open(&self.absolute).and_then(|file| file.metadata());
         let what = match if self.may_be_output() { fs::metadata(&self.absolute) } else { open() } {
-            Ok(now) if Stat::of(&now, self.kind) == self.stat && self.links.iter().all(is_same_link) => return Ok(()),
+            Ok(now) if Stat::of(&now, self.kind) == self.stat && self.links.iter().all(is_same_link) => {
+                match self.folders.moved() {
+                    Some(folder) => format!("changed its place, with the folder {},", folder.display()),
+                    None => return Ok(()),
+                }
+            }
             Ok(_) => "changed".into(),
             Err(error) => format!("became unreadable ({error})"),
         };
@@ -147,24 +165,45 @@ impl Pin {
         if self.is_output() {
             return Ok(());
         }
-        Err(format!(
+        Err(self.complaint(&what))
+    }
+
+    /// Whether it needs [`Pin::check_bytes`].
+    pub fn is_in_memory(&self) -> bool {
+        self.hash.is_some()
+    }
+
+    /// Like [`Pin::check`], but it also reads a file in memory through.
+    pub fn check_bytes(&self) -> Result<(), String> {
+        let is_same = self.hash.is_none_or(|then| hash_of(self.absolute()).is_ok_and(|now| now == then));
+        self.check().and_then(|()| if is_same { Ok(()) } else { Err(self.complaint("changed")) })
+    }
+
+    fn complaint(&self, what: &str) -> String {
+        format!(
             "{} {what} while the run was using it, so the result could mix old and new contents. \
              Leave it alone during a run, and run again",
             self.path.display()
-        ))
+        )
     }
 }
 
-/// Adds the links that opening `path` follows, and those that their targets follow.
-fn note_links(path: &Path, links: &mut Vec<(OsString, Stat)>) -> io::Result<()> {
+fn hash_of(path: &Path) -> io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
+}
+
+/// Adds the links and folders that opening `path` passes, and those that the links' targets pass.
+fn note_way(path: &Path, links: &mut Vec<(OsString, Stat)>, folders: &mut Vec<PathBuf>) -> io::Result<()> {
     let mut reached = PathBuf::new();
     for step in path.components() {
         reached.push(step);
         let metadata = fs::symlink_metadata(&reached)?;
         let stat = Stat::of(&metadata, Kind::Input);
-        if metadata.is_symlink() && !links.iter().any(|(_, seen)| *seen == stat) {
+        if metadata.is_dir() {
+            folders.push(reached.clone());
+        } else if metadata.is_symlink() && !links.iter().any(|(_, seen)| *seen == stat) {
             links.push((reached.clone().into(), stat));
-            note_links(&reached.with_file_name(fs::read_link(&reached)?), links)?;
+            note_way(&reached.with_file_name(fs::read_link(&reached)?), links, folders)?;
         }
     }
     Ok(())

@@ -7,8 +7,10 @@ pub mod log;
 mod mentions;
 mod node;
 mod process;
+mod reread;
 mod silence;
 mod software;
+mod strays;
 mod supervisor;
 
 use std::collections::HashMap;
@@ -31,6 +33,7 @@ use tokio::task::JoinHandle;
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
 pub use process::{Machine, raise_descriptor_limit};
+pub use reread::{Reread, reread};
 pub use supervisor::{SUPERVISOR, Supervised, supervise};
 
 /// What all of a run's nodes on this machine have in common.
@@ -39,7 +42,7 @@ pub struct Setup {
     pub exec: Exec,
     /// The files that must not change while it runs.
     pub pins: Vec<Pin>,
-    /// Checks the bytes of this machine's own copies of files, if it has any.
+    /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
     pub reread: Option<Reread>,
     /// Where the nodes' logs go.
     pub logs: PathBuf,
@@ -58,9 +61,6 @@ pub struct Setup {
     /// The bytes of output that have yet to be shown, if they are counted. With too many, the program waits.
     pub unshown: Arc<AtomicUsize>,
 }
-
-/// Reads a run's files through, and says what follows if they are not as they should be.
-pub type Reread = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Unready>> + Send + Sync>;
 
 /// A run's setup, once its files are here.
 pub type Preparing = Shared<BoxFuture<'static, Result<Arc<Setup>, Unready>>>;

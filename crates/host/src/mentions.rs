@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ledgerline_files::about;
 use memchr::memmem;
@@ -26,6 +26,21 @@ impl Code {
     /// Like [`Code::of`], without the executables.
     pub fn source_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
         Self::read(files, false)
+    }
+
+    /// Like [`Code::of`], with the files that a `#!` script among them names, and may hand its arguments to.
+    pub fn with_wrapped(files: &[PathBuf]) -> io::Result<Self> {
+        let mut all = files.to_vec();
+        for file in files {
+            for script in Self::source_of([file])?.scripts.iter().map(|it| String::from_utf8_lossy(it)) {
+                let words = script.split_whitespace().skip(1).map(|word| Path::new(word.trim_matches(['"', '\''])));
+                let places =
+                    words.flat_map(|word| [word.into(), file.with_file_name(word.file_name().unwrap_or_default())]);
+                let hands_on = ["$@", "$*", "${@"].iter().any(|it| script.contains(it));
+                all.extend(places.filter(|place: &PathBuf| hands_on && place.is_file() && File::open(place).is_ok()));
+            }
+        }
+        Self::of(all)
     }
 
     fn read(files: impl IntoIterator<Item = impl AsRef<Path>>, compiled_too: bool) -> io::Result<Self> {
@@ -55,6 +70,19 @@ impl Code {
             || self.scripts.iter().any(|text| words(text, name).next().is_some())
     }
 
+    /// Whether there is any sign that the program knows the option `--name`.
+    pub fn may_take_option(&self, name: &str) -> bool {
+        let in_source = |text: &Vec<u8>| String::from_utf8_lossy(text).replace('_', "-").contains(name);
+        // A compiler may compare a short string as numbers of 4 or 8 bytes.
+        let option = format!("--{name}");
+        let signs = [name, &name.replace('-', "_"), &option[..if option.len() < 8 { 4 } else { 8 }]];
+        let in_executable =
+            |file: &Vec<u8>| signs.iter().any(|it| memmem::find(loaded_part(file), it.as_bytes()).is_some());
+        // With a Python script, an executable is only its interpreter.
+        self.python.iter().chain(&self.scripts).any(in_source)
+            || self.python.is_empty() && self.compiled.iter().any(in_executable)
+    }
+
     /// Whether a script may read a variable that it doesn't mention. Python and the shells keep a copy of the environment,
     /// so they are never heard to ask.
     pub fn computes_a_name(&self) -> bool {
@@ -78,6 +106,15 @@ impl Code {
             |bytes: &Vec<u8>| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().any(holds)
     }
+}
+
+/// An executable without its symbols and debugging records, which hold nearly every word.
+fn loaded_part(file: &[u8]) -> &[u8] {
+    use object::{Object, ObjectSegment};
+    let ends = object::File::parse(file)
+        .ok()
+        .and_then(|it| it.segments().map(|it| it.file_range()).map(|(at, bytes)| at + bytes).max());
+    ends.and_then(|end| file.get(..end as usize)).unwrap_or(file)
 }
 
 /// Whether Python's `environ` or the like, between `before` and `after`, is only imported or asked for a plain string.

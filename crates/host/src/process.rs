@@ -140,9 +140,13 @@ pub(super) fn children() -> Vec<Pid> {
 }
 
 fn search_children() -> Vec<u32> {
-    let pids =
-        std::fs::read_dir("/proc").into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-    pids.filter(|&pid| state_and_parent(pid).is_some_and(|(_, parent)| parent == std::process::id())).collect()
+    all_processes()
+        .filter(|&pid| state_and_parent(pid).is_some_and(|(_, parent)| parent == std::process::id()))
+        .collect()
+}
+
+pub(super) fn all_processes() -> impl Iterator<Item = u32> {
+    std::fs::read_dir("/proc").into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 
 /// Raises this process's limit on open files, which its nodes inherit, as far as allowed. Returns the limit.

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 
 use super::process::{children, die_with_parent};
+use super::strays::Mark;
 use super::{Exec, Machine};
 
 /// The name under which the command's own executable is a supervisor.
@@ -39,6 +40,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 struct Request {
     host: i32,
     exec: Exec,
+    mark: Mark,
 }
 
 /// The program's process id, or the system's error number and message.
@@ -54,8 +56,10 @@ pub(super) struct Descriptors {
 /// A program under a supervisor. Dropping this kills it and its descendants.
 pub struct Supervised {
     supervisor: tokio::process::Child,
-    /// Brings the program's status, if the supervisor must stay behind for another user's processes.
+    /// Brings the program's status, if the supervisor must stay behind for another user's processes, and then one byte
+    /// once it has killed them all.
     socket: tokio::net::UnixStream,
+    mark: Mark,
     ended: Option<ExitStatus>,
     /// The program's own process id.
     pub pid: u32,
@@ -80,8 +84,9 @@ impl Supervised {
         // This path works even after an upgrade has replaced the file.
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0(SUPERVISOR).stdin(OwnedFd::from(theirs)).stdout(stdout).stderr(stderr);
-        let mut started = Self { supervisor: machine.start(command).await?, socket, ended: None, pid: 0 };
-        frame::write_async(&mut started.socket, &Request { host: rustix::process::getpid().as_raw_pid(), exec })
+        let mark = Mark::new();
+        let mut started = Self { supervisor: machine.start(command).await?, socket, mark, ended: None, pid: 0 };
+        frame::write_async(&mut started.socket, &Request { host: rustix::process::getpid().as_raw_pid(), exec, mark })
             .await?;
         let reply: Reply = frame::read_async(&mut started.socket, REQUEST_BYTES).await?;
         started.pid = reply.map_err(|(code, why)| code.map_or(io::Error::other(why), io::Error::from_raw_os_error))?;
@@ -101,6 +106,10 @@ impl Supervised {
             status = self.supervisor.wait() => status?,
             Ok(4) = self.socket.async_io(Interest::READABLE, peek) => ExitStatus::from_raw(i32::from_ne_bytes(raw)),
         };
+        if let Ok((0, _)) | Err(_) = rustix::net::recv(&self.socket, &mut raw, RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+            let mark = self.mark;
+            crate::disk::blocking(move || mark.kill_all()).await;
+        }
         Ok(*self.ended.insert(status))
     }
 
@@ -149,9 +158,9 @@ pub fn supervise() -> io::Result<u8> {
 
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let node = receive_descriptors(&socket)?;
-    let Request { host, exec } = frame::read(&mut &socket, REQUEST_BYTES)?;
+    let Request { host, exec, mark } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
-    let started = start(exec.command(), sockets.into_iter().flatten());
+    let started = start(exec.command(), mark, sockets.into_iter().flatten());
     let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
     let reply: Reply = started.as_ref().map(|(pid, _)| *pid).map_err(|error| (error.raw_os_error(), error.to_string()));
     // If the write fails the host is dead, and the loop below notices that.
@@ -174,15 +183,21 @@ pub fn supervise() -> io::Result<u8> {
     };
     drop(group);
     kill_descendants(|| drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
+    let _ = (&socket).write_all(&[0]);
     Ok(end_like(status))
 }
 
-fn start(mut command: Command, sockets: impl Iterator<Item = (OwnedFd, i32)>) -> io::Result<u32> {
+fn start(mut command: Command, mark: Mark, sockets: impl Iterator<Item = (OwnedFd, i32)>) -> io::Result<u32> {
     let mappings = sockets.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd });
     command.stdin(Stdio::null()).process_group(0).fd_mappings(mappings.collect()).map_err(io::Error::other)?;
     die_with_parent(&mut command);
-    // SAFETY: the closure makes one system call, and neither allocates nor locks.
-    unsafe { command.pre_exec(|| Ok(SigSet::empty().thread_set_mask()?)) };
+    // SAFETY: the closure makes three system calls, and neither allocates nor locks.
+    unsafe {
+        command.pre_exec(move || {
+            mark.put_on();
+            Ok(SigSet::empty().thread_set_mask()?)
+        })
+    };
     Ok(command.spawn()?.id())
 }
 

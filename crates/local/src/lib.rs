@@ -138,7 +138,11 @@ impl Launcher {
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
-            reread: None,
+            reread: request
+                .pins
+                .iter()
+                .any(Pin::is_in_memory)
+                .then(|| ledgerline_host::reread(&request.pins, || Ok(()))),
             exec: request.exec,
             pins: request.pins,
             logs: state.logs(),

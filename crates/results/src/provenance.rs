@@ -66,7 +66,7 @@ pub struct Start {
 
 impl Start {
     pub(crate) fn check_pins(&self) -> Result<()> {
-        self.pinned.iter().try_for_each(Pin::check).map_err(Error::Changed)
+        self.pinned.iter().try_for_each(Pin::check_bytes).map_err(Error::Changed)
     }
 
     /// The provenance, without the options' files that have proved to be outputs.

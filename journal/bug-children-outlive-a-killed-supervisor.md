@@ -1,0 +1,17 @@
+# Children outlived a supervisor that was killed
+
+A known issue. When a supervisor got SIGKILL, the kernel killed its program's process group, but a child with a session of its own fell to `init` and outlived the run.
+
+| option | outcome |
+| --- | --- |
+| Make the agent a subreaper | It could not tell strays from its other children, which Tokio waits for |
+| A second supervisor above the first | One more process for each node |
+| Mark children by a variable or a descriptor | `env -i` and `closefrom` lose it |
+| **Mark them by a resource limit** | chosen. Linux ignores `RLIMIT_LOCKS`, and every child inherits it |
+
+**Fix.** Each start of a program gets a random number as that limit. A supervisor says when it has killed all descendants. If it ends without saying so, its host searches `/proc` for the
+number before it reports the node's death. See crates/host/src/strays.rs.
+
+**Test.** `a_child_outside_the_programs_group_ends_even_if_the_supervisor_is_killed`, which also holds that other nodes' children live on.
+
+**What stays.** If supervisor and host are killed together, nothing is left to search. A hard limit on file locks leaves no room for the mark.
