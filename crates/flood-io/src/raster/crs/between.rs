@@ -12,8 +12,7 @@ use crate::Grid;
 
 /// Points that are nearer than this are at one place.
 const SAME_PLACE_M: f64 = 2.0;
-/// Converted coordinates are whole thousandths of a map unit. The libraries call the system's sines and logarithms,
-/// whose last bit differs between processors, and a line that was drawn on a cell's centre must come back onto it.
+/// Converted coordinates are whole thousandths of a map unit. So a line that was drawn on a cell's centre comes back onto it.
 const STEPS_PER_UNIT: f64 = 1000.0;
 /// Where between two steps a coordinate is rounded up. Half way would be a tie for one that was typed with a 5 there.
 const ROUNDING: f64 = std::f64::consts::LOG10_E;
@@ -115,17 +114,23 @@ fn holds(operation: &CoordinateOperationMetadata, place: Place, allowed_m: f64) 
         && operation.area_of_use.as_ref().is_some_and(|area| area.contains_point(place.into()))
 }
 
-/// Whether the registry's best current shifts for a place all agree with the chosen one to `allowed_m`, if it has any.
-/// The program that drew a line may have used any of them.
+/// Whether the registry's best current shifts for a place all agree with the chosen one to `allowed_m`, if it has any
+/// that are so good. The program that drew a line may have used any of them.
 fn others_agree(from: &CrsDef, to: &CrsDef, chosen: &Transform, place: Place, allowed_m: f64) -> Option<bool> {
     let point = chosen.inverse().ok()?.convert(place).ok()?;
     let others = proj_core::operation_candidates_between_with_selection_options(from, to, &around(place)).ok()?;
-    let others = others.into_iter().filter(|other| holds(other, place, allowed_m));
-    let others = others.filter_map(|other| proj_core::lookup_operation(other.id?));
-    let current = others.filter(|other| !other.deprecated && !other.superseded);
-    let current = Vec::from_iter(current.filter_map(|other| Some((other.id?, other.accuracy?.meters))));
-    let best_m = current.iter().map(|(_, error_m)| *error_m).reduce(f64::min)?;
-    Some(current.into_iter().filter(|(_, error_m)| *error_m == best_m).all(|(id, _)| {
+    let others = others.into_iter().filter(|other| holds(other, place, f64::INFINITY));
+    let current = Vec::from_iter(others.filter_map(|other| {
+        let known = proj_core::lookup_operation(other.id?).filter(|it| !it.deprecated && !it.superseded)?;
+        Some((known.id?, known.accuracy?.meters, other.area_of_use?.name.contains("- offshore")))
+    }));
+    let best_m = current.iter().map(|it| it.1).reduce(f64::min).filter(|best_m| *best_m <= allowed_m)?;
+    // The box around a sea takes in its coasts, so PROJ prefers even a rough shift that was made for land.
+    let best_on_land_m = current.iter().filter(|it| !it.2).map(|it| it.1).reduce(f64::min);
+    let is_best = |&(_, error_m, is_at_sea): &(_, f64, bool)| {
+        error_m == best_m || (!is_at_sea && Some(error_m) == best_on_land_m)
+    };
+    Some(current.into_iter().filter(is_best).all(|(id, ..)| {
         let options = SelectionOptions { policy: SelectionPolicy::Operation(id), ..SelectionOptions::new() };
         let theirs =
             Transform::from_crs_defs_with_selection_options(from, to, options).and_then(|it| it.convert(point));

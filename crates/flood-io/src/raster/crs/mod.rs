@@ -5,6 +5,7 @@ mod arcinfo;
 mod between;
 mod distortion;
 mod keys;
+mod maths;
 mod projection;
 mod system;
 mod tags;

@@ -1,0 +1,16 @@
+# A line lay a cell from where PROJ puts it
+
+Left by [the comparison with pyproj](bug-lines-doubled-or-misplaced.md): 2 of 5,182 places, off Qatar and Norway.
+
+## Cause
+
+The best shift there was made for the sea. The box around a sea takes in its coasts, so PROJ passes over such a shift for one that was made for land, even if that is
+rated at 44 m. Off Qatar the two are 9 m apart.
+
+## Fix
+
+The best shift for land must agree too, to half a cell. Otherwise the line is refused, with the `ogr2ogr` command.
+
+## Test
+
+`a_line_is_not_placed_by_a_shift_that_is_withdrawn_or_disputed`, in crates/flood-io/tests/io/gaps_and_systems.rs, has the place off Qatar.
