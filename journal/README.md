@@ -141,6 +141,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)
+- [A line lay a cell from where PROJ puts it](bug-a-seas-shift-placed-lines.md)
 - [An added block was missing from its neighbours' halos](bug-added-block-is-missing-from-halos.md)
 - [An agent deleted the user's own `runs/7`](bug-agent-deletes-the-users-folders.md)
 - [Another column stood in for the flow or the time](bug-another-column-stands-in.md)
@@ -149,6 +150,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
 - [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
 - [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
+- [New checks refused clean files](bug-clean-files-were-refused.md)
 - [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
 - [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
 - [A continued lake lost its wall](bug-continued-lake-loses-its-wall.md)
@@ -186,6 +188,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
+- [A converted line could differ between processors](bug-lines-differed-between-processors.md)
 - [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
 - [`ll.load` listed arrays that the run had not exported](bug-load-listed-other-arrays.md)
 - [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
@@ -198,13 +201,17 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
 - [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
+- [A state of 0.2.0 took a moved `start` or a mistimed forecast](bug-oldest-states-took-any-clock.md)
 - [One token stood for two jobs](bug-one-token-two-jobs.md)
+- [One inflow without dates took the dates from all](bug-one-undated-inflow-undated-all.md)
 - [The launcher asked for too few open files](bug-open-files-were-miscounted.md)
 - [An option after a script's name was ignored](bug-options-after-a-script-were-ignored.md)
 - [Padding made equal tiles differ](bug-padding-in-tiles.md)
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
+- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
+- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
 - [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
 - [Printed lines repeat or go missing after a resume](bug-printed-lines-after-a-resume.md)
@@ -274,4 +281,5 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
 - [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
+- [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)

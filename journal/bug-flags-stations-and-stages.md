@@ -24,5 +24,5 @@ In crates/flood-io/tests/io, meaning.rs: `a_value_that_another_column_disowns_is
 ## Cost, and what was not chosen
 
 Asking every `Stage` for `offset_m` would close the rest, but many models call a level a stage, and the manual lists it as a name for one.
-So a stage above its ground still passes: `known_issue_a_stage_above_the_ground_passes_for_a_level`. Agencies' numeric codes are not known,
+So a stage above its ground still passed, [until later](bug-stage-above-the-ground.md). Agencies' numeric codes are not known,
 so a code counts only on zeros.

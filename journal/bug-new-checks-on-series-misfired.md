@@ -9,4 +9,4 @@ Found by a model that tested the fixes to the readers. 0.4.0 had none of these. 
 | Four hourly frames after the radar's were refused as a hole | The last step had only the ten before it to go by | A last step that equals the two before it is no hole |
 | Two hydrographs of whole numbers were refused as stations in turn | Any column of whole numbers could be labels | They must come round in a cycle |
 
-The readers' own tests had many bad files and few good ones that look like them. Two more wrong refusals are open: another sensor's flag, and depths near their bed's height.
+The readers' own tests had many bad files and few good ones that look like them. [More wrong refusals](bug-clean-files-were-refused.md) were mended later.

@@ -25,4 +25,4 @@ In crates/flood-io/tests/io, gaps_and_systems.rs: `a_warped_copy_does_not_turn_g
 
 A terrain with no nodata value is read once more before the run, up to 4 million cells. Checking before the warp can't serve a rotated grid,
 whose cells are never read. The first test of a collar wanted zeros in the corners, where a warp leaves nodata. Zeros beside land under 5 m
-are a coast as often as a collar: `known_issue_zeros_around_low_land_pass_for_ground`.
+are a coast as often as a collar, and [were told apart later](bug-zeros-beside-low-land.md).

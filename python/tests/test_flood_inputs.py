@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, known_issue, solve, write_grid
+from floods import CLOSED, attempt, solve, write_grid
 
 DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
 INFLOW = "[[inflow]]\nx = 150\ny = 150\nm3_s = "
@@ -51,15 +51,13 @@ def test_hydrographs_of_whole_numbers_are_not_stations_in_turn():
     assert volume(results)["inflow_m3"] == pytest.approx(60 * 14400, rel=1e-3)
 
 
-@known_issue
-def test_known_issue_another_columns_flag_refuses_good_values():
+def test_another_columns_flag_leaves_good_values_alone():
     rows = [f"{at * 3600},{at}.5,Good,{',Missing' if at == 2 else '3.2,Good'}" for at in range(8)]
     write_series("time_s,Upper (m3/s),Upper quality,Lower (m3/s),Lower quality", rows)
     assert attempt("out", 14400, CLOSED + INFLOW + '{ file = "q.csv", column = "Upper (m3/s)" }').returncode == 0
 
 
-@known_issue
-def test_known_issue_depths_near_their_beds_height_are_refused_as_levels():
+def test_depths_near_their_beds_height_are_not_taken_for_levels():
     write_grid(14, 100, 10, lambda x, y: np.where(abs(y - 70) < 50, 2, 5) - x / 1000)
     write_grid(14, 100, 10, lambda x, y: 2 * (abs(y - 70) < 50), "h.asc")
     assert attempt("out", 60, WET + 'edges = "closed"').returncode == 0

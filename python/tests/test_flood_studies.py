@@ -129,17 +129,19 @@ def test_known_issue_a_continued_run_with_other_past_snapshots_has_other_bits_an
     assert is_same or any("one run" in note for note in notes(second))
 
 
-@known_issue
-def test_known_issue_a_continued_run_misses_another_past_in_a_large_raster_of_rain():
+def test_a_continued_run_sees_another_past_in_a_large_raster_of_rain():
     write_grid(110, 100, 100, lambda x, y: 0, "dry.asc")
     write_grid(110, 100, 100, lambda x, y: 60 * ((abs(y - 10690) < 250) & (abs(x - 5000) < 1000)), "storm.asc")
     keys = 'terrain = { seed = 7, rows = 1100, cols = 1000, cell_m = 10 }\nedges = "closed"\n'
     solve("first", 60, KEEPS + keys + 'rain_mm_h = [[0, "dry.asc"]]')
-    assert attempt("second", 120, CONTINUES + keys + 'rain_mm_h = [[0, "storm.asc"]]').returncode == 2
+    assert not notes(solve("same", 120, CONTINUES + keys + 'rain_mm_h = [[0, "dry.asc"]]'))
+    revised = solve("revised", 120, CONTINUES + keys + 'rain_mm_h = [[0, "storm.asc"]]')
+    assert any("rain_mm_h" in note for note in notes(revised))
+    assert json.loads((revised / "volume.json").read_text())["rain_m3"] == pytest.approx(1000, rel=1e-4)
+    assert attempt("mistimed", 120, CONTINUES + keys + 'rain_mm_h = [[0, "storm.asc"], [90, 0]]').returncode == 2
 
 
-@known_issue
-def test_known_issue_a_revised_dated_inflow_is_refused_beside_one_without_dates():
+def test_a_dated_inflow_may_be_revised_beside_one_without_dates():
     write_grid(20, 100, 5, slope)
     keys = f"""{CLOSED}start = 2024-05-01T00:00:00Z
         [[inflow]]
@@ -152,6 +154,10 @@ def test_known_issue_a_revised_dated_inflow_is_refused_beside_one_without_dates(
         m3_s = [[2024-05-01T00:00:00Z, 1], [2024-05-01T00:30:00Z, PEAK], [2024-05-01T03:00:00Z, 1]]"""
     solve("first", 3600, KEEPS + keys.replace("PEAK", "5"))
     assert attempt("second", 4000, CONTINUES + keys.replace("PEAK", "5.2")).returncode == 0
+    assert (
+        "number 1 has other"
+        in attempt("third", 4000, CONTINUES + keys.replace("PEAK", "5").replace("600", "700")).stderr
+    )
 
 
 def test_a_continued_run_refuses_a_map_of_levels_that_its_first_run_did_not_write():

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 /// A value that is linear between given times, and constant before the first and after the last. Cheap to clone.
 #[derive(Debug, Clone, PartialEq)]
-pub struct Series(Arc<[(f64, f64)]>);
+pub struct Series {
+    points: Arc<[(f64, f64)]>,
+    is_dated: bool,
+}
 
 impl Series {
     /// Makes a series from (seconds, value) points. Two points at one time make a jump.
@@ -13,17 +16,26 @@ impl Series {
     /// If there is no point, or the times go backwards.
     pub fn new(points: Vec<(f64, f64)>) -> Series {
         assert!(!points.is_empty() && points.is_sorted_by(|a, b| a.0 <= b.0), "a series needs times in order");
-        Series(points.into())
+        Series { points: points.into(), is_dated: false }
+    }
+
+    pub(crate) fn dated(self, is_dated: bool) -> Series {
+        Series { is_dated, ..self }
+    }
+
+    /// Whether its times were given as dates, and not counted.
+    pub fn is_dated(&self) -> bool {
+        self.is_dated
     }
 
     /// The (seconds, value) points.
     pub fn points(&self) -> &[(f64, f64)] {
-        &self.0
+        &self.points
     }
 
     /// The value at a time.
     pub fn at(&self, time_s: f64) -> f64 {
-        match self.0.split_at(self.first_after(time_s)) {
+        match self.points.split_at(self.first_after(time_s)) {
             ([.., (t0, v0)], [(t1, v1), ..]) => v0 + (v1 - v0) * ((time_s - t0) / (t1 - t0)),
             ([.., (_, value)], []) | ([], [(_, value), ..]) => *value,
             ([], []) => unreachable!("a series has a point"),
@@ -52,11 +64,11 @@ impl Series {
     }
 
     fn first_after(&self, time_s: f64) -> usize {
-        self.0.partition_point(|point| point.0 <= time_s)
+        self.points.partition_point(|point| point.0 <= time_s)
     }
 
     fn between(&self, from_s: f64, to_s: f64) -> &[(f64, f64)] {
-        &self.0[self.first_after(from_s)..self.first_after(to_s.max(from_s))]
+        &self.points[self.first_after(from_s)..self.first_after(to_s.max(from_s))]
     }
 }
 

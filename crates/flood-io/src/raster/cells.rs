@@ -70,8 +70,9 @@ impl Raster {
         Ok(self.read(Window::new(cell.row, cell.col, 1, 1))?[0])
     }
 
-    /// A hash of its values, or of about a million of them that are spread over the grid.
-    pub fn digest(&self) -> Result<u64> {
+    /// A hash of its values, or of about a million of them that are spread over the grid. Releases up to 0.4.0 kept
+    /// it of each raster of rain.
+    pub fn sample_hash(&self) -> Result<u64> {
         let mut hash = 0;
         self.any(1 << 20, |value| {
             hash = Some(value).filter(|value| !value.is_nan()).unwrap_or(f64::INFINITY).fold(hash);

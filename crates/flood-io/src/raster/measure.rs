@@ -142,8 +142,13 @@ fn without_sizes(description: &str) -> Label {
             && !is_among(word(at.wrapping_sub(1)), "x per")
             && word(at + 2) != "per"
     };
+    // With no unit or sign of multiplying near it, as in `dem_10`, a whole number is part of a name.
+    let whole = Label::read(description);
+    let has_sign = description.contains('^') || whole.has("x per times by factor scale unit units multiply");
+    let is_name = |at: usize| !has_sign && whole.units.is_empty() && words[at].parse::<u32>().is_ok();
     // `K` is the usual letter for conductivity, and 0 the top of the soil.
-    let is_kept = |&at: &usize| !is_size(at) && !is_size(at.wrapping_sub(1)) && !is_among(&words[at], "k 0");
+    let is_kept =
+        |&at: &usize| !is_size(at) && !is_size(at.wrapping_sub(1)) && !is_name(at) && !is_among(&words[at], "k 0");
     Label::read(&Vec::from_iter((0..words.len()).filter(is_kept).map(|at| &*words[at])).join(" "))
 }
 

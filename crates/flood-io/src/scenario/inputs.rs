@@ -1,8 +1,6 @@
 //! A scenario's files, and the keys that are series.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
@@ -11,8 +9,8 @@ use super::Requirement;
 use super::document::{Document, RasterKeys};
 use crate::datums::VerticalDatum;
 use crate::raster::Source;
-use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Zero};
-use crate::{Raster, Result, Series, Window};
+use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Values};
+use crate::{Raster, Result, Series};
 
 /// Opens a scenario's files, and remembers them.
 pub(super) struct Inputs<'a> {
@@ -28,8 +26,6 @@ pub(super) struct Inputs<'a> {
     pub requirements: Vec<Requirement>,
     /// `start`, as it is written.
     pub start: Option<String>,
-    /// For each key that has had a series of times, whether all of them were dates.
-    is_dated: BTreeMap<&'static str, bool>,
 }
 
 impl<'a> Inputs<'a> {
@@ -48,60 +44,32 @@ impl<'a> Inputs<'a> {
             paths: vec![document.path().to_owned()],
             requirements: Vec::new(),
             start: start.and_then(|start| date(start.get_ref())),
-            is_dated: BTreeMap::new(),
         })
-    }
-
-    /// The keys whose times are all dates.
-    pub fn dated_keys(&self) -> Vec<&'static str> {
-        self.is_dated.iter().filter(|(_, is_dated)| **is_dated).map(|(key, _)| *key).collect()
     }
 
     /// A constant, a list of [time, value] pairs, or a table in a file.
     pub fn series(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Series> {
-        Ok(self.series_and_zero(value, quantity)?.0)
-    }
-
-    /// The levels along a strip of the terrain, which must be on its datum.
-    pub fn levels(&mut self, value: &Spanned<Value>, terrain: &Raster, strip: Window) -> Result<Series> {
-        let (levels, zero) = self.series_and_zero(value, &table::LEVEL)?;
-        let file = value.get_ref().get("file").unwrap_or(value.get_ref()).as_str().unwrap_or_default();
-        let refuse = |what: &str| self.document.error(value, format_args!("{what}. {}", table::give_an_offset(file)));
-        match zero {
-            Zero::Named(theirs) if let Some(ours) = self.datum.filter(|ours| *ours != theirs) => {
-                return Err(refuse(&format!(
-                    "its levels are on {}, and the scenario's other heights on {}",
-                    theirs.0, ours.0
-                )));
-            }
-            Zero::Named(datum) => self.datum = Some(datum),
-            Zero::OfStage => {
-                let (terrain, peak_m) = (terrain.clone(), levels.peak());
-                let is_met = Arc::new(move || {
-                    let lowest_m = terrain.read(strip)?.into_iter().fold(f64::NAN, f64::min);
-                    Ok(lowest_m.is_nan() || lowest_m < peak_m)
-                });
-                let error = refuse("its stage stays under the ground, so it seems to count from the gauge's zero");
-                self.requirements.push(Requirement { is_met, error });
-            }
-            Zero::Unstated => {}
-        }
-        Ok(levels)
-    }
-
-    fn series_and_zero(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<(Series, Zero)> {
-        let (points, zero) = match value.get_ref() {
+        let (points, is_dated) = match value.get_ref() {
             Value::String(written) => self.table(value, &Request::of_file(written), quantity)?,
             keys @ Value::Table(_) => self.table(value, &self.keys(value, keys, quantity.key)?, quantity)?,
-            _ => (self.points(value, quantity)?, Zero::Unstated),
+            given => (self.points(value, quantity)?, given.as_array().is_some_and(|pairs| are_dated(pairs))),
         };
-        Ok((Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()), zero))
+        Ok(Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()).dated(is_dated))
     }
 
-    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<(Vec<Point>, Zero)> {
+    /// A file's points, and whether their times are dates. Its levels must be on the datum of the other heights.
+    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<(Vec<Point>, bool)> {
         let table = table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
-        *self.is_dated.entry(quantity.key).or_insert(true) &= table.is_dated;
-        Ok((table.points, table.zero))
+        if let Some((theirs, ours)) = table.datum.zip(self.datum).filter(|(theirs, ours)| theirs != ours) {
+            let what = format!("its levels are on {}, and the scenario's other heights on {}", theirs.0, ours.0);
+            let file = || toml::Table::from_iter([("file".to_owned(), at.get_ref().clone())]);
+            let keys = at.get_ref().as_table().cloned().unwrap_or_else(file);
+            let keys = String::from_iter(keys.iter().map(|(key, value)| format!("{key} = {value}, ")));
+            let fix = format!("{}:\n  {} = {{ {keys}offset_m = ? }}", table::GIVE_AN_OFFSET, quantity.key);
+            return Err(self.document.error(at, format_args!("{what}. {fix}")));
+        }
+        self.datum = self.datum.or(table.datum);
+        Ok((table.points, table.is_dated))
     }
 
     /// The points that the scenario itself holds.
@@ -127,8 +95,7 @@ impl<'a> Inputs<'a> {
         pairs: &'v [Value],
         key: &'static str,
     ) -> Result<Vec<(f64, &'v Value)>> {
-        let is_dated = pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime));
-        *self.is_dated.entry(key).or_insert(true) &= is_dated;
+        let is_dated = are_dated(pairs);
         let pair = |pair: &'v Value| match pair.as_array().map(Vec::as_slice) {
             Some([time, value]) if let Some(time_s) = number(time) => Ok((time_s, value)),
             Some([Value::Datetime(time), value]) => {
@@ -156,7 +123,7 @@ impl<'a> Inputs<'a> {
         }
         table::check_times(&points, key, &self.run).map_err(|fault| fault.in_file(self.document.path()))?;
         // Typed pairs may pause. But a radar's frames may be missing, and so may the rows of a record that was pasted in.
-        let record = Record { is_dated, is_rain: key == table::RAIN.key, max_gap_s: 0.0 };
+        let record = Record { is_dated, is_rain: key == table::RAIN.key, values: Values::Rates, max_gap_s: 0.0 };
         let is_unknown = |from: &Point| from.value.is_nan() || (is_dated && from.value != 0.0);
         if let Some((_, fault)) = record.holes(&points, &self.run).find(|(from, _)| is_unknown(from)) {
             return Err(fault.in_file(self.document.path()));
@@ -206,6 +173,11 @@ impl<'a> Inputs<'a> {
 
 pub(super) fn number(value: &Value) -> Option<f64> {
     value.as_float().or(value.as_integer().map(|whole| whole as f64)).filter(|number| number.is_finite())
+}
+
+/// Whether all the times of some pairs are dates.
+pub(super) fn are_dated(pairs: &[Value]) -> bool {
+    pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime))
 }
 
 /// The text of a date, with or without quotes.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use toml::{Spanned, Value};
 
 use super::document::{ClassKeys, SoilKeys};
-use super::inputs::{Inputs, number, with_unit};
+use super::inputs::{Inputs, are_dated, number, with_unit};
 use super::suspects::{Markers, are_levels};
 use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::markers::is_like_a_marker;
@@ -112,14 +112,17 @@ impl Inputs<'_> {
         Ok(depths)
     }
 
-    /// Rain is a series like any other, except that a rate in the scenario itself may be a raster.
-    pub fn rain(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Vec<Rain>> {
+    /// Rain is a series like any other, except that a rate in the scenario itself may be a raster. Also returns whether
+    /// its times are dates.
+    pub fn rain(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<(Vec<Rain>, bool)> {
         let Value::Array(pairs) = value.get_ref() else {
             let spell = |&(from_s, mm_h): &(f64, f64)| Rain { from_s, m_s: Field::Uniform(mm_h * MM_H) };
-            return Ok(self.series(value, &RAIN)?.points().iter().map(spell).collect());
+            let series = self.series(value, &RAIN)?;
+            return Ok((series.points().iter().map(spell).collect(), series.is_dated()));
         };
-        let pairs = self.pairs(value, pairs, RAIN.key)?.into_iter();
-        pairs.map(|(from_s, rate)| Ok(Rain { from_s, m_s: self.field(value, rate, &RAIN_RATE, terrain)? })).collect()
+        let spells = self.pairs(value, pairs, RAIN.key)?.into_iter();
+        let spell = |(from_s, rate)| Ok(Rain { from_s, m_s: self.field(value, rate, &RAIN_RATE, terrain)? });
+        Ok((spells.map(spell).collect::<Result<_>>()?, are_dated(pairs)))
     }
 
     fn field(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Field> {

@@ -55,7 +55,7 @@ impl Scenario {
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(document, solver)?;
         }
-        (scenario.dated_keys, scenario.start) = (inputs.dated_keys(), inputs.start);
+        scenario.start = inputs.start;
         scenario.inputs = inputs.paths;
         Ok(scenario)
     }
@@ -103,7 +103,7 @@ impl Scenario {
             self.manning = inputs.manning(manning, &self.terrain)?;
         }
         if let Some(rain) = &keys.rain_mm_h {
-            self.rain = inputs.rain(rain, &self.terrain)?;
+            (self.rain, self.is_rain_dated) = inputs.rain(rain, &self.terrain)?;
         }
         (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
@@ -164,11 +164,7 @@ impl Scenario {
         for level in levels {
             let (edge, earlier) = (*level.edge.get_ref(), self.levels.iter().map(|other| (other.edge, other.cells)));
             let cells = edges::stretch(document, grid, &level.edge, [level.from, level.to], earlier)?;
-            self.levels.push(LevelBoundary {
-                edge,
-                cells,
-                level_m: inputs.levels(&level.level_m, &self.terrain, cells)?,
-            });
+            self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
         }
         Ok(())
     }

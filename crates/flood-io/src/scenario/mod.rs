@@ -33,8 +33,8 @@ pub struct Scenario {
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
     pub start: Option<String>,
-    /// The keys, such as `m3_s`, whose series have dates in place of counted times.
-    pub dated_keys: Vec<&'static str>,
+    /// Whether the times of its rain were given as dates, and not counted.
+    pub is_rain_dated: bool,
     /// Manning's n.
     pub manning: Field,
     /// What water does at the edges of the grid and of nodata.
@@ -227,7 +227,7 @@ impl Scenario {
             terrain,
             duration_s,
             start: None,
-            dated_keys: Vec::new(),
+            is_rain_dated: false,
             manning: Field::Uniform(0.05),
             edges: Edges::Free,
             edges_are_stated: true,

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use crate::markers::is_like_a_marker;
 use crate::raster::Source;
-use crate::{Raster, Result};
+use crate::{Raster, Result, Window};
 
 /// How many cells show what values a raster has.
 const SURVEYED_CELLS_MAX: usize = 4 << 20;
@@ -14,6 +14,8 @@ const NO_SHORE_M: f64 = 5.0;
 const HIGH_GROUND_M: f64 = 10.0;
 /// Water that is shallower than this is at a shore.
 const SHORE_M: f64 = 0.5;
+/// No river's surface is steeper.
+const SURFACE_SLOPE_MAX: f64 = 0.02;
 
 /// Tells the markers of missing cells that a layer has not declared from its values.
 pub(super) struct Markers {
@@ -73,18 +75,86 @@ pub(super) fn filler(terrain: &Raster, source: &Source, to_m: f64) -> Result<Opt
         }
         lowest[0] < NO_SHORE_M && most > 255.0
     })?;
-    if leads_to_both || others == 0 {
+    if others == 0 {
         return Ok(None);
     }
     // A test bed may be a level floor with a few blocks or walls on it, or a slope in steps.
     let grid = terrain.grid();
     let corners = [0, grid.rows - 1].map(|row| [0, grid.cols - 1].map(|col| terrain.at(crate::Cell { row, col })));
     let corners = corners.into_iter().flatten().collect::<Result<Vec<f64>>>()?;
-    let is_a_collar = corners.iter().all(|height| height.is_nan() || source.stored(height / to_m) == 0.0);
+    let blank_corners = corners.iter().filter(|height| height.is_nan() || source.stored(*height / to_m) == 0.0).count();
+    let is_a_collar = blank_corners == 4;
+    if blank_corners > 0
+        && source.stored(0.0) == 0.0
+        && is_cut_off(terrain, is_a_collar, |it| source.stored(it / to_m))?
+    {
+        return Ok(Some(0.0));
+    }
+    if leads_to_both {
+        return Ok(None);
+    }
     let [least, next] = lowest;
     let stands_apart = least >= NO_SHORE_M && if next.is_finite() { least > 3.0 * (next - least) } else { is_a_collar };
     let has_zeros = zeros > 0 && 2 * others >= zeros && stands_apart && source.stored(0.0) == 0.0;
     Ok(has_zeros.then_some(0.0).or((has_255 && most < 200.0).then_some(255.0)))
+}
+
+/// Whether land of any height is cut off at a terrain's zeros, where a shore would slope down to them. The land must
+/// be a third of the terrain, in few pieces. Outside a collar it must be uneven, unlike a step in a test bed.
+fn is_cut_off(terrain: &Raster, is_a_collar: bool, stored: impl Fn(f64) -> f64) -> Result<bool> {
+    let (mut zeros, mut land, mut ends, mut cuts, mut is_uneven) = (0, 0, 0, 0, false);
+    for part in terrain.parts(SURVEYED_CELLS_MAX) {
+        let heights = terrain.read(with_rim(part))?;
+        for at in inside_rim(part) {
+            let height = heights[at];
+            zeros += usize::from(height == 0.0);
+            if height == 0.0 || height.is_nan() {
+                continue;
+            }
+            land += 1;
+            let sides = [1, part.cols + 2].map(|step| [heights[at - step], heights[at + step]]);
+            for [beyond, inland] in sides.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+                let rise = (inland - height).abs();
+                // In whole numbers, every shore ends with a step of 1.
+                let is_cut = height.abs() > SHORE_M.max(3.0 * rise) && (stored(height).abs() - 1.0).abs() > 1e-6;
+                ends += usize::from(beyond == 0.0);
+                cuts += usize::from(beyond == 0.0 && is_cut && !rise.is_nan());
+                is_uneven |= beyond == 0.0 && inland != 0.0 && rise > 0.0;
+            }
+        }
+    }
+    let is_whole = ends <= 4 * (terrain.grid().rows + terrain.grid().cols);
+    Ok(2 * cuts > ends && 2 * land >= zeros && is_whole && (is_a_collar || is_uneven))
+}
+
+/// A window and one more cell on each side.
+fn with_rim(part: Window) -> Window {
+    Window { row: part.row - 1, col: part.col - 1, rows: part.rows + 2, cols: part.cols + 2 }
+}
+
+/// Where a window's own cells are among those of [`with_rim`].
+fn inside_rim(part: Window) -> impl Iterator<Item = usize> {
+    (1..=part.rows).flat_map(move |row| (1..=part.cols).map(move |col| row * (part.cols + 2) + col))
+}
+
+/// Whether, as depths, they give water with a smooth surface that dry banks hold in.
+fn is_held_as_depths(depths: &Raster, terrain: &Raster) -> Result<bool> {
+    let (step_max_m, mut has_bank) = (SURFACE_SLOPE_MAX * terrain.grid().cell_m(), false);
+    for part in depths.parts(usize::MAX) {
+        let (values, heights) = (depths.read(with_rim(part))?, terrain.read(with_rim(part))?);
+        for at in inside_rim(part).filter(|&at| values[at] > 0.0 && !heights[at].is_nan()) {
+            let beside = [1, part.cols + 2].into_iter().flat_map(|step| [at - step, at + step]);
+            for other in beside.filter(|&other| !heights[other].is_nan()) {
+                let above_m = values[at] + heights[at] - (values[other] + heights[other]);
+                let is_bank = values[other] == 0.0;
+                if above_m > if is_bank { 0.1 } else { step_max_m } {
+                    return Ok(false);
+                }
+                has_bank |= is_bank;
+            }
+        }
+    }
+    Ok(has_bank)
 }
 
 /// Whether `depths` make sense only as levels. All their water is about as deep as its ground is high, or deeper, and
@@ -113,5 +183,5 @@ pub(super) fn are_levels(depths: &Raster, terrain: &Raster) -> Result<bool> {
         }
     }
     let is_held_by_the_ground = lowest_dry_m.is_finite() && lowest_dry_m >= least_wet_m - 0.1;
-    Ok(has_shore && has_water && (!is_low || is_held_by_the_ground))
+    Ok(has_shore && has_water && (!is_low || is_held_by_the_ground) && !is_held_as_depths(depths, terrain)?)
 }

@@ -43,7 +43,7 @@ impl Inputs<'_> {
             let (terrain, source) = (terrain.clone(), source.clone());
             let refuse = move || match suspects::filler(&terrain, &source, to_m)? {
                 Some(marker) => {
-                    let what = format!("it has cells of {marker}, far from all its other heights");
+                    let what = format!("it has cells of {marker}, to which its other heights do not lead");
                     Err(source.blank_or_keep(what, marker, "ground or sea"))
                 }
                 None => Ok(true),

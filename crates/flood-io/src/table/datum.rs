@@ -5,32 +5,25 @@ use super::{Request, flags};
 use crate::datums::{LAND_DATUMS, VerticalDatum};
 use crate::units::Label;
 
+pub(crate) const GIVE_AN_OFFSET: &str = "Give the height of the levels' zero on the terrain's datum, even if it is 0";
 /// Words for a zero that is not the terrain's.
 const OWN_ZEROS: &str = "datum zero pnp pegelnullpunkt nullpunkt mllw mlw mhw mhhw acd cd asd ald stnd";
 /// Names for a height over a gauge's zero, which some also use for a level.
 const STAGES: &str = "stage gauge gage pegel wasserstand 00065";
+/// Names that are never used for such a height.
+const ELEVATIONS: &str = "elevation elev wse wsel";
 
-/// The zero of levels that the scenario gives no `offset_m`.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Zero {
-    /// Nothing speaks against the terrain's.
-    #[default]
-    Unstated,
-    /// It may be a gauge's.
-    OfStage,
-    Named(VerticalDatum),
-}
-
-/// The zero of a column's levels. Refuses a file that speaks of another than the terrain's, until the scenario places it.
+/// The datum that a column's levels are said to be on. Refuses a file that may have a zero of its own, until the scenario
+/// places it.
 pub(super) fn read(
     sheet: &Sheet,
     taken: &[usize],
     column: usize,
     remarks: &[&str],
     request: &Request,
-) -> Result<Zero, String> {
+) -> Result<Option<VerticalDatum>, String> {
     if request.offset_m.is_some() {
-        return Ok(Zero::Unstated);
+        return Ok(None);
     }
     let heading = &*sheet.headings[column];
     let has = |text: &str, list| Label::read(text).has(list);
@@ -42,18 +35,10 @@ pub(super) fn read(
         .find(|text| has(text, OWN_ZEROS))
         .or(others.find(|text| has(text, OWN_ZEROS) || has(text, LAND_DATUMS)))
     {
-        Some(text) => Err(format!("the file says `{text:.80}`. {}", give_an_offset(&request.file))),
-        None => Ok(match texts().find_map(VerticalDatum::named_in) {
-            Some(datum) if is_on_land || !has(heading, STAGES) => Zero::Named(datum),
-            _ if has(heading, STAGES) && !is_on_land => Zero::OfStage,
-            _ => Zero::Unstated,
-        }),
+        Some(text) => Err(format!("the file says `{text:.80}`. {GIVE_AN_OFFSET}")),
+        None if has(heading, STAGES) && !is_on_land && !has(heading, ELEVATIONS) => {
+            Err(format!("`{heading:.80}` may count from a gauge's zero. {GIVE_AN_OFFSET}"))
+        }
+        None => Ok(texts().find_map(VerticalDatum::named_in)),
     }
-}
-
-pub(crate) fn give_an_offset(file: &str) -> String {
-    format!(
-        "Give the height of the levels' zero on the terrain's datum, even if it is 0:\n  level_m = {{ file = {}, offset_m = ? }}",
-        toml::Value::from(file)
-    )
 }

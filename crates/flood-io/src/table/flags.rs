@@ -13,6 +13,8 @@ const NOTES: &str = "note notes comment comments remark remarks bemerkung source
 /// What a flag says of a number that only fills a gap.
 const VOID: &str = "missing miss nodata novalue gap void bad invalid notvalid faulty fault error fail failed failure \
                     rejected outage offline eqp ausfall fehlt fehlwert lücke manquant";
+/// What a flag says of a true 0.
+const IDLE: &str = "off closed shut stopped idle standby dry zero noflow zeroflow zfl aus zu trocken";
 /// The rows of a table of tides take turns too.
 const TIDES: &str = "h l hh ll hw lw high low hightide lowtide highwater lowwater";
 
@@ -22,8 +24,34 @@ pub(super) fn is_about_values(heading: &str) -> bool {
     label.units.is_empty() && (label.has(FLAGS) || label.has(NOTES))
 }
 
-/// Makes NaN of the values that another column disowns. `points` are in the order of the rows. Returns that column
-/// for each such line.
+/// Whether a column has readings, and not flags, notes or a station's number.
+fn has_readings(sheet: &Sheet, column: usize) -> bool {
+    let heading = &sheet.headings[column];
+    !is_about_values(heading)
+        && !choice::parts_series(heading)
+        && (headings::names_a_measure(heading)
+            || sheet.cells(column).any(numbers::is_number)
+            || sheet.cells(column).all(str::is_empty))
+}
+
+/// Whether a column of flags or notes belongs to one of the `others`, and not to `ours`. Its heading shares more words
+/// with that one's, or else each column of readings is followed by flags of this heading.
+fn is_of_another(sheet: &Sheet, flags: usize, ours: usize, others: &[usize]) -> bool {
+    let own = words(&sheet.headings[flags]);
+    let shared = |column: usize| words(&sheet.headings[column]).iter().filter(|word| own.contains(word)).count();
+    let most = others.iter().map(|&other| shared(other)).max().unwrap_or(0);
+    // Some programs number the headings that they repeat.
+    let name = |column: usize| sheet.headings[column].trim_end_matches(|c: char| !c.is_alphabetic());
+    let follows = |column: usize| {
+        let after = sheet.columns().skip(column + 1).take_while(|next| *next != ours && !others.contains(next));
+        Vec::from_iter(after.filter(|&next| name(next) == name(flags)))
+    };
+    let is_repeated = !follows(ours).is_empty() && others.iter().all(|&other| !follows(other).is_empty());
+    if is_repeated { others.iter().any(|&other| follows(other).contains(&flags)) } else { most > shared(ours) }
+}
+
+/// Makes NaN of the values that their flags disown. `taken` are the columns of times, and last that of the values.
+/// `points` are in the order of the rows. Returns the flag's column for each such line.
 pub(super) fn blank(
     sheet: &Sheet,
     taken: &[usize],
@@ -31,13 +59,15 @@ pub(super) fn blank(
     points: &mut [Point],
 ) -> HashMap<usize, usize> {
     let mut flagged = HashMap::new();
-    for column in sheet.columns_but(taken) {
+    let (others, rest): (Vec<_>, Vec<_>) = sheet.columns_but(taken).partition(|&column| has_readings(sheet, column));
+    for column in rest {
         let heading = &sheet.headings[column];
         let label = Label::read(heading);
         let is_flags = is_about_values(heading) && label.has(FLAGS);
-        let is_of_another =
-            headings::names_another(heading, quantity) || (!is_flags && headings::names_a_measure(heading));
-        if is_of_another {
+        if headings::names_another(heading, quantity)
+            || (!is_flags && headings::names_a_measure(heading))
+            || is_of_another(sheet, column, taken[taken.len() - 1], &others)
+        {
             continue;
         }
         let is_void = |cell: &&str| match &*words(cell).concat() {
@@ -54,7 +84,7 @@ pub(super) fn blank(
         let midst = points.iter().position(is_read).unwrap_or(0)..points.iter().rposition(is_read).unwrap_or(0);
         for (row, (cell, point)) in sheet.cells(column).zip(&mut *points).enumerate() {
             let is_filler = is_flags && !quantity.is_rain() && midst.contains(&row) && !of_readings.contains(cell);
-            if void.contains(cell) || is_filler {
+            if void.contains(cell) || (is_filler && !is_among(&words(cell).concat(), IDLE)) {
                 flagged.insert(point.line, column);
             }
         }

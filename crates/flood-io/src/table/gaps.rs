@@ -18,13 +18,14 @@ pub(crate) struct Record {
     pub is_dated: bool,
     /// Each value holds until the next time.
     pub is_rain: bool,
+    pub values: Values,
     /// The longest step that the scenario vouches for.
     pub max_gap_s: f64,
 }
 
-/// What a record's values are, as far as the time beyond its ends goes.
+/// What a record's values are, as far as the time with no rows goes.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Values {
+pub(crate) enum Values {
     Levels,
     Rates,
     Totals,
@@ -62,6 +63,11 @@ impl Record {
     pub fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = (Point, Fault)> {
         let steps = Vec::from_iter(points.array_windows().copied().filter(|[a, b]| b.time_s > a.time_s));
         let shortest_s = steps.iter().map(|[a, b]| b.time_s - a.time_s).fold(f64::INFINITY, f64::min);
+        // A designed series leaves out the time between its storms. A logger writes its rows then too.
+        let rest = if self.is_rain { 0.0 } else { points.iter().map(|it| it.value).fold(f64::INFINITY, f64::min) };
+        let rests = move |[a, b]: &[Point; 2]| a.value == rest && b.value == rest;
+        let lists_rests = steps.array_windows::<3>().any(|steps| steps.iter().all(rests));
+        let may_pause = !self.is_dated && self.values != Values::Levels && !lists_rests;
         (0..steps.len()).filter_map(move |at| {
             let [from, to] = steps[at];
             let step_s = to.time_s - from.time_s;
@@ -69,6 +75,10 @@ impl Record {
                 || from.time_s >= run.duration_s
                 || step_s <= self.max_gap_s.max(STEPS_MAX * shortest_s)
             {
+                return None;
+            }
+            let holds_none = self.is_rain && self.values == Values::Rates && from.value == 0.0;
+            if may_pause && (holds_none || rests(&steps[at])) {
                 return None;
             }
             let (before, after) = (&steps[at.saturating_sub(NEAR)..at], &steps[at + 1..steps.len().min(at + 1 + NEAR)]);
@@ -90,7 +100,7 @@ impl Record {
     }
 
     /// Refuses a part of the run before or after a dated record, or between dates that are months apart.
-    pub(super) fn check_cover(self, points: &[Point], run: &Run, values: Values) -> Result<(), Fault> {
+    pub(super) fn check_cover(self, points: &[Point], run: &Run) -> Result<(), Fault> {
         let steps = Vec::from_iter(points.array_windows().copied());
         let (usual_s, regular) = rhythm(&steps);
         let is_regular = steps.len() >= NEAR && 10 * regular >= 8 * steps.len() && usual_s > 0.0;
@@ -106,7 +116,7 @@ impl Record {
         let most_s = if is_regular { 4.0 * usual_s } else { longest_s };
         // A few rows of rain are a storm. It is dry before them, and after them unless their last rate holds.
         let is_a_storm = self.is_rain && !is_regular;
-        let is_dry = |end: &Point| end.value == 0.0 && values != Values::Levels;
+        let is_dry = |end: &Point| end.value == 0.0 && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
         // A gauge's record from long before the run says nothing of the weather after its last row.
         let is_stale = is_regular && run.from_s - first.time_s > (last.time_s - run.from_s).max(most_s);
@@ -114,7 +124,7 @@ impl Record {
             return Err(gap(usual_s, run.from_s, &first));
         }
         if run.duration_s - last.time_s > most_s.max(self.max_gap_s)
-            && (!(is_dry(&last) || (is_a_storm && values == Values::Totals)) || (is_stale && run.from_s == 0.0))
+            && (!(is_dry(&last) || (is_a_storm && self.values == Values::Totals)) || (is_stale && run.from_s == 0.0))
         {
             return Err(gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }));
         }

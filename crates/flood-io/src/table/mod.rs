@@ -21,8 +21,8 @@ use std::fmt::Display;
 use std::path::Path;
 
 pub(crate) use dates::Start;
-pub(crate) use datum::{Zero, give_an_offset};
-pub(crate) use gaps::{Record, meets};
+pub(crate) use datum::GIVE_AN_OFFSET;
+pub(crate) use gaps::{Record, Values, meets};
 pub(crate) use headings::{DISCHARGE, LEVEL, Quantity, RAIN};
 pub(crate) use points::{Point, check_times, check_values};
 use serde::Deserialize;
@@ -30,6 +30,7 @@ use sheet::Sheet;
 pub(crate) use times::NO_START;
 use toml::Value;
 
+use crate::datums::VerticalDatum;
 use crate::{Error, Result, text};
 
 /// What a scenario says of a table: `{ file, column, unit, time_unit }` and the rarer keys.
@@ -65,7 +66,8 @@ pub(crate) struct Table {
     /// In seconds and the quantity's unit.
     pub points: Vec<Point>,
     pub is_dated: bool,
-    pub zero: Zero,
+    /// The datum that its levels are said to be on.
+    pub datum: Option<VerticalDatum>,
 }
 
 /// The period of each amount of rain.

@@ -10,7 +10,7 @@ use super::numbers::{self, Unreadable};
 use super::points::{self, Point, check_times, check_values};
 use super::sheet::{self, Sheet};
 use super::times::{TimeColumn, Times};
-use super::{Fault, Mark, Quantity, Record, Request, Run, Table, Totals, Zero};
+use super::{Fault, Mark, Quantity, Record, Request, Run, Table, Totals};
 use super::{datum, flags, gaps, headings, time_columns, value_column};
 use crate::markers::blank_markers;
 use crate::units::{Dimension, Label, Unit};
@@ -101,12 +101,12 @@ impl Reading<'_> {
             self.settled = Settled { column: None, unit: None, ..self.settled };
             return Err(doubt(what));
         }
-        let zero = match quantity.unit == Unit::M {
-            true => {
-                datum::read(sheet, &taken, column, &remarks, request).map_err(|what| Fault::new(sheet.line, what))?
-            }
-            false => Zero::Unstated,
-        };
+        let is_level = quantity.unit == Unit::M;
+        let datum = if is_level { datum::read(sheet, &taken, column, &remarks, request) } else { Ok(None) };
+        let datum = datum.map_err(|what| {
+            self.settled = Settled::default();
+            Fault::asking("offset_m", sheet.line, what)
+        })?;
         flags::check_turns(sheet, &taken, request, &points)?;
         self.flagged = flags::blank(sheet, &taken, quantity, &mut points);
         let is_dated = times.unit_s.is_none();
@@ -135,15 +135,19 @@ impl Reading<'_> {
         self.check_gaps(&points, is_dated, values).map_err(|Fault { line, what, .. }| {
             Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
         })?;
-        Ok(Table { points: self.convert(points, column, unit)?, is_dated, zero })
+        Ok(Table { points: self.convert(points, column, unit)?, is_dated, datum })
     }
 
     fn check_gaps(&self, points: &[Point], is_dated: bool, values: Values) -> Result<(), Fault> {
-        let record =
-            Record { is_dated, is_rain: self.quantity.is_rain(), max_gap_s: self.request.max_gap_s.unwrap_or(0.0) };
+        let record = Record {
+            is_dated,
+            is_rain: self.quantity.is_rain(),
+            values,
+            max_gap_s: self.request.max_gap_s.unwrap_or(0.0),
+        };
         match record.holes(points, self.run).next() {
             Some((_, fault)) => Err(fault),
-            None if is_dated => record.check_cover(points, self.run, values),
+            None if is_dated => record.check_cover(points, self.run),
             None => Ok(()),
         }
     }
@@ -245,17 +249,18 @@ impl Reading<'_> {
             let usual = ["m3/s", "ft3/s", "l/s", "Ml/d", "m", "cm", "mm", "ft", "in", "mm/h", "in/h", "mm/day"];
             request.unit.as_deref().into_iter().chain(usual).find(|text| Unit::given(text) == Some(unit))
         };
+        // These doubts say nothing against the scenario's other keys.
+        let keeps_others = matches!(asks, Some("time_column" | "offset_m"));
         let time_units = [(1.0, "s"), (60.0, "min"), (3600.0, "h"), (86_400.0, "d")];
         let time_unit = match settled.time_unit_s {
             Some(unit_s) => time_units.into_iter().find(|known| Some(known.0) == unit_s).map(|known| known.1),
-            None if asks == Some("time_column") => None,
+            None if keeps_others => None,
             None => (!sheet.columns().any(|column| sheet.is_date(sheet.sample(column)))).then_some("?"),
         };
         let is_totals = settled.unit.is_some_and(|unit| unit.dimension != quantity.unit.dimension);
         let rows = (!request.rows.is_empty()).then(|| Value::Table(request.rows.clone().into_iter().collect()));
         let totals = request.totals.map(|totals| ["ending", "starting", "running"][totals as usize]);
-        // Until the times are found, nothing is known against the scenario's other keys.
-        let open = |given: Option<String>| if asks == Some("time_column") { given } else { Some(quoted("?")) };
+        let open = |given: Option<String>| if keeps_others { given } else { Some(quoted("?")) };
         let keys = [
             ("file", Some(quoted(&request.file))),
             (
@@ -277,7 +282,7 @@ impl Reading<'_> {
             ("max_gap_s", request.max_gap_s.map(|gap_s| gap_s.to_string())),
         ];
         let line = |(key, value): (&str, Option<String>)| match key {
-            "max_gap_s" if asks == Some(key) => Some(format!("{key} = ?")),
+            "max_gap_s" | "offset_m" if asks == Some(key) => Some(format!("{key} = ?")),
             _ => Some(format!("{key} = {}", if asks == Some(key) { quoted("?") } else { value? })),
         };
         let keys: Vec<String> = keys.into_iter().filter_map(line).collect();

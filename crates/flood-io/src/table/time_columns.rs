@@ -9,7 +9,7 @@ use crate::units::Label;
 use crate::words::{is_among, words};
 
 /// Headings of the parts of a day's date.
-const DAY_PARTS: &str = "year years yr yyyy yy y month months mon mo dd doy jday julian julianday dayofyear dayofmonth \
+const DAY_PARTS: &str = "year years yr yyyy yy month months mon mo dd doy jday julian julianday dayofyear dayofmonth \
                          jahr monat tag année annee mois jour año ano mes día dia";
 /// Words in the headings of other numbers that may tell a row's time.
 const OTHER_TIMES: &str = "time zeit lead elapsed hour hh hhmm hhmmss hrmn clock minute uhrzeit stunde heure hora";
@@ -29,10 +29,13 @@ pub(super) fn choose(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<
         || counted.iter().any(|&column| !is_terse(column) && !repeats(column))
         || dated.iter().any(|&column| sheet.sample(column).contains(':'));
     counted.retain(|&column| !is_told || !is_terse(column));
+    // `y` is more often a coordinate or a value.
+    let is_headed = |column, list| is_among(&words(heading(column)).concat(), list);
+    let has_year = |column| is_headed(column, "y") && sheet.columns().any(|other| is_headed(other, "m d day"));
     // A whole date leaves nothing for a year or a month to add.
     let rivals = those(&|column| {
         let label = Label::read(heading(column));
-        let is_part = dated.is_empty() && is_among(&words(heading(column)).concat(), DAY_PARTS);
+        let is_part = dated.is_empty() && (is_headed(column, DAY_PARTS) || has_year(column));
         let is_time = label.has(OTHER_TIMES) && label.units.is_empty() && !label.has("series zone step");
         let is_time = is_time && sheet.sample(column).starts_with(|c: char| c.is_ascii_digit());
         is_other(column) && !counted.contains(&column) && (is_part || is_time)

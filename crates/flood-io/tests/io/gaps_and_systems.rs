@@ -60,10 +60,22 @@ fn fillers_that_no_height_leads_up_to_are_refused_and_can_be_kept() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_zeros_around_low_land_pass_for_ground() {
-    let opened = collared(3.0, 0.0, "").scenario_on("f.tif", "");
-    assert!(opened.is_err(), "known issue: undeclared zeros beside land under 5 m are taken for the sea");
+fn zeros_at_which_low_land_is_cut_off_are_refused() {
+    assert_mends(&collared(3.0, 0.0, ""), "f.tif", "", 90_000.0, 3.0);
+    assert_mends(&collared(-2.0, 0.0, ""), "f.tif", "", 90_000.0, -2.0);
+    let on = |value: &dyn Fn(f64, f64) -> f64| {
+        Folder::new().with("t.asc", grid(40, 40, |row, col| value(row as f64 - 19.5, col as f64 - 19.5))).scenario("")
+    };
+    // A catchment that falls to the sea, and a mosaic that lacks a tile.
+    assert_refused(on(&|y, x| if x.hypot(y) < 18.0 { 1.8 + 0.1 * x } else { 0.0 }), "cells of 0");
+    assert_refused(on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) }), "cells of 0");
+    // An island, the same in whole metres, a beach, a town on a floor, a step in a flume, and a channel through a plain.
+    on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0)).unwrap();
+    on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0).round()).unwrap();
+    on(&|_, x| (0.3 * x).max(0.0)).unwrap();
+    on(&|y, x| if [x, y].iter().all(|at| (at.rem_euclid(8.0) - 4.0).abs() > 1.0) { 3.0 } else { 0.0 }).unwrap();
+    on(&|_, x| if x < 0.0 { 1.0 } else { 0.0 }).unwrap();
+    on(&|y, _| if y.abs() < 4.0 { 0.0 } else { 2.0 + 0.01 * y.abs() }).unwrap();
 }
 
 #[test]
@@ -110,6 +122,20 @@ fn levels_on_low_ground_are_not_taken_for_depths() {
 }
 
 #[test]
+fn depths_near_their_beds_height_are_depths_if_banks_hold_their_smooth_surface() {
+    let open = |bed_m: f64, bank_m: f64| {
+        let is_bed = |row| (2..12).contains(&row);
+        let ground = grid(14, 100, |row, col| if is_bed(row) { bed_m } else { bank_m } - col as f64 / 100.0);
+        let depths = grid(14, 100, |row, _| if is_bed(row) { bed_m } else { 0.0 });
+        Folder::new().with("t.asc", ground).with("d.asc", depths).scenario("initial_depth = 'd.asc'")
+    };
+    open(2.0, 5.0).unwrap();
+    open(12.0, 25.0).unwrap();
+    assert_refused(open(2.0, 3.2), "`initial_depth` holds levels");
+    assert_refused(open(40.0, 45.0), "`initial_depth` holds levels");
+}
+
+#[test]
 fn a_factor_in_a_description_is_not_dropped() {
     let described = |text: &str| {
         let folder = Folder::new().with_flat("t.tif", 0.0, "").with_flat("r.tif", 120.0, "");
@@ -128,7 +154,12 @@ fn a_factor_in_a_description_is_not_dropped() {
     let height = |text, keys| described(text).scenario_on("r.tif", keys).map(|it| extent(&it.terrain)[1]);
     assert_refused(height("Elevation (0.1 m)", ""), "may start with a factor");
     assert_eq!(height("Elevation (0.1 m)", "vertical_unit = '0.1 m'").unwrap(), 12.0);
-    assert_eq!(height("Elevation, 10 m", "").unwrap(), 120.0);
+    for name in ["Elevation, 10 m", "dem_10", "DTM 100", "srtm_1000_2019", "Band 10", "dem_10 (m)"] {
+        assert_eq!(height(name, "").expect(name), 120.0);
+    }
+    for text in ["dem_x10", "dem x 10", "dem*100", "dem/10", "dem times 10", "dem 10^2", "dem_0.1", "dem (m) 100"] {
+        assert_refused(height(text, ""), "may start with a factor");
+    }
     let stale = with_unit(Folder::new(), "f.tif", 1.0, "m", "");
     assert_refused(
         stale.with("f.tif.aux.xml", band("<Description>dem_ft</Description>")).scenario_on("f.tif", ""),
@@ -250,7 +281,9 @@ fn a_line_that_is_there_twice_counts_once() {
 
 #[test]
 fn a_line_is_not_placed_by_a_shift_that_is_withdrawn_or_disputed() {
-    for (system, longitude, latitude) in [("EPSG:22033", 15.0, -11.6), ("EPSG:20824", -39.0, -13.2)] {
+    for (system, longitude, latitude) in
+        [("EPSG:22033", 15.0, -11.6), ("EPSG:27039", 52.0, 26.0), ("EPSG:20824", -39.0, -13.2)]
+    {
         let folder = Folder::new();
         let place = folder
             .run(&format!("echo {longitude} {latitude} | gdaltransform -s_srs EPSG:4326 -t_srs {system} -output_xy"));
@@ -271,4 +304,30 @@ fn a_line_is_not_placed_by_a_shift_that_is_withdrawn_or_disputed() {
                 .all(|(cell, _)| cell.col.abs_diff(100) <= 1 && (87..=101).contains(&cell.row))
         );
     }
+}
+
+/// The libraries that convert lines call these, and the system's own differ between processors.
+#[test]
+fn lines_are_converted_with_the_same_maths_on_every_processor() {
+    type Pair = (&'static str, fn(f64) -> f64, fn(f64) -> f64);
+    let functions: [Pair; 15] = [
+        ("sin", f64::sin, libm::sin),
+        ("cos", f64::cos, libm::cos),
+        ("sincos", |x| x.sin() + x.cos(), |x| libm::sin(x) + libm::cos(x)),
+        ("tan", f64::tan, libm::tan),
+        ("asin", f64::asin, libm::asin),
+        ("acos", f64::acos, libm::acos),
+        ("atan", f64::atan, libm::atan),
+        ("atan2", |x| x.atan2(0.3), |x| libm::atan2(x, 0.3)),
+        ("sinh", f64::sinh, libm::sinh),
+        ("cosh", f64::cosh, libm::cosh),
+        ("tanh", f64::tanh, libm::tanh),
+        ("exp", f64::exp, libm::exp),
+        ("ln", f64::ln, libm::log),
+        ("pow", |x| x.powf(0.3), |x| libm::pow(x, 0.3)),
+        ("hypot", |x| x.hypot(0.3), |x| libm::hypot(x, 0.3)),
+    ];
+    let numbers = || (1..20_000).map(|at| std::hint::black_box(f64::from(at) / 20_000.0));
+    let differ = functions.iter().filter(|(_, used, portable)| numbers().any(|x| used(x) != portable(x)));
+    assert_eq!(Vec::from_iter(differ.map(|it| it.0)), [""; 0]);
 }

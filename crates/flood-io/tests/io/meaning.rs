@@ -408,9 +408,69 @@ fn a_path_through_another_folder_needs_no_such_folder_on_a_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stage_above_the_ground_passes_for_a_level() {
-    // The gauge's zero is 2 m above the terrain's datum, and nothing in the file says so.
-    let read = read(LEVEL, "time_s,Stage (m)\n0,1.5\n", "");
-    assert!(read.is_err(), "known issue: a stage that reaches above the ground is taken for a level");
+fn a_stage_above_the_ground_needs_its_zero_too() {
+    for heading in ["Stage (m)", "stage_m", "Wasserstand [m]"] {
+        assert_advice_leads_to(LEVEL, &format!("time_s,{heading}\n0,1.5\n"), "", &["2"], &[0.0, 3.5]);
+    }
+    assert_advice_leads_to(LEVEL, "time_s,Gage height (m)\n0,1.5\n", "column = 2", &["2"], &[0.0, 3.5]);
+    for heading in ["Stage (m NAVD88)", "Stage (mAOD)", "Stage elevation (m)", "Water level (m)"] {
+        assert_reads(LEVEL, &format!("time_s,{heading}\n0,1.5\n"), "", &[0.0, 1.5]);
+    }
+}
+
+#[test]
+fn a_flag_counts_only_against_its_own_column() {
+    let flows = [0.0, 1.0, 900.0, 0.0, 1800.0, 2.0];
+    let csv = |headings: &str, row: &str, [upper, lower]: [&str; 2]| {
+        let row = |flow, [upper, lower]: [&str; 2]| row.replace('Q', flow).replace('U', upper).replace('L', lower);
+        let (first, odd, last) = (row("1", ["ok"; 2]), row("0", [upper, lower]), row("2", ["ok"; 2]));
+        format!("time_s,{headings}\n0,{first}\n900,{odd}\n1800,{last}\n")
+    };
+    let upper = "column = 'Upper', unit = 'm3/s'";
+    for (headings, row) in [
+        ("Upper,Upper quality,Lower,Lower quality", "Q,U,3.2,L"),
+        ("Lower (m3/s),Upper (m3/s),Lower flow flag,Upper flow flag", "3.2,Q,L,U"),
+        ("Upper,Quality,Lower,Quality", "Q,U,3.2,L"),
+        ("Lower,Quality,Upper,Quality.1", "3,L,Q,U"),
+        ("Station,Upper,Station status,Lower,Lower status", "39001,Q,U,,L"),
+    ] {
+        for flag in ["Missing", "255"] {
+            assert_reads(FLOW, &csv(headings, row, ["ok", flag]), upper, &flows);
+            assert_refused(read(FLOW, csv(headings, row, [flag, "ok"]), upper), "has the flag");
+        }
+    }
+    // These may be flags of either column.
+    for (headings, row) in [("Upper,Lower,Quality", "Q,3.2,U"), ("Lower,Flag,Level,Flag,Flag,Upper", "3,L,4,L,U,Q")] {
+        assert_refused(read(FLOW, csv(headings, row, ["Missing", "ok"]), upper), "has the flag");
+    }
+    assert_reads(FLOW, "time_s,Upper,Lower\n0,1,3.2\n900,0,missing\n1800,2,3.3\n", upper, &flows);
+    for heading in ["Pump status", "status"] {
+        assert_reads(FLOW, &format!("time_s,m3_s,{heading}\n0,1,on\n900,0,off\n1800,2,on\n"), "", &flows);
+    }
+}
+
+#[test]
+fn a_designed_series_may_pause_between_two_storms() {
+    let storm = |from: u32, rest: u32| {
+        let value = move |row: u32| rest + row * (10 - row);
+        String::from_iter((0..=10).map(|row| format!("{},{}\n", from + 60 * row, value(row))))
+    };
+    for (key, heading, rest) in [(RAIN, "rain_mm_h", 0), (FLOW, "m3_s", 0), (FLOW, "m3_s", 5)] {
+        let (first, second) = (storm(0, rest), storm(2400, rest));
+        let points = read(key, format!("time_s,{heading}\n{first}{second}"), "").unwrap();
+        assert_eq!(points[20..24], [600.0, rest.into(), 2400.0, rest.into()]);
+        // A logger that writes its rows in dry weather too has missed some.
+        let logged = format!("time_s,{heading}\n{first}660,{rest}\n720,{rest}\n780,{rest}\n{second}");
+        assert_refused(read(key, logged, ""), "max_gap_s = ?");
+    }
+    assert_refused(read(LEVEL, format!("time_s,level_m\n{}{}", storm(0, 1), storm(2400, 1)), ""), "max_gap_s = ?");
+}
+
+#[test]
+fn a_column_named_y_is_a_year_only_beside_a_month_or_a_day() {
+    assert_reads(FLOW, "x,y,time_s,m3_s\n105,2024,0,1\n105,2024,1800,2\n", "", &RISE);
+    assert_reads(FLOW, "t,y\n0,1\n1800,2\n", "column = 'y', unit = 'm3/s'", &RISE);
+    for headings in ["Y,M,D", "Y,M,Day"] {
+        assert_refused(read(FLOW, format!("{headings},m3_s\n24,5,10,1\n24,5,11,2\n"), ""), "time_column = \"?\"");
+    }
 }

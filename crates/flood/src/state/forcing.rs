@@ -19,15 +19,16 @@ pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64
     [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), text(&culverts(scenario)), boundaries, settings]
 }
 
-/// A hash of all that moves the water from one time up to another. Nothing outside the period counts.
+/// A hash of all that moves the water from one time up to another. Nothing outside the period counts. It only
+/// samples the rasters: [`super::past`] compares them whole.
 pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64> {
     let field = |field: &Field| match field {
         Field::Uniform(value) => Ok(value.to_bits()),
-        Field::Raster(raster) => raster.digest(),
+        Field::Raster(raster) => raster.sample_hash(),
     };
     let series = |series: &Series| (series.at(start), series.integral(start, end));
 
-    let mut hash = (scenario.terrain.digest()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
+    let mut hash = (scenario.terrain.sample_hash()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
     hash = text(&(scenario.edges, &scenario.boundaries, culverts(scenario))).fold(hash);
     if let Some(soil) = &scenario.soil {
         hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::forcing;
 
+/// The name of the rain among what has changed.
+pub const RAIN: &str = "`rain_mm_h`";
+
 type Points = Vec<(f64, f64)>;
 
 /// The series as they were solved, through all the runs that led to a state.
@@ -42,12 +45,17 @@ impl History {
         is_series(&self.rain) && placed.all(|(_, points)| !points.is_empty() && is_series(points))
     }
 
+    /// Takes another's rain from a time on, or from its first spell. It must have one.
+    pub fn take_rain(&mut self, other: &Self, from_s: f64) {
+        self.rain = spliced(&self.rain, &other.rain, from_s.max(other.rain[0].0));
+    }
+
     /// Goes on from `end_s` with a new scenario's series, and gives that scenario's inflows and levels their past.
     /// Returns the names of those that tell another past, or refuses one whose times may count from another moment.
     pub fn continue_with(&self, mut new: Self, scenario: &mut Scenario, end_s: f64) -> Result<(Self, Vec<String>)> {
         let mut changed = Vec::new();
-        let mut join = |name: String, key: &str, own: Option<&Points>, all: &[&Points], new: &mut Points| {
-            let is_dated = scenario.dated_keys.contains(&key) && new[new.len() - 1].0 > end_s;
+        let mut join = |name: String, is_dated: bool, own: Option<&Points>, all: &[&Points], new: &mut Points| {
+            let is_dated = is_dated && new[new.len() - 1].0 > end_s;
             let repeats = |kept: &&Points| agrees(kept, new, known_until(kept, new, end_s));
             if new[0].0 < end_s && !is_dated && !is_constant(new) && !all.iter().any(repeats) {
                 return Err(bad_input(format!(
@@ -65,22 +73,30 @@ impl History {
             Ok(())
         };
         // An inflow that is new had no water. A level that is new has no past.
-        for (table, key, kept, new, absent) in [
-            ("inflow", "m3_s", &self.inflows, &mut new.inflows, Some(vec![(0.0, 0.0)])),
-            ("level", "level_m", &self.levels, &mut new.levels, None),
+        let inflows = Vec::from_iter(scenario.inflows.iter().map(|inflow| inflow.m3_s.is_dated()));
+        let levels = Vec::from_iter(scenario.levels.iter().map(|level| level.level_m.is_dated()));
+        for (table, are_dated, kept, new, absent) in [
+            ("inflow", inflows, &self.inflows, &mut new.inflows, Some(vec![(0.0, 0.0)])),
+            ("level", levels, &self.levels, &mut new.levels, None),
         ] {
             let all = Vec::from_iter(kept.iter().map(|(_, points)| points).chain(&absent));
             let mut left = Vec::from_iter(kept);
             for (number, (place, points)) in (1..).zip(new) {
                 let own = left.iter().position(|kept| kept.0 == *place).map(|at| &left.remove(at).1);
-                join(format!("[[{table}]] number {number}"), key, own.or(absent.as_ref()), &all, points)?;
+                join(
+                    format!("[[{table}]] number {number}"),
+                    are_dated[number - 1],
+                    own.or(absent.as_ref()),
+                    &all,
+                    points,
+                )?;
             }
         }
         let (kept, rain) = (dry_from(0.0, &self.rain), &mut new.rain);
         if rain.first().is_none_or(|first| first.0 > end_s) {
             *rain = dry_from(end_s, rain);
         }
-        join("`rain_mm_h`".to_owned(), "rain_mm_h", Some(&kept), &[&kept], rain)?;
+        join(RAIN.to_owned(), scenario.is_rain_dated, Some(&kept), &[&kept], rain)?;
 
         let series = scenario.inflows.iter_mut().map(|inflow| &mut inflow.m3_s);
         let series = series.chain(scenario.levels.iter_mut().map(|level| &mut level.level_m));
@@ -98,7 +114,7 @@ fn dry_from(time_s: f64, rain: &Points) -> Points {
     dry.map(|time_s| (time_s, 0.0)).chain(rain.iter().copied()).collect()
 }
 
-fn is_constant(points: &Points) -> bool {
+pub fn is_constant(points: &[(f64, f64)]) -> bool {
     points[0].0 <= 0.0 && points.iter().all(|point| point.1 == points[0].1)
 }
 

@@ -15,6 +15,7 @@ mod keeper;
 pub mod past;
 pub mod regraded;
 mod resumed;
+mod unrecorded;
 
 use bytemuck::{Pod, Zeroable};
 use ledgerline_flood_io::{Readings, Scenario};

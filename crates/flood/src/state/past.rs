@@ -9,8 +9,8 @@ use ledgerline::{Arg, Flow, Result, bad_input};
 use ledgerline_flood_io::{Convert, KeptState, Map, Scenario, write_maps};
 use serde::{Deserialize, Serialize};
 
-use super::history::History;
-use super::{Resumed, digests, forcing, regraded};
+use super::history::{History, RAIN};
+use super::{Resumed, digests, forcing, regraded, unrecorded};
 use crate::basin::Basin;
 use crate::edges::Edges;
 use crate::kernel::DEPTH;
@@ -68,17 +68,24 @@ pub fn settle(
             let now = parts(&model.scenario, end_s);
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
             let is_same_ground = changed.is_empty();
-            let (history, series) = kept.history.continue_with(past.history, &mut model.scenario, end_s)?;
+            let sampled = if state.version() < 3 { digests::sampled(flow, &model, &rain)? } else { None };
+            let told = History::of(&model.scenario, sampled.as_ref().unwrap_or(&rain));
+            let (mut history, series) = kept.history.continue_with(told, &mut model.scenario, end_s)?;
+            let is_same_rain = !series.iter().any(|name| name == RAIN);
+            if sampled.is_some() {
+                history.take_rain(&past.history, if is_same_rain { 0.0 } else { end_s });
+            }
             (past.history, past.notes, kept_edges) = (history, kept.notes, Some(kept.edges));
             changed.extend(series);
-            let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground);
+            let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
             model.resumed = Some(resumed.map_err(bad_input)?);
             past.is_regraded = kept.is_regraded || now[0] != kept.parts[0];
         } else {
+            unrecorded::check(flow, &model, state)?;
             past.is_regraded = true;
             past.notes.push(format!(
-                "an earlier release solved the first {end_s} s, and did not record its scenario. Check that `start` is \
-                 that run's, and that all times count from it. The results may differ from those of one run"
+                "an earlier release solved the first {end_s} s, and did not record its scenario. The results may \
+                 differ from those of one run"
             ));
         }
         let resumed = model.resumed.as_mut().expect("the model has opened its state");

@@ -279,6 +279,33 @@ fn a_state_of_version_1_is_continued() {
 }
 
 #[test]
+fn a_state_of_version_1_refuses_series_that_may_be_on_another_clock() {
+    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/kept-v1");
+    // Its run had 5 m3/s and 40 mm/h for 900 s from midnight.
+    let second = |start: &str, m3_s: &str, rain: &str| {
+        Days::new().solve(&format!(
+            "terrain = {{ seed = 3, rows = 12, cols = 16, cell_m = 50 }}\nedges = 'closed'\nduration_s = 1800\n\
+             continue_from = {kept:?}\nstart = 2024-06-01T{start}:00Z\nrain_mm_h = {rain}\n\
+             inflow = [{{ x = 25, y = 325, m3_s = {m3_s} }}]"
+        ))
+    };
+    let dated = "[[2024-06-01T00:15:00Z, 5], [2024-06-01T00:30:00Z, 15]]";
+    assert_refused(second("00:15", dated, "40"), "add 900 s to each");
+    assert_refused(second("00:00", "[[0, 5], [900, 15]]", "40"), "add 900 s to each");
+    assert_refused(second("00:00", "5", "[[0, 40], [450, 0]]"), "add 900 s to each");
+    assert_refused(second("00:15", "5", "[[2024-06-01T00:15:00Z, 40], [2024-06-01T00:35:00Z, 0]]"), "add 900 s");
+    for (m3_s, rain) in [
+        (dated, "[[2024-06-01T00:15:00Z, 40], [2024-06-01T00:22:30Z, 0]]"),
+        ("[[900, 5], [1800, 15]]", "[[900, 40], [1350, 0]]"),
+        ("[[0, 5], [900, 5], [1800, 15]]", "[[0, 40], [1350, 0]]"),
+    ] {
+        let run = second("00:00", m3_s, rain).unwrap();
+        assert_within(run.m3("inflow"), 13500.0, 1e-6);
+        assert_within(run.m3("rain"), 0.015 * 600.0 * 800.0, 1e-6);
+    }
+}
+
+#[test]
 fn a_state_of_version_2_is_continued_with_its_soil_and_its_culvert() {
     continue_old("kept-v2");
 }
