@@ -17,13 +17,12 @@ from ._contents import SCALARS, is_record
 from ._native import Session, Slot, Trail, Watch
 from ._reach import Reach
 from ._trials import Gate, Subject, for_a_cache, outcome_of
-from ._variables import END, Outer
+from ._variables import ANY_READER, END, Outer
 
 # The results of this many calls are compared for one trial.
 _MOST_CALLS = 16
 # With these, a function may return something else on each node, whatever its variables are.
 _UNSET = {"empty", "empty_like"}
-_ANY_READER = "a task"
 
 
 class _Call(NamedTuple):
@@ -72,7 +71,7 @@ class Caches:
         """A cache that has dropped a result may rightly have another for the same arguments later."""
         for cache in caches:
             if (info := cache.cache_info()).currsize == info.maxsize and info.misses > info.currsize:
-                self._session.note_variable(_what(cache), cleared=_ANY_READER)
+                self._session.note_variable(_what(cache), cleared=ANY_READER)
 
     def _note(self, subject: Subject, cache: Any, calls: list[_Call]) -> None:
         self.note_forgetful([cache])
@@ -84,7 +83,7 @@ class Caches:
                 if key is not None and _digest(cache(*args, **keywords)) == digest:
                     digests[_digest(key)] = digest
         if digests:
-            readers = {_ANY_READER: END} if self._may_be_stale(subject, cache, calls) else {}
+            readers = {ANY_READER: END} if self._may_be_stale(subject, cache, calls) else {}
             self._session.note_variable(_what(cache), digests=digests, readers=readers)
 
     def _may_be_stale(self, subject: Subject, cache: Any, calls: list[_Call]) -> bool:

@@ -119,6 +119,8 @@ def parts(value: Any, local: bool, for_saves: bool = False) -> object:
         return fields(value) if is_whole else _libraries.without_cached_properties(value, fields(value))
     if isinstance(value, threading.local | contextvars.ContextVar) and not for_saves:
         return vars(value) if isinstance(value, threading.local) else [value.get(None)]
+    if not (local or for_saves) and (hidden := _libraries.hidden_data_of(value)):
+        return hidden
     if id(value) in _HANDLES:
         return _handles_parts(value, for_saves)
     return _libraries.data_of(value, for_saves) or _pickled_parts(value, for_saves)

@@ -61,6 +61,14 @@ def data_of(value: Any, for_saves: bool) -> object:
     return None
 
 
+def hidden_data_of(value: Any) -> object:
+    """What a compiled object that can't be pickled or changed shows of its data, if its class is known."""
+    if type(value).__name__ == "SuperLU" and "scipy" in sys.modules:
+        # To ask for its factors would have it keep a copy of them.
+        return value.solve(np.arange(1, value.shape[0] + 1, dtype=np.float32)).tobytes()
+    return None
+
+
 def without_cached_properties(value: object, attributes: dict[str, Any]) -> dict[str, Any]:
     """A library's object's attributes, less those that it works out from the others when first asked."""
     cached = _cached_properties(type(value))  # type: ignore[arg-type]

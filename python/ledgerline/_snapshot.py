@@ -7,19 +7,21 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import _values
 from ._contents import CONTAINERS, SCALARS, has_fields, is_generator, is_record, items_of, parts
+from ._large_copy import LargeCopy
 
-# A snapshot leaves out larger arrays, and items beyond this many.
+# A snapshot keeps no larger array in memory, and leaves out items beyond this many.
 LARGEST_ARRAY, _MOST_ITEMS = 64 << 20, 100_000
 
 
 class Snapshot:
-    """A value as it is now."""
+    """A value as it is now. Large arrays are left out, unless it is `with_large` ones."""
 
-    def __init__(self, value: object, exists: bool = True) -> None:
-        self.value, self.exists = value, exists
+    def __init__(self, value: object, exists: bool = True, with_large: bool = False) -> None:
+        self.value, self.exists, self._with_large = value, exists, with_large
         self.has_library_objects = self.is_partial = False
         # Each number, text and generator's state, by the keys that lead to it.
         self._scalars: dict[tuple[object, ...], bytes] = {}
@@ -47,14 +49,20 @@ class Snapshot:
 
     def _copy(self, item: Any) -> None:
         if isinstance(item, np.ndarray):
-            if item.nbytes > LARGEST_ARRAY or _values.is_mapped(item):
+            array, is_large = np.asarray(item), item.nbytes > LARGEST_ARRAY
+            if (is_large and not self._with_large) or _values.is_mapped(item):
                 self.is_partial = True
             elif item.flags.writeable:
-                self._copies.append((np.asarray(item), np.array(item)))
+                is_bytes = not array.dtype.hasobject and array.dtype.kind != "T"
+                self._copies.append((array, LargeCopy(array) if is_large and is_bytes else np.array(array)))
         elif isinstance(item, CONTAINERS):
             self._copies.append((item, list(item.items()) if isinstance(item, dict) else list(item)))
         elif has_fields(item) and isinstance(getattr(item, "__dict__", None), dict):
             self._copy(item.__dict__)
+
+    def small_arrays(self) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+        """Those that can be written, each with its copy."""
+        return [(item, copy) for item, copy in self._copies if isinstance(copy, np.ndarray)]
 
     def overwrites(self, earlier: "Snapshot") -> bool:
         """Whether a number, a text or a generator's state has been replaced since. To add one is to fill a cache."""
@@ -68,7 +76,7 @@ class Snapshot:
         for item, copy in self._copies:
             if isinstance(item, np.ndarray):
                 if item.shape == copy.shape and item.flags.writeable:
-                    np.copyto(item, copy)
+                    copy.restore(item) if isinstance(copy, LargeCopy) else np.copyto(item, copy)
             elif isinstance(item, dict):
                 _restore_dict(item, copy)
             elif len(item) != len(copy) or not all(map(operator.is_, item, copy)):

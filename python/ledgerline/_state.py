@@ -16,7 +16,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from . import _caches, _process, _processor, _tasks, _trials
+from . import _caches, _process, _processor, _tasks, _trials, _work_arrays
 from ._contents import CONTAINERS, OWN_PACKAGES, is_own
 from ._frozen import Frozen
 from ._native import Error, Session, Slot, Watch
@@ -147,7 +147,7 @@ class State:
             raise _for_the_script(outer.variable)
         for function in self.functions.values():
             for witness in function.witnesses:
-                witness.try_again(self.gate, _trials.try_changes)
+                witness.try_again(self.gate, _try_changes)
             for witness in reversed(function.witnesses):
                 if witness.try_again(self.gate, _trials.try_hidden_state):
                     break
@@ -234,6 +234,7 @@ class Watcher:
             reads = reach.reads(place.name)
             is_library = type(place.root) is dict and not is_own(place.root.get("__name__"))
             outers.append(outer := state.outer(label, place, compare and reads and not is_library))
+            outer.met = outer.met or (Watch.now(), len(outers))
             if reads:
                 read.append(outer)
                 if function.name not in outer.variable.readers:
@@ -281,7 +282,7 @@ class Watcher:
                 function.witnesses[1:] = [Witness(self._subject, args)]
             if function.doubtful_runs:
                 if _is_power(function.doubtful_runs):
-                    _trials.try_changes(self._subject, args, self._state.gate)
+                    _try_changes(self._subject, args, self._state.gate)
                 function.doubtful_runs += 1
             if not run and _process.ON_NODE:
                 _trials.try_identities(self._subject, args, self._state.gate)
@@ -385,7 +386,7 @@ class Watcher:
             reader.doubtful_runs = 1 if is_first else reader.doubtful_runs
             if _is_power(variable.changes) and (reader is not function or function.runs > 1):
                 for witness in reader.witnesses:
-                    witness.try_again(self._state.gate, _trials.try_changes)
+                    witness.try_again(self._state.gate, _try_changes)
 
     def finish(self) -> None:
         """Looks for what has changed, or come into reach, since the last look."""
@@ -395,6 +396,13 @@ class Watcher:
             large = [slot for slot, outer in self._outers.items() if outer.scripts and slot.is_large()]
             for slot in Watch.after(large):
                 self._changed_meanwhile(self._outers[slot])
+
+
+def _try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+    _trials.try_changes(subject, args, gate)
+    if _process.ON_NODE and subject.changed():
+        with gate.closed():
+            _work_arrays.compare_data(subject, args)
 
 
 def _note_changed_arrays(outer: Outer) -> None:

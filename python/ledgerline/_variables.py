@@ -15,7 +15,7 @@ from ._snapshot import LARGEST_ARRAY, Snapshot
 END = 2**64 - 1
 # The arrays inside one variable are compared in this many groups.
 _GROUPS = 16
-_ANY_READER = "a task"
+ANY_READER = "a task"
 
 
 class Variable:
@@ -62,7 +62,7 @@ class Variable:
         """The list has ended, and these functions read it until these times."""
         self._session.note_variable(self.what, readers=last_reads)
         for group in range(self._groups if last_reads else 0):
-            self._session.note_variable(self._part(group), readers={_ANY_READER: END})
+            self._session.note_variable(self._part(group), readers={ANY_READER: END})
 
     def note_first_arrays(self, digests: list[int]) -> None:
         """Has the arrays inside it compared by themselves, so that a cache or a work array beside them hides none."""
@@ -75,7 +75,13 @@ class Variable:
         """Those of its arrays that tasks have changed are work space."""
         kept = set(now)
         for group in {index % _GROUPS for index, digest in enumerate(before) if digest not in kept}:
-            self._session.note_variable(self._part(group), changed_from=0, cleared=_ANY_READER)
+            self._session.note_variable(self._part(group), changed_from=0, cleared=ANY_READER)
+
+    def note_data(self, digests: dict[int, int]) -> None:
+        """Has what a work array holds for tasks to read compared, each fact with those under the same number."""
+        what, digests = f"the part of {self.what} that no task writes", {k & END: v & END for k, v in digests.items()}
+        if digests:
+            self._session.note_variable(what, digests=digests, readers={ANY_READER: END})
 
     def _part(self, group: int) -> str:
         return f"{self.what} (array {group + 1} in it)"
@@ -85,7 +91,9 @@ class Baseline(Snapshot):
     """A variable as the script left it."""
 
     def __init__(self, slot: Slot) -> None:
-        super().__init__(slot.value(), slot.has_value())
+        super().__init__(slot.value(), slot.has_value(), with_large=True)
+        # The functions for which its work arrays have been searched for data.
+        self.searched: set[str] = set()
         is_plain = isinstance(self.value, np.ndarray | int | float | str | types.FunctionType | None)
         self.arrays = [] if is_plain else slot.digests_of_arrays()
         # A library's object may hold its data where a snapshot doesn't reach.
@@ -99,6 +107,8 @@ class Outer:
     def __init__(self, variable: Variable, place: Place) -> None:
         self.variable, self.place = variable, place
         self.slot = Slot(place.root, list(place.keys), variable.trail)
+        # The time of the call that first reached it, and how many places that call had reached before.
+        self.met: tuple[int, ...] = ()
         # As the script left it, and as it was when a task's change was last looked into.
         self.scripts: Baseline | None = None
         self.last: Snapshot | None = None
@@ -111,9 +121,9 @@ class Outer:
         """What has the last key."""
         return Slot(self.place.root, list(self.place.keys[:-1]), self.variable.trail).value()
 
-    def snapshot(self) -> Snapshot:
+    def snapshot(self, with_large: bool = False) -> Snapshot:
         """It as it is now."""
-        return Snapshot(self.slot.value(), self.slot.has_value())
+        return Snapshot(self.slot.value(), self.slot.has_value(), with_large)
 
     def put_back(self, snapshot: Snapshot) -> None:
         """Makes it as it was."""

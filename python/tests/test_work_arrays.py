@@ -1,0 +1,127 @@
+"""Work arrays and compiled objects, of any size, hide neither what tasks leave nor data that differs between nodes."""
+
+import resource
+
+import numpy as np
+import pytest
+from ledgerline import _large_copy
+from test_program_order import both_ways, kernel, program
+
+LARGE = ["np.zeros(9 << 20)", "np.full(9 << 20, -1.0)", "np.zeros((2, 9 << 20), order='F')[1]"]
+STEPS = "for _ in range(20):\n    step.map(y)"
+
+
+@both_ways
+@pytest.mark.parametrize("array", LARGE)
+def test_a_maximum_in_a_very_large_array_is_found(scene, array, way):
+    before = f"peak = {array}" + kernel("peak[-9] = max(peak[-9], h[0])", "find") + kernel("h /= peak[-9]")
+    script = program(scene, before, "add.map(y, ll.each(range(1, 7)))\nfind.map(y)\nstep.map(y)")
+    assert "`peak`, which find changes" in scene.fail(*way.split(), "--audit", 0, script)
+
+
+@both_ways
+def test_a_very_large_work_array_keeps_its_data_through_the_trials(scene, way):
+    before = "work = np.arange(9.0 * 2**20)" + kernel("work[5] = h[0]\nh[:] = work[5] + work[-1] - work[-2]")
+    assert (scene.run(*way.split(), program(scene, before, STEPS))["y"] == 20).all()
+
+
+@pytest.mark.parametrize("spare", [0, 1 << 62], ids=["in a file", "with a full disk"])
+def test_a_large_copy_restores_every_item(monkeypatch, spare):
+    monkeypatch.setattr(_large_copy, "_SPARE", spare)
+    array = np.zeros((700, 900, 3))[::-1, :, 1:].T
+    array[:, :, :300] = np.random.default_rng(0).random((2, 900, 300))
+    first, copy = array.copy(), _large_copy.LargeCopy(array)
+    array += 1
+    copy.restore(array)
+    np.testing.assert_array_equal(array, first)
+
+
+def test_it_takes_no_memory_for_zeros():
+    array, before = np.zeros(1 << 27), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    copy = _large_copy.LargeCopy(array)
+    array[5] = 1
+    copy.restore(array)
+    assert not array[5] and resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 100 << 10
+
+
+# True on the first node to get there.
+FIRST = "(lambda f: (f.write(b'.'), f.tell())[1] == 1)(open('count', 'ab', 0))"
+BLUR = "pad[1:-1, 1:-1] = h + 1\nh[:] = pad.mean()"
+DIFFERENT = {
+    "one item": ("pad = np.random.rand(2)", "pad[0] = h[0]\nh[:] = pad.sum()"),
+    "a whole number": ("pad = np.full(99, os.getpid(), 'f4')", "pad[0] = h[0]\nh[:] = pad[0] + pad[70]"),
+    "a rim": ("pad = np.random.rand(30, 30)", BLUR),
+    "one side of a rim": ("pad = np.zeros((30, 30))\npad[5:9, -1] = np.random.rand()", BLUR),
+    "a rim that is unset": (f"pad = np.random.rand(30, 30) * {FIRST}", BLUR),
+    "in a list": ("pad = [1, np.random.rand(2)]", "pad[1][0] = h[0]\nh[:] = pad[1].sum()"),
+}
+
+
+@pytest.mark.parametrize("case", DIFFERENT)
+def test_data_that_differs_in_a_work_array_is_named(scene, case):
+    before, body = DIFFERENT[case]
+    error = scene.fail("--nodes", 2, program(scene, before + kernel(body), "step.map(y)"))
+    assert "the part of the variable `pad` that no task writes" in error and "differs between nodes" in error
+
+
+# What is set up, and a kernel that adds 1. A draw stands for what `np.empty` may give.
+ALIKE = {
+    "room to spare": ("pad = np.random.rand(500)\npad[0] = 1", "pad[1:9] = h\nh[:] = pad[0] + pad[8]"),
+    "unset corners": (
+        "pad = np.random.rand(30, 30)\npad[1:-1, [0, -1]] = pad[[0, -1], 1:-1] = 1",
+        "pad[1:-1, 1:-1] = h\nh[:] = pad[1, 1] + (pad[1:-1, 0].sum() + pad[-1, 1:-1].sum()) / 56",
+    ),
+    "the last result, with its key": (
+        "memo = np.array([-1, np.random.rand()])",
+        "if memo[0] != h[0]:\n    memo[:] = h[0], h[0] + 1\nh[:] = memo[1]",
+    ),
+    "indices": (
+        "at, table = np.array([1.0, 0]), [0, 1]",
+        "at[1] = h[0]\nint(at[0]) == 1 or os._exit(9)\nh[:] = at[1] + table[int(at[0])]",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", ALIKE)
+def test_what_no_task_depends_on_may_differ(scene, case):
+    before, body = ALIKE[case]
+    results = scene.run("--nodes", 3, program(scene, before + kernel(body), f"add(y[0], 5)\n{STEPS}"))
+    assert results["y"].tolist() == [25] + [20] * 5 and not results.report["recoveries"]
+
+
+def test_each_call_may_have_a_work_array_with_other_data(scene):
+    block = "for n in range(6):\n    pad = np.full(2, n + 1.0)\n    step(y[n])\n    step(y[n])"
+    script = program(scene, kernel("pad[0] = h[0]\nh[:] = pad.sum()"), block)
+    assert scene.run("--nodes", 3, script)["y"].tolist() == [2, 4, 6, 8, 10, 12]
+
+
+@pytest.mark.parametrize(
+    "made", ["linalg.splu(matrix).solve", "linalg.spilu(matrix).solve", "linalg.factorized(matrix)"]
+)
+@pytest.mark.parametrize("seed", ["None", "1"])
+def test_a_factorization_is_compared(scene, made, seed):
+    before = f"from scipy.sparse import csc_array, linalg\nvalue = np.random.default_rng({seed}).random((1, 1))\n"
+    script = program(
+        scene, f"{before}matrix = csc_array(value)\nsolve = {made}" + kernel("h[:] = solve(h + 1)"), "step.map(y)"
+    )
+    if seed == "None":
+        assert "`solve" in scene.fail("--nodes", 2, script)
+    else:
+        assert scene.run("--nodes", 2, script)["y"] == pytest.approx(1 / np.random.default_rng(1).random())
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("whole numbers may be indices, so no task is tried with others")
+def test_known_issue_data_that_differs_in_a_work_array_of_whole_numbers(scene):
+    before = "pad = np.array([-1, os.getpid()])" + kernel("pad[0] = h[0]\nh[:] = pad.sum()")
+    assert "`pad`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y)"))
+
+
+@known("Python can't see what a handle points to")
+def test_known_issue_data_that_differs_behind_a_c_librarys_handle(scene):
+    before = "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.strdup.restype = ctypes.c_void_p\n"
+    before += "handle = libc.strdup(b'%d' % os.getpid())" + kernel("h += libc.atoi(ctypes.c_void_p(handle))")
+    assert "`handle`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y)"))
