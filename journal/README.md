@@ -265,6 +265,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
 - [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
+- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
