@@ -209,6 +209,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Padding made equal tiles differ](bug-padding-in-tiles.md)
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
+- [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
+- [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
 - [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)

@@ -38,62 +38,6 @@ def notes(results):
 
 
 @known_issue
-def test_known_issue_a_gradual_breach_of_a_bank_passes_too_little():
-    write_grid(60, 90, 2, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 80)) / 2.5, 0, 3) - 0.02 * np.maximum(x - 94, 0))
-    keys = """manning = 0.02
-        output_every_s = 10
-        level = [{ edge = "west", level_m = [[0, 10], [300, 12.5]] }]
-        section = [{ name = "gap", line = [[80, 0], [80, 120]] }]
-        [[weir]]
-        line = [[80, 0], [80, 120]]
-        crest_m = 13.05
-        breach = { time_s = 0, duration_s = 1800, x = 80, y = 60, width_m = 12, crest_m = 10 }"""
-    m3_s = np.mean(column(solve("out", 1000, DRAINS_EAST + keys) / "sections.csv", "gap")[87:94])
-    assert m3_s > 0.8 * 1.705 * 12 * (12.5 - 11.525) ** 1.5
-
-
-@known_issue
-def test_known_issue_a_breach_that_has_not_begun_chokes_overtopping():
-    write_grid(12, 200, 1, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 120)) / 2.5, 0, 3) - np.maximum(x - 140, 0) / 100)
-    keys = f"""{DRAINS_EAST}manning = 0.025
-        inflow = [{{ line = [[0.5, 0], [0.5, 12]], m3_s = [[0, 0], [300, 18]] }}]
-        gauge = [{{ name = "lake", x = 60, y = 6 }}]
-        [[weir]]
-        line = [[120, 0], [120, 12]]
-        crest_m = 13.05\n"""
-    runs = solve("plain", 2400, keys), solve("later", 2400, keys + "breach = { time_s = 90000, crest_m = 10 }")
-    plain, later = (column(run / "levels.csv", "lake")[-1] - 13.05 for run in runs)
-    assert later == pytest.approx(plain, rel=0.05)
-
-
-@known_issue
-def test_known_issue_a_breach_that_has_not_begun_stirs_its_lake():
-    def dam(x, y):
-        return 10 + np.clip(8 + (3 - abs(x - 120)) / 2.5, 0, 8)
-
-    write_grid(30, 100, 2, dam)
-    write_grid(30, 100, 2, lambda x, y: np.maximum(17 - dam(x, y), 0) * (x < 120), "lake.asc")
-    keys = """initial_depth = "lake.asc"
-        [[weir]]
-        line = [[120, 0], [120, 60]]
-        crest_m = 18.05
-        breach = { time_s = 90000, x = 120, y = 30, width_m = 20, crest_m = 10 }"""
-    assert cells(solve("out", 300, CLOSED + keys) / "max_speed.tif").max() < 0.05
-
-
-@known_issue
-def test_known_issue_a_continued_run_refuses_a_future_breach_of_a_wet_bank():
-    write_grid(60, 120, 5, lambda x, y: np.clip(16 - 0.4 * abs(x - 200), 10, 14))
-    keys = f"""{CLOSED}level = [{{ edge = "west", level_m = [[0, 10], [900, 13]] }}]
-        [[weir]]
-        line = [[200, 0], [200, 300]]
-        crest_m = 14.2\n"""
-    solve("first", 1800, KEEPS + keys)
-    breach = "breach = { time_s = 2000, x = 200, y = 150, width_m = 30, crest_m = 10.5 }"
-    assert attempt("second", 2400, CONTINUES + keys + breach).returncode == 0
-
-
-@known_issue
 def test_known_issue_a_culvert_that_a_continued_run_narrows_surges():
     write_grid(20, 100, 5, road)
     keys = DRAINS_EAST + BROOK + 'output_every_s = 1\n[[culvert]]\nname = "c"\nline = [[222, 52], [278, 52]]\n'
@@ -204,21 +148,3 @@ def test_a_long_culvert_under_a_small_head_follows_its_losses():
     m3_s = np.mean(column(solve("out", 14400, CLOSED + keys) / "culverts.csv", "c")[-6:])
     losses = 1.5 + 2 * 9.81 * 0.013**2 * 810 / 0.25 ** (4 / 3)
     assert m3_s == pytest.approx(np.pi / 4 * (2 * 9.81 * 0.02 / losses) ** 0.5, rel=0.1)
-
-
-@known_issue
-def test_known_issue_a_breach_at_a_banks_acute_corner_passes_too_little():
-    def corner(x, y):
-        along = np.clip((x - 150) * 0.966 + abs(y - 100) * 0.259, 0, None)
-        return 10 + np.clip(3 + (3 - np.hypot(x - 150 - 0.966 * along, abs(y - 100) - 0.259 * along)) / 2.5, 0, 3)
-
-    write_grid(100, 150, 2, corner)
-    keys = """output_every_s = 10
-        level = [{ edge = "west", level_m = [[0, 10], [300, 12]] }]
-        section = [{ name = "inside", line = [[240, 76], [240, 124]] }]
-        [[weir]]
-        line = [[300, 140.2], [150, 100], [300, 59.8]]
-        crest_m = 13.05
-        breach = { time_s = 400, x = 150, y = 100, width_m = 12, crest_m = 10 }"""
-    m3_s = column(solve("out", 900, CLOSED + keys) / "sections.csv", "inside")
-    assert max(map(abs, m3_s)) > 0.1 * 1.705 * 12 * 2**1.5

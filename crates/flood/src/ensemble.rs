@@ -68,7 +68,7 @@ fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()
     let (mut sets, mut layers, mut noted) = (Vec::new(), Vec::new(), Vec::new());
     for solve in solves {
         // A breach makes a notch in its own member's terrain.
-        let (name, terrain) = (solve.model.name().to_owned(), solve.model.scenario.terrain.clone());
+        let (name, terrain) = (solve.model.name().to_owned(), solve.model.last_terrain());
         let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
         layers.push((depths, solve.model.scenario.arrival_depth_m as f32));
         let (Figures { steps, steps_redone, courant, cell_updates, notes }, maps) =

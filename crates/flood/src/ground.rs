@@ -1,7 +1,8 @@
-//! What never changes in a block: its bed, its roughness and its soil.
+//! A block's bed, roughness and soil. Only a breach changes any, and its notch follows from the time.
 //!
 //! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use ledgerline::Result;
@@ -97,6 +98,20 @@ impl<'a> Ground<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Its beds in the moments before a time. They are borrowed unless a breach has begun to cut the tile.
+    pub fn bed_at(&self, scenario: &Scenario, block: &Block, time_s: f64) -> Cow<'a, [f32]> {
+        let mut bed = Cow::Borrowed(self.bed);
+        for (at, floor_m) in scenario.notch_floors(window(block), time_s).filter(|&(at, _)| self.bed[at] < OUTSIDE) {
+            bed.to_mut()[at] = bed[at].min(floor_m as f32);
+        }
+        bed
+    }
+
+    /// The same with other beds.
+    pub fn with_bed(self, bed: &'a [f32]) -> Self {
+        Self { bed, ..self }
     }
 
     /// Views a block's tile.

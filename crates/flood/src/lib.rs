@@ -89,7 +89,7 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
     })? {
         shown.glance(flow, &solve.model, &solve.basin, time_s);
     }
-    let terrain = solve.model.scenario.terrain.clone();
+    let terrain = solve.model.last_terrain();
     let (figures, maps) = solve.finish(flow)?;
     figures.report(flow);
     io::write_maps(flow, &terrain, &maps)
@@ -194,6 +194,11 @@ impl Model {
 
     fn start_s(&self) -> f64 {
         self.resumed.as_ref().map_or(0.0, |resumed| resumed.clock.now_s)
+    }
+
+    /// The ground at the end, from which the greatest depths are measured.
+    fn last_terrain(&self) -> io::Raster {
+        self.scenario.terrain_at(self.scenario.duration_s)
     }
 
     fn cell_m(&self) -> f64 {

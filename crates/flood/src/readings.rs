@@ -1,7 +1,7 @@
 //! The tables of readings: depths and levels at the gauges, and discharges through the sections and the culverts.
 
 use ledgerline::{Flow, Result, Tile};
-use ledgerline_flood_io::{Cell, Raster, Readings};
+use ledgerline_flood_io::{Cell, Raster, Readings, Window};
 
 use crate::Model;
 use crate::basin::Basin;
@@ -16,8 +16,11 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(Stri
     let (depths, mut levels) = (depths(flow, times_s.len(), &basin.gauges())?, Vec::new());
     let cells = Vec::from_iter(scenario.gauges.iter().map(|gauge| gauge.cell));
     let beds = cells_of(flow, "gauge beds", &scenario.terrain, &cells)?;
-    for (bed_m, depths) in beds.into_iter().zip(depths.chunks(times_s.len())) {
-        levels.extend(depths.iter().map(|depth_m| bed_m + depth_m));
+    for ((bed_m, cell), depths) in beds.into_iter().zip(cells).zip(depths.chunks(times_s.len())) {
+        let floors = |time_s| scenario.notch_floors(Window::around([cell]), time_s).map(|(_, floor_m)| floor_m as f32);
+        levels.extend(
+            depths.iter().zip(times_s).map(|(depth_m, &time_s)| floors(time_s).fold(bed_m, f32::min) + depth_m),
+        );
     }
     let mut tables = vec![("gauges.csv", table(gauges(), depths)), ("levels.csv", table(gauges(), levels))];
     let mut sections = discharges(flow, times_s.len(), &basin.sections())?;

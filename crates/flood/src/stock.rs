@@ -62,7 +62,7 @@ pub fn open(
     tally.signal_m_s = (2.0 * GRAVITY * deepest_m).sqrt();
     tally.initial_m3 = volume_m3(model, block, water, tile);
     tally.area_m2 = sum_own(model, block, |row, col| f64::from(ground.bed[row * block.stride + col] < OUTSIDE));
-    model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(block, tile, tally))
+    model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(&model.scenario, block, tile, tally))
 }
 
 /// Notes the water that a block holds, and the walls and ways out that it has reached.

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline::{Arg, Error, Result};
-use ledgerline_flood_io::{Cell, Scenario};
+use ledgerline_flood_io::{Breach, Cell, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::Model;
@@ -91,7 +91,7 @@ pub enum Verdict {
 pub struct Clock {
     model: Arc<Model>,
     memory: Memory,
-    /// The times on which a batch has to end: snapshots, changes of rain, the starts and ends of breaches, and the end.
+    /// The times on which a batch has to end: snapshots, changes of rain, the stairs of breaches, and the end.
     stops: Vec<f64>,
     /// The sound batches since the restart point.
     sound: Vec<Batch>,
@@ -114,8 +114,7 @@ impl Clock {
         let mut stops = vec![scenario.duration_s];
         stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
         // Every face is due at a batch's end, so none that waits can miss a breach.
-        let breaches = scenario.weirs.iter().flat_map(|weir| &weir.breach);
-        stops.extend(breaches.flat_map(|breach| [breach.during_s.start, breach.during_s.end]));
+        stops.extend(scenario.breaches().flat_map(Breach::stairs_s));
         stops.retain(|&time_s| time_s <= scenario.duration_s);
         stops.sort_by(f64::total_cmp);
         let fresh = Memory { outlook: Outlook::of_release(survey.tally.signal_m_s), ..Memory::default() };

@@ -248,7 +248,8 @@ impl Step<'_> {
         for row in rows.start..rows.end - 1 {
             for crest in self.boundary.weirs.row(row) {
                 let Some((faces, lane)) = lookup.find(crest.layer, row, crest.col) else { continue };
-                let limits = crest.limit(sheet, row, self.time_s, constants.spread, faces.steps.as_slice()[lane]);
+                let steps = faces.steps.as_slice()[lane];
+                let limits = crest.limit((sheet, self.ground.bed), row, self.time_s, constants.spread, steps);
                 let most2 = &mut faces.most2.as_mut_slice()[lane];
                 *most2 = most2.min(limits[usize::from(faces.velocity.as_slice()[lane] > 0.0)]);
             }

@@ -22,6 +22,7 @@ mod vector;
 mod wavefront;
 pub mod weirs;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use fearless_simd::{Simd, dispatch};
@@ -130,7 +131,7 @@ pub struct Work<'a> {
 
 /// One block's tiles.
 pub struct Tiles<'a> {
-    /// What never changes.
+    /// The ground.
     pub ground: Ground<'a>,
     /// Rain in metres a second, in the shape of the bed, where it comes from rasters.
     pub rain: Option<&'a [f32]>,
@@ -149,9 +150,15 @@ pub struct Tiles<'a> {
 }
 
 /// Takes a block through some of a batch's steps. They start with a cycle, and end with one or with the batch.
-pub fn advance(model: &Model, block: &Block, mut tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
+pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
     assert!(steps.start.is_multiple_of(CYCLE), "a task starts with a cycle of steps");
     let boundary = model.boundary(block, tiles.ground)?;
+    let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
+    if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
+        let before = tiles.ground.bed_at(&model.scenario, block, batch.start_s);
+        records::keep_marks(block, tiles.records, [&before, &bed], model.scenario.arrival_depth_m as f32);
+    }
+    let mut tiles = Tiles { ground: tiles.ground.with_bed(&bed), ..tiles };
     let (uniform_rain_m_s, rain_m3_s) = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s)
     {
         Some(Field::Uniform(m_s)) => (*m_s, m_s * tiles.tally.area_m2),

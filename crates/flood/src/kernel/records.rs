@@ -7,6 +7,7 @@ use std::ops::Range;
 use ledgerline::grid::{Block, prefetch};
 
 use super::prefetch::ROWS_AHEAD;
+use crate::ground;
 
 /// The line of each row that holds the greatest depths.
 pub const DEPTH: usize = 0;
@@ -57,6 +58,16 @@ pub fn blank(line: usize) -> f32 {
 /// Turns a tile of zeros into the records of a block that has never been wet.
 pub fn clear(block: &Block, tile: &mut [f32]) {
     tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * block.stride..].fill(blank(ARRIVAL)));
+}
+
+/// Where the bed has fallen, adds that to the greatest depth of a cell that was flooded, so that its mark keeps its level.
+pub fn keep_marks(block: &Block, tile: &mut [f32], [before, after]: [&[f32]; 2], flooded_m: f32) {
+    for (row, col) in ground::own_rows(block).flat_map(|row| ground::own_cols(block).map(move |col| (row, col))) {
+        let (peak, cell) = (&mut tile[at(block, DEPTH, row, col)], row * block.stride + col);
+        if *peak >= flooded_m {
+            *peak += before[cell] - after[cell];
+        }
+    }
 }
 
 /// Some columns of one row, both counted as in the water tile.

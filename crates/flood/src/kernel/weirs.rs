@@ -3,7 +3,6 @@
 //! The momentum equation still moves the water, and a drowned crest's limit has the same inertia. So levels that are nearly
 //! equal don't make the flow chatter, as the weir's law alone would.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
@@ -18,17 +17,19 @@ use crate::{GRAVITY, Model};
 /// No face counts as having less of a weir's line than this share of its own side.
 const LEAST_LENGTH: f64 = 1e-3;
 
-/// A face of a block's tile that is part of a weir, or of a bank that a breach cuts.
+/// A face of a block's tile that is part of a weir.
 pub struct Crest {
     /// Its column.
     pub col: usize,
     /// The layer of its velocity.
     pub layer: usize,
-    /// The beds before and after it.
-    bed_m: [f64; 2],
+    /// The higher of the beds beside it, once all breaches are open.
+    floor_m: f64,
+    /// The length of weir that it stands for, over the side of a cell.
+    length: f64,
     crest_m: f64,
     cell_m: f64,
-    /// Lengths of weir that it stands for, over the side of a cell, each with the breaches that it is in.
+    /// The parts of that length, each with the breaches that it is in.
     parts: Vec<(f64, Vec<Fall>)>,
 }
 
@@ -41,49 +42,41 @@ struct Fall {
 }
 
 impl Crest {
-    /// `None` unless the face is in the tile, and the crest is above the terrain on both sides.
-    fn at(model: &Model, block: &Block, ground: Ground<'_>, face: &Face, crest_m: f64) -> Option<(usize, Crest)> {
+    /// `None` unless the face is in the tile, and the crest is above the `bed` on both sides.
+    fn at(model: &Model, block: &Block, bed: &[f32], face: &Face, crest_m: f64) -> Option<(usize, Crest)> {
         let window = ground::window(block);
         let bed_m = face.between().map(|[col, row]| {
             let is_in_tile = window.row_range().contains(&row) && window.col_range().contains(&col);
             let at = (row - window.row) * block.stride as isize + col - window.col;
-            f64::from(if is_in_tile { ground.bed[at as usize] } else { OUTSIDE })
+            f64::from(if is_in_tile { bed[at as usize] } else { OUTSIDE })
         });
         let (col, layer) = ((face.col - window.col) as usize, if face.is_south { V } else { U });
-        let crest = Crest { col, layer, bed_m, crest_m, cell_m: model.cell_m(), parts: Vec::new() };
-        (crest_m > crest.ground_m()).then_some(((face.row - window.row) as usize, crest))
-    }
-
-    fn ground_m(&self) -> f64 {
-        self.bed_m[0].max(self.bed_m[1])
+        let floor_m = bed_m[0].max(bed_m[1]);
+        let crest = Crest { col, layer, floor_m, length: 0.0, crest_m, cell_m: model.cell_m(), parts: Vec::new() };
+        (crest_m > floor_m).then_some(((face.row - window.row) as usize, crest))
     }
 
     fn fall(&self, breach: &Breach, is_whole: bool) -> Fall {
-        let above_m = breach.crest_m.filter(|&crest_m| f64::from(crest_m as f32) > self.ground_m());
-        let to_m = above_m.unwrap_or(self.ground_m()).min(self.crest_m);
+        let above_m = breach.crest_m.filter(|&crest_m| f64::from(crest_m as f32) > self.floor_m);
+        let to_m = above_m.unwrap_or(self.floor_m).min(self.crest_m);
         Fall { during_s: breach.during_s.clone(), to_m, clears: is_whole && above_m.is_none() }
     }
 }
 
-/// The faces of a block's tile at which a crest stands above the terrain on both sides.
+/// The faces of a block's tile at which a crest stands above the ground on both sides, or will.
 pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
     let (weirs, mut crests) = (&model.scenario.weirs, Vec::new());
-    let (mut gaps, mut banks) = (vec![Vec::new(); weirs.len()], BTreeMap::new());
-    for breach in weirs.iter().flat_map(|weir| &weir.breach) {
+    let (mut gaps, bed) = (vec![Vec::new(); weirs.len()], ground.bed_at(&model.scenario, block, f64::INFINITY));
+    for breach in model.scenario.breaches() {
         breach.stretches.iter().for_each(|(weir, along_m)| gaps[*weir].push((along_m, breach)));
-        for (face, bank_m) in &breach.bank {
-            let Some((row, crest)) = Crest::at(model, block, ground, face, f64::from(*bank_m as f32)) else { continue };
-            let crest = Crest { parts: vec![(1.0, Vec::new())], ..crest };
-            let fall = crest.fall(breach, true);
-            banks.entry(face.between()).or_insert((row, crest)).1.parts[0].1.push(fall);
-        }
     }
     for (weir, gaps) in weirs.iter().zip(gaps) {
         let (whole_m, mut end_m) = (weir.faces.iter().map(|face| face.length_m).sum::<f64>(), 0.0);
         for face in &weir.faces {
             let start_m = end_m;
             end_m += face.length_m;
-            let Some((row, mut crest)) = Crest::at(model, block, ground, face, weir.crest_m) else { continue };
+            let Some((row, mut crest)) = Crest::at(model, block, &bed, face, weir.crest_m) else { continue };
+            crest.length = (end_m - start_m) / model.cell_m();
             let gap_ends_m = gaps.iter().flat_map(|(along_m, _)| [along_m.start, along_m.end]);
             let mut marks_m = Vec::from_iter(gap_ends_m.filter(|&at_m| start_m < at_m && at_m < end_m));
             marks_m.extend([start_m, end_m]);
@@ -96,38 +89,49 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
             crests.push((row, crest));
         }
     }
-    crests.into_iter().chain(banks.into_values()).collect()
+    crests.into_iter().collect()
 }
 
 impl Crest {
     /// The squares of the greatest fluxes backward and forward, after some `steps` that end at a time. The `sheet` has
     /// the depths of that time, and the flows from before. `spread` is Δt / Δx.
-    pub fn limit(&self, sheet: &Sheet<'_>, row: usize, time_s: f64, spread: f32, steps: f32) -> [f32; 2] {
+    pub fn limit(
+        &self,
+        (sheet, bed): (&Sheet<'_>, &[f32]),
+        row: usize,
+        time_s: f64,
+        spread: f32,
+        steps: f32,
+    ) -> [f32; 2] {
+        let cells = [(row, self.col), if self.layer == U { (row, self.col + 1) } else { (row + 1, self.col) }];
+        let bed_m = cells.map(|(row, col)| f64::from(bed[row * sheet.block.stride + col]));
+        let ground_m = bed_m[0].max(bed_m[1]);
         let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
-        if self.parts.iter().all(|(_, falls)| is_cleared(falls)) {
+        if self.crest_m <= ground_m || self.parts.iter().all(|(_, falls)| is_cleared(falls)) {
             return [f32::INFINITY; 2];
         }
-        let after = if self.layer == U { (row, self.col + 1) } else { (row + 1, self.col) };
-        let depth_m = [sheet.depth(row, self.col), sheet.depth(after.0, after.1)];
-        let level_m = [0, 1].map(|side| self.bed_m[side] + f64::from(depth_m[side]));
+        let level_m = [0, 1].map(|side| bed_m[side] + f64::from(sheet.depth(cells[side].0, cells[side].1)));
         let [behind, ahead] = sheet.in_line(self.layer, row, self.col);
         let towards_m_s = [behind, -ahead];
         let forward_m2_s = f64::from(sheet.flux[sheet.at(self.layer, row, self.col)] / spread);
         let wait_s = f64::from(spread * steps) * self.cell_m;
-        let parts = self.parts.iter().map(|(share, falls)| {
-            (*share, falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s, wait_s)).fold(self.crest_m, f64::min))
+        // Until a breach begins the face is in one piece, so that it rounds as if there were none.
+        let has_begun = self.parts.iter().flat_map(|(_, falls)| falls).any(|fall| time_s >= fall.during_s.start);
+        let whole = [(self.length, Vec::new())];
+        let parts = if has_begun { &self.parts[..] } else { &whole }.iter().map(|(share, falls)| {
+            let crests_m = falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s, wait_s));
+            (*share, crests_m.fold(self.crest_m, f64::min).max(ground_m))
         });
-        let length: f64 = self.parts.iter().map(|part| part.0).sum();
         [1, 0].map(|from| {
             let speed_m_s = f64::from(towards_m_s[from].max(0.0));
             let approach = Approach {
                 speed_m_s,
-                square_m_s: speed_m_s / length.clamp(LEAST_LENGTH, 1.0),
+                square_m_s: speed_m_s / self.length.clamp(LEAST_LENGTH, 1.0),
                 level_m: level_m[from],
                 energy_m: level_m[from] + speed_m_s * speed_m_s / (2.0 * GRAVITY),
                 tail_m: level_m[1 - from],
                 last_m2_s: [forward_m2_s, -forward_m2_s][from],
-                yield_m_s: GRAVITY * (level_m[from] - self.ground_m()) * f64::from(spread * steps),
+                yield_m_s: GRAVITY * (level_m[from] - ground_m) * f64::from(spread * steps),
             };
             let flux = approach.discharge_m2_s(parts.clone()) as f32 * spread;
             flux * flux

@@ -79,7 +79,9 @@ pub fn settle(
             changed.extend(series);
             let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
             model.resumed = Some(resumed.map_err(bad_input)?);
-            past.is_regraded = kept.is_regraded || now[0] != kept.parts[0];
+            let may_have_other_notches =
+                now[3] != kept.parts[3] && kept.breaches_s.iter().any(|&time_s| time_s < end_s);
+            past.is_regraded = kept.is_regraded || now[0] != kept.parts[0] || may_have_other_notches;
         } else {
             unrecorded::check(flow, &model, state)?;
             past.is_regraded = true;
@@ -90,10 +92,14 @@ pub fn settle(
         }
         let resumed = model.resumed.as_mut().expect("the model has opened its state");
         if past.is_regraded {
-            resumed.regraded = regraded::Regraded::open(state, &model.scenario.terrain).map_err(bad_input)?;
+            resumed.regraded = regraded::Regraded::open(state, &model.scenario).map_err(bad_input)?;
         }
         if !resumed.is_of_this_scheme {
             kept_edges = None;
+            // Its hashes of these had the notches in another form.
+            if model.scenario.breaches().any(|breach| !breach.bank.is_empty()) {
+                changed.retain(|part| part != PARTS[0] && part != PARTS[3]);
+            }
             past.notes.push(format!(
                 "an earlier release solved the first {end_s} s with another scheme, so the results are not those of one \
                  run. The maxima and readings keep any errors of that time: CHANGELOG.md says which floods to run again"
@@ -166,6 +172,6 @@ pub fn keep(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Result<[Strin
     flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&model.past)?);
     let depths =
         recorder::water_map(model, basin, KeptState::result_name(regraded::LEVEL), DEPTH, model.scenario.duration_s);
-    write_maps(flow, &model.scenario.terrain, &[Map { on_terrain: true, convert: Convert::Positive, ..depths }])?;
+    write_maps(flow, &model.last_terrain(), &[Map { on_terrain: true, convert: Convert::Positive, ..depths }])?;
     Ok([FILE, regraded::LEVEL].map(str::to_owned))
 }

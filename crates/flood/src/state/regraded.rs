@@ -2,7 +2,11 @@
 //!
 //! The greatest level is otherwise the greatest depth on top of the terrain. A cell for which the first run's was not
 //! starts its depth and arrival afresh, and at the end gets the greater of the two runs' records.
+//!
+//! Under a flood, only the ground in a breach's notch may differ. The breach may have changed, and releases up to 0.4.0
+//! cut every notch at time 0.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline::grid::Block;
@@ -18,6 +22,7 @@ pub const LEVEL: &str = "end/level.tif";
 
 /// Maps of the first run's end.
 pub struct Regraded {
+    /// This scenario's ground at that time.
     terrain: Raster,
     max_level: Raster,
     max_depth: Raster,
@@ -29,7 +34,8 @@ pub struct Regraded {
 
 impl Regraded {
     /// None, if a state of version 1 has lost the results beside it.
-    pub fn open(state: &KeptState, terrain: &Raster) -> ledgerline_flood_io::Result<Option<Self>> {
+    pub fn open(state: &KeptState, scenario: &Scenario) -> ledgerline_flood_io::Result<Option<Self>> {
+        let terrain = &scenario.terrain_at(state.time_s());
         if !state.has(LEVEL) && !state.has_max_level() {
             return Ok(None);
         }
@@ -50,13 +56,31 @@ impl Regraded {
         Ok(cells.map(|((level, depth), bed)| depth > 0.0 && level as f32 != depth as f32 + bed as f32).collect())
     }
 
+    /// Maps of levels and of depths, which differ by the ground under the kept water.
+    fn waters(&self) -> [&Raster; 2] {
+        self.level.as_ref().map_or([&self.max_level, &self.max_depth], |level| [level, &self.depth])
+    }
+
+    /// The places in a window where ground stands again in a notch, each with the depth of water that it displaces.
+    pub fn displaced(&self, scenario: &Scenario, window: Window) -> Result<Vec<(usize, f32)>> {
+        let notch = notch(scenario, window);
+        if notch.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (misfits, [levels, depths]) =
+            (self.misfits(window, self.waters())?, self.waters().map(|it| it.read(window)));
+        let (levels, depths, beds, kept) = (levels?, depths?, self.terrain.read(window)?, self.depth.read(window)?);
+        let displaced = |at: usize| (at, (beds[at] - (levels[at] - depths[at])).max(0.0).min(kept[at]) as f32);
+        Ok(notch.into_iter().filter(|&at| misfits[at]).map(displaced).collect())
+    }
+
     /// Refuses ground that has changed under a flood, which would lift or drop that water.
     pub fn check(&self, scenario: &Scenario, window: Window) -> Result<()> {
-        let maps = self.level.as_ref().map_or([&self.max_level, &self.max_depth], |level| [level, &self.depth]);
+        let (maps, notch) = (self.waters(), notch(scenario, window));
         for (at, (depth_m, is_changed)) in
             self.depth.read(window)?.into_iter().zip(self.misfits(window, maps)?).enumerate()
         {
-            if is_changed && depth_m >= scenario.arrival_depth_m {
+            if is_changed && depth_m >= scenario.arrival_depth_m && !notch.contains(&at) {
                 let cell =
                     Cell { row: window.row as usize + at / window.cols, col: window.col as usize + at % window.cols };
                 let (x, y) = self.terrain.grid().centre(cell);
@@ -81,9 +105,10 @@ impl Regraded {
     }
 
     /// Gives those cells their earlier records back, and finds all cells' greatest levels.
-    fn merge(&self, block: &Block, start_s: f64, tile: &mut [f32], levels: &mut [f32]) -> Result<()> {
+    fn merge(&self, model: &Model, block: &Block, tile: &mut [f32], levels: &mut [f32]) -> Result<()> {
         let window = ground::own_window(block);
-        let (beds, misfits) = (self.terrain.read(window)?, self.misfits(window, [&self.max_level, &self.max_depth])?);
+        let (beds, start_s) = (model.last_terrain().read(window)?, model.start_s());
+        let misfits = self.misfits(window, [&self.max_level, &self.max_depth])?;
         let kept = [self.max_level.read(window)?, self.max_depth.read(window)?, self.arrival_s.read(window)?];
         for (cell, level) in levels.iter_mut().enumerate() {
             let (depth, arrival) = (at(block, records::DEPTH, cell), at(block, records::ARRIVAL, cell));
@@ -99,6 +124,11 @@ impl Regraded {
         }
         Ok(())
     }
+}
+
+/// The places in a window that breaches cut, at any time.
+fn notch(scenario: &Scenario, window: Window) -> BTreeSet<usize> {
+    scenario.notch_floors(window, f64::INFINITY).map(|(at, _)| at).collect()
 }
 
 /// Where one of a block's own cells has a record.
@@ -119,7 +149,7 @@ pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
         let tile = flow.tile(&model.own(&format!("max level {},{}", block.row, block.col)), cells.cells(), group);
         flow.task("merge records", (records.update(), tile.fill()), move |(records, levels)| {
             let regraded = model.resumed.as_ref().and_then(|resumed| resumed.regraded.as_ref());
-            regraded.expect("the run has them").merge(&block, model.start_s(), records, levels)
+            regraded.expect("the run has them").merge(&model, &block, records, levels)
         });
         Plane { tile, group, cells, start: 0, stride: block.cols }
     };

@@ -142,11 +142,19 @@ impl Resumed {
                 }
             }
         }
+        for (at, depth_m) in self.displaced(scenario, ground::window(block))? {
+            let depth = &mut water[at / block.stride * block.pitch() + DEPTH * block.stride + at % block.stride];
+            *depth = (*depth - depth_m).max(0.0);
+        }
         Ok(())
     }
 
-    /// Gives a block its records and its share of the ledger.
-    pub fn recall(&self, block: &Block, tile: &mut [f32], tally: &mut Tally) -> Result<()> {
+    fn displaced(&self, scenario: &Scenario, window: Window) -> Result<Vec<(usize, f32)>> {
+        self.regraded.as_ref().map_or(Ok(Vec::new()), |regraded| regraded.displaced(scenario, window))
+    }
+
+    /// Gives a block its records and its share of the ledger, in which the water that a bank displaces has soaked away.
+    pub fn recall(&self, scenario: &Scenario, block: &Block, tile: &mut [f32], tally: &mut Tally) -> Result<()> {
         for &(ref map, line) in &self.records {
             for (row, values) in ground::own_rows(block).zip(map.read(ground::own_window(block))?.chunks(block.cols)) {
                 for (record, &value) in tile[records::at(block, line, row, block.halo)..].iter_mut().zip(values) {
@@ -156,6 +164,9 @@ impl Resumed {
         }
         let ledger = self.ledgers.get(&block.index).copied().unwrap_or_default();
         tally.ledger().into_iter().zip(ledger).for_each(|(ours, kept)| *ours = kept);
+        let displaced = self.displaced(scenario, ground::own_window(block))?.into_iter();
+        let cell_m = scenario.terrain.grid().cell_m();
+        tally.infiltration_m3 += displaced.map(|(_, depth_m)| f64::from(depth_m) * cell_m * cell_m).sum::<f64>();
         self.regraded.iter().try_for_each(|regraded| regraded.forget(block, tile))
     }
 

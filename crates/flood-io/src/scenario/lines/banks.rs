@@ -1,13 +1,12 @@
 //! Banks that the terrain shows under a weir, and the notches that breaches cut through them.
-//!
-//! The ground never moves during a run. So a notch is cut before it starts, and until the breach each face in it has a
-//! crest at the height of the bank that was there.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 
 use super::faces::{Face, Pass};
-use super::gaps::Piece;
+use super::gaps::{self, Network, Piece};
+use super::notches::Cut;
+use super::plane::{Point, ahead};
 use crate::{Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
@@ -18,9 +17,9 @@ pub const BANK_M: f64 = 0.3;
 const NEAR_M: f64 = 0.1;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
+/// So many ways out of a corner are tried on each side of the square one.
+const TURNS: u32 = 45;
 
-/// The cells that breaches have cut, by row and column, with their new heights.
-pub type Notches = BTreeMap<[isize; 2], f64>;
 /// Cells, by column and row, with their heights.
 type Slope = Vec<([isize; 2], f64)>;
 
@@ -55,33 +54,76 @@ impl Survey {
         Ok([self.height(before)?, self.height(after)?])
     }
 
-    /// On each side of a face, the cells straight away from its line, up to the first that is down to a floor, or else
-    /// to the lowest before the next bank. `None` if the face is beside nodata.
-    fn slopes(&mut self, Pass { face, heading, .. }: &Pass, floor_m: f64) -> Result<Option<[Slope; 2]>> {
-        let (reach, across) = ((REACH_M / self.terrain.grid().cell_m()).max(3.0), [-heading[1], heading[0]]);
-        let mut slopes = [Slope::new(), Slope::new()];
-        for (side, slope) in slopes.iter_mut().enumerate() {
-            let sign = across[usize::from(face.is_south)].signum() * [-1.0, 1.0][side];
-            let (mut cell, mut gone) = (face.between()[side], [0.0, 0.0]);
-            let (mut least_m, mut kept) = (f64::INFINITY, 0);
-            // The highest ground so far, and the lowest since then.
-            let (mut top_m, mut since_m) = (f64::NEG_INFINITY, f64::INFINITY);
-            while gone[0] * gone[0] + gone[1] * gone[1] <= reach * reach && least_m > floor_m {
-                let height_m = self.height(cell)?;
-                if height_m.is_nan() || since_m < top_m - BANK_M && height_m > since_m + BANK_M {
-                    break;
-                }
-                slope.push((cell, height_m));
-                (top_m, since_m) = if height_m > top_m { (height_m, height_m) } else { (top_m, since_m.min(height_m)) };
-                if height_m < least_m {
-                    (least_m, kept) = (height_m, slope.len());
-                }
-                let axis = usize::from((gone[1] + 0.5) / across[1].abs() < (gone[0] + 0.5) / across[0].abs());
-                (cell[axis], gone[axis]) = (cell[axis] + (sign * across[axis]).signum() as isize, gone[axis] + 1.0);
+    /// The cells in a direction from one, up to the first that is down to a floor, or else to the lowest before the
+    /// next bank.
+    fn slope(&mut self, mut cell: [isize; 2], way: Point, floor_m: f64) -> Result<Slope> {
+        let (reach, mut slope) = ((REACH_M / self.terrain.grid().cell_m()).max(3.0), Slope::new());
+        let (mut gone, mut least_m, mut kept) = ([0.0, 0.0], f64::INFINITY, 0);
+        // The highest ground so far, and the lowest since then.
+        let (mut top_m, mut since_m) = (f64::NEG_INFINITY, f64::INFINITY);
+        while gone[0] * gone[0] + gone[1] * gone[1] <= reach * reach && least_m > floor_m {
+            let height_m = self.height(cell)?;
+            if height_m.is_nan() || since_m < top_m - BANK_M && height_m > since_m + BANK_M {
+                break;
             }
-            slope.truncate(kept);
+            slope.push((cell, height_m));
+            (top_m, since_m) = if height_m > top_m { (height_m, height_m) } else { (top_m, since_m.min(height_m)) };
+            if height_m < least_m {
+                (least_m, kept) = (height_m, slope.len());
+            }
+            let axis = usize::from((gone[1] + 0.5) / way[1].abs() < (gone[0] + 0.5) / way[0].abs());
+            (cell[axis], gone[axis]) = (cell[axis] + way[axis].signum() as isize, gone[axis] + 1.0);
         }
-        Ok(slopes.iter().all(|slope| !slope.is_empty()).then_some(slopes))
+        slope.truncate(kept);
+        Ok(slope)
+    }
+
+    /// The slope on each side of a face, straight away from its line. `None` if the face is beside nodata.
+    fn slopes(&mut self, pass: &Pass, floor_m: f64) -> Result<Option<[Slope; 2]>> {
+        let [before, after] = [0, 1].map(|side| self.slope(pass.face.between()[side], away(pass, side), floor_m));
+        Ok(Some([before?, after?]).filter(|slopes| slopes.iter().all(|slope| !slope.is_empty())))
+    }
+
+    /// At a bend, the slopes that are `square` to the arms part on the outside. Inside they cross, and may run along the
+    /// other arm or over it. This gives the slope straight `through` the bend if that gets down to the floor, or else the
+    /// one that gets lowest between the arms. `None` if no other is needed.
+    fn out_of_corner(
+        &mut self,
+        (pass, side): (&Pass, usize),
+        square: &Slope,
+        through: Option<Point>,
+        floor_m: f64,
+        network: &Network<'_>,
+    ) -> Result<Option<Slope>> {
+        let barred = |slope: &Slope| {
+            slope.array_windows().position(|[from, to]| network.bars([from.0, to.0], floor_m, pass.heading))
+        };
+        let depth = |slope: &Slope| slope[slope.len() - 1].1.max(floor_m);
+        let is_open = |slope: &Slope| barred(slope).is_none() && depth(slope) <= floor_m + NEAR_M;
+        let (first, away) = (pass.face.between()[side], away(pass, side));
+        if let Some(through) = through {
+            let slope =
+                self.slope(first, through.map(|part| part * ahead([0.0; 2], through, away).signum()), floor_m)?;
+            if is_open(&slope) {
+                return Ok(Some(slope));
+            }
+        }
+        if is_open(square) {
+            return Ok(None);
+        }
+        let (mut best, mut is_corner) = (vec![square[0]], false);
+        for turn in (0..TURNS).flat_map(|turn| [1.0, -1.0].map(|sign| sign * f64::from(turn))) {
+            let (sin, cos) = libm::sincos(turn / f64::from(TURNS) * std::f64::consts::FRAC_PI_2);
+            let way = [0, 1].map(|axis| cos * away[axis] + sin * pass.heading[axis]);
+            let slope = self.slope(first, way, floor_m)?;
+            match barred(&slope) {
+                Some(_) => is_corner |= sin.abs() <= cos,
+                None if depth(&slope) < depth(&best) => best = slope,
+                None => {}
+            }
+        }
+        let is_better = barred(square).is_some() || depth(&best) < depth(square) - BANK_M;
+        Ok((is_corner && is_better).then_some(best))
     }
 
     /// The height of the ground at a face, and that of the higher of its two feet. Both are NaN beside nodata.
@@ -110,34 +152,37 @@ impl Survey {
         })
     }
 
-    /// Cuts a gap down to a floor. Gives the faces of its notch, each with the height of the bank there, or else why
-    /// it can't fall that far.
+    /// The notch of a gap that falls from a crest to a floor, after others have cut some cells, or else why it can't
+    /// fall that far.
     pub fn cut(
         &mut self,
         gap: &[Piece],
-        floor_m: f64,
+        [crest_m, floor_m]: [f64; 2],
         is_whole: bool,
-        notches: &mut Notches,
-    ) -> Result<Result<Vec<(Face, f64)>, String>> {
-        let (mut short, mut crests, cell_m) = (Tally::default(), BTreeMap::new(), self.terrain.grid().cell_m());
+        network: &Network<'_>,
+        cells_cut: usize,
+    ) -> Result<Result<Vec<Cut>, String>> {
+        let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
+        let through = gaps::through_bend(gap).filter(|_| !is_whole);
         for piece in gap {
-            let Some(slopes) = self.slopes(&piece.pass, floor_m)? else { continue };
-            let [top_m, foot_m] = top_and_foot(&slopes);
-            short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
-            let cut_m = foot_m.max(floor_m);
-            for slope in &slopes {
-                for &([col, row], _) in slope.iter().take_while(|(_, height_m)| *height_m > cut_m) {
-                    notches.entry([row, col]).and_modify(|m| *m = m.min(cut_m)).or_insert(cut_m);
-                    for (row, col, is_south) in
-                        [(row, col, false), (row, col, true), (row, col - 1, false), (row - 1, col, true)]
-                    {
-                        let face = Face { row, col, is_south, is_rightward: true, length_m: cell_m };
-                        let [before_m, after_m] = self.beside(&face)?;
-                        crests.insert(face.between(), (face, before_m.max(after_m)));
-                    }
+            let Some(square) = self.slopes(&piece.pass, floor_m)? else { continue };
+            let mut slopes = square.clone();
+            // All of a weir opens wherever it can.
+            for (side, slope) in slopes.iter_mut().enumerate().filter(|_| !is_whole) {
+                if let Some(turned) = self.out_of_corner((&piece.pass, side), slope, through, floor_m, network)? {
+                    *slope = turned;
                 }
             }
-            if notches.len() > NOTCH_CELLS_MAX {
+            let [top_m, foot_m] = top_and_foot(&slopes);
+            short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
+            let (to_m, slopes) = (foot_m.max(floor_m), [square, slopes].concat());
+            let cells = || slopes.iter().flat_map(|slope| slope.iter().take_while(|(_, height_m)| *height_m > to_m));
+            let from_m = cells().map(|&(_, height_m)| height_m).fold(crest_m, f64::max);
+            for &([col, row], _) in cells() {
+                let cut = cuts.entry([row, col]).or_insert(Cut { cell: [row, col], from_m, to_m });
+                (cut.from_m, cut.to_m) = (cut.from_m.min(from_m), cut.to_m.min(to_m));
+            }
+            if cells_cut + cuts.len() > NOTCH_CELLS_MAX {
                 let fix = "Narrow it, or take the bank out of the terrain";
                 return Ok(Err(format!("cuts too much: breaches may lower {NOTCH_CELLS_MAX} cells in all. {fix}")));
             }
@@ -148,9 +193,15 @@ impl Survey {
                 "can't fall to {floor_m} m, as the ground on one side of it is at {foot_m:.2} m. Give it \
                  `crest_m = {foot_m:.2}` or more"
             )),
-            None => Ok(crests.into_values().collect()),
+            None => Ok(cuts.into_values().collect()),
         })
     }
+}
+
+/// The direction that is square to a face's line, on its side 0 or 1.
+fn away(Pass { face, heading, .. }: &Pass, side: usize) -> Point {
+    let across = [-heading[1], heading[0]];
+    across.map(|part| part * across[usize::from(face.is_south)].signum() * [-1.0, 1.0][side])
 }
 
 fn top_and_foot([before, after]: &[Slope; 2]) -> [f64; 2] {
@@ -177,16 +228,4 @@ impl Tally {
         self.faults.sort_by(|a, b| a[1].total_cmp(&b[1]));
         (self.faults_m > self.others_m).then(|| self.faults[self.faults.len() / 2])
     }
-}
-
-/// A terrain with notches in it.
-pub fn notched(terrain: Raster, notches: Notches) -> Raster {
-    terrain.then(move |window, heights| {
-        for (row, heights) in window.row_range().zip(heights.chunks_mut(window.cols)) {
-            for ([_, col], &height_m) in notches.range([row, window.col]..[row, window.col_range().end]) {
-                heights[(col - window.col) as usize] = height_m;
-            }
-        }
-        Ok(())
-    })
 }

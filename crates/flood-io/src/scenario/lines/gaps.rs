@@ -6,11 +6,13 @@ use std::ops::Range;
 use super::Laid;
 use super::faces::Pass;
 use super::joints::{MEET, ends};
-use super::plane::{Point, ahead, distance, nearest};
+use super::plane::{Point, ahead, direction, distance, nearest};
 use crate::Grid;
 
 /// The share of a gap that a weir beside it may shut.
 const SHUT_MAX: f64 = 0.1;
+/// Lines are side by side if the sine of their angle is no more than this.
+const PARALLEL: f64 = 0.05;
 
 /// Some of one face of a weir.
 #[derive(Clone)]
@@ -20,12 +22,27 @@ pub struct Piece {
     pub pass: Pass,
     /// In shares of the face, the way that the weir runs.
     pub part: Range<f64>,
+    /// Whether its gap runs the other way.
+    pub is_backward: bool,
 }
 
 impl Piece {
     pub fn length_m(&self) -> f64 {
         (self.part.end - self.part.start) * self.pass.face.length_m
     }
+}
+
+/// The direction that is square to the straight line from one end of a gap to the other, unless the gap is straight
+/// or its ends meet.
+pub fn through_bend(gap: &[Piece]) -> Option<Point> {
+    let run_m = |piece: &Piece| if piece.is_backward { -piece.length_m() } else { piece.length_m() };
+    let chord = [0, 1].map(|axis| gap.iter().map(|piece| run_m(piece) * piece.pass.heading[axis]).sum::<f64>());
+    let [east, south] = direction([0.0; 2], chord);
+    gap.iter().any(|piece| is_at_an_angle(piece.pass.heading, [east, south])).then_some([-south, east])
+}
+
+fn is_at_an_angle(one: Point, other: Point) -> bool {
+    (one[0] * other[1] - one[1] * other[0]).abs() > PARALLEL
 }
 
 /// All the weirs, and those on each face.
@@ -54,9 +71,16 @@ impl<'a> Network<'a> {
         Network { grid, weirs, by_face }
     }
 
+    /// Whether a weir that is above a height, and at an angle to a heading, stands between two cells.
+    pub fn bars(&self, mut cells: [[isize; 2]; 2], height_m: f64, heading: Point) -> bool {
+        cells.sort_unstable();
+        let mut passes = self.by_face.get(&cells).into_iter().flatten();
+        passes.any(|(weir, pass)| self.weirs[*weir].crest_m > height_m && is_at_an_angle(heading, pass.heading))
+    }
+
     /// All of a weir.
     pub fn whole(&self, weir: usize) -> Vec<Piece> {
-        self.weirs[weir].passes.iter().map(|&pass| Piece { weir, pass, part: 0.0..1.0 }).collect()
+        self.weirs[weir].passes.iter().map(|&pass| Piece { weir, pass, part: 0.0..1.0, is_backward: false }).collect()
     }
 
     /// A gap around a point of a weir's line. It goes on round a ring and into weirs that are joined end to end, and
@@ -86,7 +110,8 @@ impl<'a> Network<'a> {
         let piece = |(leg, &[from_m, to_m]): (&Leg, &[f64; 2])| {
             let share = |at_m: f64| ((at_m - from_m) / (to_m - from_m) * 1e6).round().clamp(0.0, 1e6) / 1e6;
             let part = share(start_m)..share(start_m + width_m);
-            Piece { weir: leg.weir, pass: leg.pass, part: if leg.is_backward { flipped(&part) } else { part } }
+            let &Leg { weir, pass, is_backward, .. } = leg;
+            Piece { weir, pass, part: if is_backward { flipped(&part) } else { part }, is_backward }
         };
         Ok(legs.iter().zip(marks_m.array_windows()).map(piece).filter(|piece| !piece.part.is_empty()).collect())
     }

@@ -4,6 +4,7 @@ mod banks;
 mod faces;
 mod gaps;
 mod joints;
+mod notches;
 pub(super) mod plane;
 mod weirs;
 
@@ -11,6 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use faces::Face;
+pub use notches::Cut;
 pub(super) use plane::{direction, distance};
 
 use self::banks::Survey;
@@ -53,8 +55,8 @@ pub struct Breach {
     pub during_s: Range<f64>,
     /// The height that it falls to, or `None` for the ground.
     pub crest_m: Option<f64>,
-    /// The faces of the notch that is cut into the terrain for it, each with the height of the bank that was there.
-    pub bank: Vec<(Face, f64)>,
+    /// The cells of the notch that it cuts through a bank of the terrain, in the order of their rows and columns.
+    pub bank: Vec<Cut>,
 }
 
 /// A weir, in cells.
@@ -118,10 +120,11 @@ impl Scenario {
         Ok(())
     }
 
-    /// Has [`Scenario::check`] look for a face whose two cells' heights pass a test.
+    /// Has [`Scenario::check`] look for a face whose two cells' heights pass a test, once all breaches are open.
     fn require_along(&mut self, faces: &[Face], test: impl Fn([f64; 2]) -> bool + Send + Sync + 'static, error: Error) {
-        let faces = faces.to_vec();
-        self.require(error, move |survey| {
+        let (faces, breached) = (faces.to_vec(), self.terrain_at(f64::INFINITY));
+        self.require(error, move |_| {
+            let mut survey = Survey::new(&breached);
             for face in &faces {
                 if test(survey.beside(face)?) {
                     return Ok(true);

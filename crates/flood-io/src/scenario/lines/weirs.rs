@@ -2,7 +2,7 @@
 
 use toml::Spanned;
 
-use super::banks::{self, BANK_M, Notches, Survey, Tally};
+use super::banks::{BANK_M, Survey, Tally};
 use super::faces::SLANT_FACES_MAX;
 use super::gaps::{Network, Piece};
 use super::joints::{self, Slit};
@@ -23,15 +23,13 @@ impl Scenario {
             self.sides.add(&grid, &laid.what, &laid.line);
             self.weirs.push(Weir { faces, crest_m: laid.crest_m, breach: None });
         }
-        let (network, mut notches) = (Network::new(&grid, &weirs), Notches::new());
+        let network = Network::new(&grid, &weirs);
         for (weir, keys) in tables.iter().enumerate() {
             self.require_crest_counts(document, &keys.line, &weirs[weir], network.whole(weir));
-            let read = |table| self.read_breach(document, table, (weir, &weirs[weir]), &network, &mut notches);
+            let read = |table| self.read_breach(document, table, (weir, &weirs[weir]), &network);
             self.weirs[weir].breach = keys.breach.as_ref().map(read).transpose()?;
         }
-        if !notches.is_empty() {
-            self.terrain = banks::notched(self.terrain.clone(), notches);
-        }
+        self.terrain = self.terrain_at(0.0);
         for (weir, (&Laid { ref what, crest_m, .. }, keys)) in weirs.iter().zip(tables).enumerate() {
             let fix = "`crest_m` is a height on the terrain's datum, not a height above the ground";
             let fault = format_args!("{what} is nowhere above the ground on both its sides. {fix}");
@@ -115,7 +113,6 @@ impl Scenario {
         table: &Spanned<BreachKeys>,
         (weir, laid): (usize, &Laid),
         network: &Network<'_>,
-        notches: &mut Notches,
     ) -> Result<Breach> {
         let (grid, keys, what) = (self.terrain.grid(), table.get_ref(), format!("the breach of {}", laid.what));
         let refuse = |fault: String| document.error(table, format_args!("{what} {fault}"));
@@ -146,7 +143,10 @@ impl Scenario {
             (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&self.terrain));
         let stretches = network.stretches(weir, &gap, crest_m).map_err(refuse)?;
         let bank = match crest_m {
-            Some(floor_m) => survey.cut(&gap, floor_m, is_whole, notches)?,
+            Some(floor_m) => {
+                let cells_cut = self.breaches().map(|breach| breach.bank.len()).sum();
+                survey.cut(&gap, [laid.crest_m, floor_m], is_whole, network, cells_cut)?
+            }
             None => survey.doubt(&gap, laid.crest_m, is_whole)?.map_or(Ok(Vec::new()), Err),
         };
         Ok(Breach { stretches, during_s: time_s..time_s + lasts_s, crest_m, bank: bank.map_err(refuse)? })

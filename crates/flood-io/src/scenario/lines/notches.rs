@@ -1,0 +1,89 @@
+//! How the ground falls where breaches cut through banks of the terrain.
+//!
+//! A bank is planed down with its weir's crest, in short stairs. So the ground is a function of time alone, which no
+//! run has to send or save, and it is the terrain's until the breach begins.
+
+use super::Breach;
+use crate::scenario::Scenario;
+use crate::{Raster, Window};
+
+/// A gradual breach has at most so many stairs.
+const STAIRS_MAX: f64 = 200.0;
+/// They begin on multiples of this, so that none is a hair away from a snapshot or another breach's.
+const STAIR_S: f64 = 0.25;
+
+/// A cell of a notch.
+#[derive(Debug, Clone, Copy)]
+pub struct Cut {
+    /// Its row and column.
+    pub cell: [isize; 2],
+    /// The height from which the notch's floor starts to fall, which is not under the cell's.
+    pub from_m: f64,
+    /// The height that it falls to.
+    pub to_m: f64,
+}
+
+impl Breach {
+    /// When its crest starts to fall, when the ground takes each later stair, and when it has fallen.
+    pub fn stairs_s(&self) -> Vec<f64> {
+        let (start_s, end_s) = (self.during_s.start, self.during_s.end);
+        let first_s = (start_s / STAIR_S).round() * STAIR_S;
+        let stair_s = ((end_s - start_s) / STAIRS_MAX / STAIR_S).ceil().max(1.0) * STAIR_S;
+        let inner = (1..).map(|stair| first_s + f64::from(stair) * stair_s);
+        let inner = inner.take_while(|&time_s| !self.bank.is_empty() && time_s < end_s - 0.5 * STAIR_S);
+        [start_s].into_iter().chain(inner).chain([end_s]).collect()
+    }
+
+    /// The share of its fall that the ground has yet to make in the moments before a time. `None` if it has not begun.
+    fn standing(&self, time_s: f64) -> Option<f64> {
+        let (start_s, end_s) = (self.during_s.start, self.during_s.end);
+        if time_s > end_s || end_s == 0.0 {
+            return Some(0.0);
+        }
+        let stairs_s = (time_s > start_s).then(|| self.stairs_s())?;
+        let next = stairs_s.partition_point(|&stair_s| stair_s < time_s);
+        Some((end_s - 0.5 * (stairs_s[next - 1] + stairs_s[next])) / (end_s - start_s))
+    }
+
+    /// The cells of its notch that are in a window, each with its place there.
+    fn cuts_in(&self, window: Window) -> impl Iterator<Item = (usize, &Cut)> {
+        let first = |row: isize| self.bank.partition_point(|cut| cut.cell[0] < row);
+        let cuts = self.bank[first(window.row)..first(window.row_range().end)].iter();
+        let place =
+            move |[row, col]: [isize; 2]| ((row - window.row) * window.cols as isize + col - window.col) as usize;
+        cuts.filter(move |cut| window.col_range().contains(&cut.cell[1])).map(move |cut| (place(cut.cell), cut))
+    }
+
+    /// The places in a window that it has cut by a time, each with the greatest height that is left there.
+    fn floors(&self, window: Window, time_s: f64) -> impl Iterator<Item = (usize, f64)> {
+        let standing = self.cuts_in(window).next().and_then(|_| self.standing(time_s));
+        let floor = move |(at, cut): (usize, &Cut)| Some((at, cut.to_m + standing? * (cut.from_m - cut.to_m)));
+        self.cuts_in(window).map_while(floor)
+    }
+}
+
+impl Scenario {
+    /// The breaches of all weirs.
+    pub fn breaches(&self) -> impl Iterator<Item = &Breach> {
+        self.weirs.iter().flat_map(|weir| &weir.breach)
+    }
+
+    /// The places in a window that breaches have cut in the moments before a time, each with a height that the ground
+    /// there does not pass. A place comes once for each breach.
+    pub fn notch_floors(&self, window: Window, time_s: f64) -> impl Iterator<Item = (usize, f64)> {
+        self.breaches().flat_map(move |breach| breach.floors(window, time_s))
+    }
+
+    /// The ground in the moments before a time. At time 0 it has the openings that are whole from the start.
+    pub fn terrain_at(&self, time_s: f64) -> Raster {
+        let breaches = Vec::from_iter(self.breaches().filter(|breach| !breach.bank.is_empty()).cloned());
+        if breaches.is_empty() {
+            return self.terrain.clone();
+        }
+        self.terrain.clone().then(move |window, heights| {
+            let floors = breaches.iter().flat_map(|breach| breach.floors(window, time_s));
+            floors.for_each(|(at, floor_m)| heights[at] = heights[at].min(floor_m));
+            Ok(())
+        })
+    }
+}

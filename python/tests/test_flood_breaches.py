@@ -1,0 +1,143 @@
+"""Breaches through banks that the terrain shows."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from floods import CLOSED, attempt, solve, write_grid
+from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, cells, column, notes
+
+LEVEE = "[[weir]]\nline = [[200, 0], [200, 300]]\ncrest_m = 14.2\n"
+RIVER = f"""{CLOSED}output_every_s = 20
+    level = [{{ edge = "west", level_m = [[0, 10], [900, 13]] }}]
+    gauge = [{{ name = "town", x = 300, y = 150 }}, {{ name = "slope", x = 187, y = 152 }}]\n"""
+
+
+def bank(x, y):
+    return np.clip(16 - 0.4 * abs(x - 200), 10, 14)
+
+
+def breach(time_s, duration_s=0, width_m=30):
+    place = f"x = 200, y = 150, width_m = {width_m}"
+    return f"{LEVEE}breach = {{ time_s = {time_s}, duration_s = {duration_s}, {place}, crest_m = 10.5 }}"
+
+
+def assert_same(one, other):
+    files = [file.name for file in one.iterdir() if file.suffix in (".tif", ".csv")]
+    assert "max_level.tif" in files
+    assert [file for file in files if (one / file).read_bytes() != (other / file).read_bytes()] == []
+
+
+def assert_balanced(out):
+    volume = json.loads((out / "volume.json").read_text())
+    kept_m3 = volume["inflow_m3"] - volume["outflow_m3"] - volume["infiltration_m3"]
+    assert volume["stored_m3"] == pytest.approx(kept_m3, rel=1e-5)
+
+
+def test_a_gradual_breach_of_a_bank_follows_the_weir_law():
+    write_grid(60, 90, 2, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 80)) / 2.5, 0, 3) - 0.02 * np.maximum(x - 94, 0))
+    keys = """manning = 0.02
+        output_every_s = 10
+        level = [{ edge = "west", level_m = [[0, 10], [300, 12.5]] }]
+        section = [{ name = "gap", line = [[80, 0], [80, 120]] }]
+        [[weir]]
+        line = [[80, 0], [80, 120]]
+        crest_m = 13.05
+        breach = { time_s = 0, duration_s = 1800, x = 80, y = 60, width_m = 12, crest_m = 10 }"""
+    m3_s = np.mean(column(solve("out", 1000, DRAINS_EAST + keys) / "sections.csv", "gap")[87:94])
+    assert 0.8 < m3_s / (1.705 * 12 * (12.5 - 11.525) ** 1.5) < 1
+
+
+@pytest.mark.parametrize("place", ["", "x = 120, y = 6.3, width_m = 4.4, "])
+def test_a_breach_that_has_not_begun_changes_no_bit_of_overtopping(place):
+    write_grid(12, 200, 1, lambda x, y: 10 + np.clip(3 + (4 - abs(x - 120)) / 2.5, 0, 3) - np.maximum(x - 140, 0) / 100)
+    keys = f"""{DRAINS_EAST}manning = 0.025
+        inflow = [{{ line = [[0.5, 0], [0.5, 12]], m3_s = [[0, 0], [300, 18]] }}]
+        gauge = [{{ name = "lake", x = 60, y = 6 }}]
+        [[weir]]
+        line = [[120, 0], [120, 12]]
+        crest_m = 13.05\n"""
+    later = solve("later", 2400, keys + f"breach = {{ time_s = 90000, {place}crest_m = 10 }}")
+    assert column(later / "levels.csv", "lake")[-1] - 13.05 == pytest.approx((1.5 / 1.705) ** (2 / 3), rel=0.1)
+    assert_same(later, solve("plain", 2400, keys))
+
+
+def test_a_lake_is_still_until_its_dam_is_breached():
+    def dam(x, y):
+        return 10 + np.clip(8 + (3 - abs(x - 120)) / 2.5, 0, 8)
+
+    write_grid(30, 100, 2, dam)
+    write_grid(30, 100, 2, lambda x, y: np.maximum(17 - dam(x, y), 0) * (x < 120), "lake.asc")
+    keys = """initial_depth = "lake.asc"
+        [[weir]]
+        line = [[120, 0], [120, 60]]
+        crest_m = 18.05
+        breach = { time_s = 90000, x = 120, y = 30, width_m = 20, crest_m = 10 }"""
+    assert cells(solve("out", 300, CLOSED + keys) / "max_speed.tif").max() < 0.001
+
+
+@pytest.mark.parametrize("degrees", [30, 90, 120])
+def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees):
+    cos, sin = np.cos(np.radians(degrees / 2)), np.sin(np.radians(degrees / 2))
+
+    def corner(x, y):
+        along = np.clip((x - 150) * cos + abs(y - 100) * sin, 0, None)
+        return 10 + np.clip(3 + (3 - np.hypot(x - 150 - cos * along, abs(y - 100) - sin * along)) / 2.5, 0, 3)
+
+    write_grid(100, 150, 2, corner)
+    east, north = (round(min(150 / cos, 100 / sin) * part, 3) for part in (cos, sin))
+    line = f"line = [[{150 + east}, {100 + north}], [150, 100], [{150 + east}, {100 - north}]]"
+    keys = f"""output_every_s = 10
+        level = [{{ edge = "west", level_m = [[0, 10], [300, 12]] }}]
+        section = [{{ name = "gap", {line} }}]
+        [[weir]]
+        {line}
+        crest_m = 13.05
+        breach = {{ time_s = 400, x = 150, y = 100, width_m = 12, crest_m = 10 }}"""
+    m3_s = abs(np.mean(column(solve("out", 600, CLOSED + keys) / "sections.csv", "gap")[46:56]))
+    assert 0.75 < m3_s / (1.705 * 12 * sin * 2**1.5) < 1.1
+
+
+def test_levels_in_a_notch_are_those_of_its_water():
+    write_grid(60, 120, 5, bank)
+    out = solve("out", 2700, RIVER.replace("every_s = 20", "every_s = 1") + breach(1800, 600))
+    levels_m, depths_m = (np.array(column(out / file, "slope")) for file in ("levels.csv", "gauges.csv"))
+    assert (levels_m - depths_m)[[1800, -1]] == pytest.approx([11, 10.5], abs=1e-3)
+    assert levels_m[1800] == pytest.approx(13, abs=0.1)
+    assert cells(out / "max_level.tif")[29, 37] == pytest.approx(levels_m.max(), abs=0.02)
+
+
+@pytest.mark.parametrize("first_s", [1800, 2000, 2310.1, 2700])
+def test_a_run_continues_through_a_breach_of_a_wet_bank(first_s):
+    write_grid(60, 120, 5, bank)
+    solve("first", first_s, KEEPS + RIVER + (LEVEE if first_s <= 2000 else breach(2000, 600)))
+    second = solve("second", 3000, CONTINUES + RIVER + breach(2000, 600))
+    assert column(second / "gauges.csv", "town")[-1] > 0.3
+    assert_same(second, solve("whole", 3000, RIVER + breach(2000, 600)))
+
+
+def test_a_continued_run_may_widen_or_slow_a_breach_but_not_fill_it():
+    write_grid(60, 120, 5, bank)
+    solve("first", 1500, KEEPS + RIVER + breach(1000, 600))
+    for name, changed in ("wider", breach(1000, 600, 60)), ("slower", breach(1000, 6000)):
+        out = solve(name, 1600, CONTINUES + RIVER + changed)
+        assert any("the weirs" in note for note in notes(out))
+        assert cells(out / "max_level.tif")[cells(out / "max_depth.tif") > 0].max() < 14, (
+            "no water is lifted onto the bank"
+        )
+        assert_balanced(out)
+    assert "the terrain has changed" in attempt("filled", 1600, CONTINUES + RIVER + LEVEE).stderr
+
+
+def test_a_state_whose_notch_was_cut_before_its_time_is_continued():
+    shutil.copytree(Path(__file__).parents[2] / "crates/flood/tests/fixtures/kept-notch", "first")
+    keys = Path("first/first.toml").read_text().replace("duration_s = 900", "").replace("bed.asc", "first/bed.asc")
+    second = solve("second", 1100, CONTINUES + keys)
+    assert cells(second / "max_depth.tif")[:, 20:].max() == 0
+    assert cells(second / "depth.tif")[6, 17:20] == pytest.approx([2.5, 0.5, 0], abs=0.05)
+    assert not any("the terrain" in note for note in notes(second))
+    third = solve("third", 2400, 'continue_from = "second"\n' + keys)
+    assert cells(third / "depth.tif")[6, 17:] == pytest.approx(3.5, abs=0.1)
+    assert_balanced(third)
