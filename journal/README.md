@@ -236,6 +236,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
+- [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
+- [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)

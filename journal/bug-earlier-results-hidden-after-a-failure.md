@@ -11,6 +11,14 @@ leaves them in place, beside a failed report and with no `tiles.jsonl`, since no
 
 **Tests.** crates/cli/tests/deletion.rs: `an_earlier_result_is_an_input_also_after_a_failure`, `a_program_that_fails_alone_...`.
 
-**What was not chosen.** Leaving them in place after every failure would let old maps pass for a failed command's. So a script that is run alone
-just after a failure under `ledgerline run` still finds nothing above its flow. For the same reason the files of a user's program that is killed
-outright stay in place: it may open any of them at any time, and after a power cut no process is left to move them.
+**Later.** The usual case of what remained is one script that starts from its own last result, fails under `run`, and is then run alone to find out why. The launcher now hears what a
+program reads, so those files stay in place after a failure, as declared inputs do. The test is `an_earlier_result_that_a_failed_program_has_read_stays_for_its_next_start`.
+
+**Why two known issues stay.** They ask for opposite things of one folder. A script that runs alone may open any earlier result before any of Ledgerline's code has run, so it needs them all
+in place. A failed or killed command must leave none in place. Only for a file that is known to be an input is the choice clear. These were weighed and not built:
+
+| option | against it |
+| --- | --- |
+| A process that outlives `run`, and sets the files aside | It doesn't outlive a power cut. A script run alone after a kill would then start cold with exit code 0, which is worse than old files beside no `tiles.jsonl` |
+| Links through the launcher's `/proc` entry, which die with it | The same, and a program in a container could not follow them even during the run |
+| Refuse a program that runs alone once, and put the files back | It refuses every script that is being debugged after a failure, though few read their results |

@@ -130,6 +130,19 @@ fn a_program_that_fails_alone_finds_its_earlier_results_before_it_opens_its_flow
 }
 
 #[test]
+fn an_earlier_result_that_a_failed_program_has_read_stays_for_its_next_start() {
+    let scene = Scene::new();
+    scene.run(OPTIONS, "./program random 7").complete();
+    scene.script("model", "cat out/tiles.bin >/dev/null\nexec ./program bad-task error");
+    scene.run(OPTIONS, "./model").failed(1, &[]);
+    assert!(scene.path("out/tiles.bin").exists());
+    scene.ledgerline("verify --recompute out/ledgerline-previous ./program random 7").says(0, &[]);
+    scene.script("model", "ls -l out\nexec ./program bad-task error");
+    scene.run(OPTIONS, "./model").failed(1, &[]);
+    assert!(!scene.path("out/tiles.bin").exists());
+}
+
+#[test]
 fn a_sequential_run_holds_its_folder_while_its_program_loads() {
     let scene = Scene::new();
     scene.script("model", "mkdir loading\nwhile test -d loading; do sleep 0.05; done\nexec ./program sum");

@@ -175,10 +175,22 @@ fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
 }
 
 #[test]
-fn an_earlier_result_that_was_read_and_moved_aside_stops_no_resume() {
+fn an_earlier_result_that_was_read_stops_no_resume() {
     let scene = scene("cat out/tiles.bin >/dev/null", &[]);
     scene.run("", "./program random 7").complete();
     let run = start(&scene, "./model");
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
+}
+
+#[test]
+fn ledgerlines_own_marks_stop_no_resume() {
+    let scene = scene("", &["out/.ledgerline-partial-of", "out/ledgerline-partial/frame"]);
+    let run = start(&scene, "./model");
+    let mark = scene.path("out/.ledgerline-partial-of");
+    fs::read(&mark).and_then(|_| fs::write(&mark, "another command")).unwrap();
     signal(run.pid(), libc::SIGTERM);
     run.wait();
     release(&scene);

@@ -7,6 +7,7 @@ pub mod log;
 mod mentions;
 mod node;
 mod process;
+mod questions;
 mod reread;
 mod silence;
 mod software;

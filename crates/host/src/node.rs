@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::log::NodeLog;
 use super::process::Machine;
+use super::questions::{is_question, vouch};
 use super::silence::Liveness;
 use super::software::{self, Software};
 use super::supervisor::{Descriptors, Supervised};
@@ -129,12 +130,18 @@ impl Node {
         let (reader, writer) = control.split();
         let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
         let (answer, answers) = mpsc::unbounded_channel();
-        let reports = self.relay_reports(reader, answer, &liveness, new_software).shared();
+        let (ask, questions) = mpsc::unbounded_channel();
+        let reports = self.relay_reports(reader, ask, &liveness, new_software).shared();
+        let pass = |question| match question {
+            Report::Sealing(save) => _ = answer.send(Order::Seal(save)),
+            question => (self.sink)(Event::Report(self.instance, question)),
+        };
         let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)) }.shared();
         let verdict = tokio::select! {
             _ = process.wait() => None,
             _ = killed => None,
             _ = self.relay_orders(writer, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
+            () = vouch(questions, || self.inputs_hold(), pass).then(|_| std::future::pending()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
             () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
             verdict = liveness.lost(pid, self.setup.silence) => Some(verdict),
@@ -154,8 +161,8 @@ impl Node {
         if !said.is_empty() {
             how += &format!(". Its last output:\n{said}");
         }
-        if self.setup.reread.is_some() && self.pins_hold(false) {
-            self.copies_hold().await;
+        if self.setup.reread.is_some() {
+            self.inputs_hold().await;
         }
         self.exited(signalled, how);
         // These may be what has filled the disk, and the node may restart elsewhere or never.
@@ -205,7 +212,7 @@ impl Node {
     async fn relay_reports(
         &self,
         from: ReadHalf<'_>,
-        answer: mpsc::UnboundedSender<Order>,
+        ask: mpsc::UnboundedSender<Report>,
         liveness: &Liveness,
         mut new_software: Option<Vec<String>>,
     ) -> bool {
@@ -220,11 +227,14 @@ impl Node {
                 Err(_) => return delivered,
             };
             delivered |= report == Report::Delivered;
-            let is_up = matches!(report, Report::Up(_));
-            if !liveness.hear(&report) || (is_up || vouches_for_inputs(&report)) && !self.pins_hold(is_up) {
+            if !liveness.hear(&report) || matches!(report, Report::Up(_)) && !self.pins_hold(true) {
                 continue;
             }
-            if vouches_for_inputs(&report) && !liveness.excuse(self.copies_hold()).await {
+            if is_question(&report) {
+                _ = ask.send(report);
+                continue;
+            }
+            if vouches_for_inputs(&report) && !liveness.excuse(self.inputs_hold()).await {
                 continue;
             }
             // The coordinator has let it start, and asks for no save before it has this report.
@@ -234,11 +244,12 @@ impl Node {
                 (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
                 continue;
             }
-            match report {
-                Report::Sealing(save) => _ = answer.send(Order::Seal(save)),
-                report => (self.sink)(Event::Report(self.instance, report)),
-            }
+            (self.sink)(Event::Report(self.instance, report));
         }
+    }
+
+    async fn inputs_hold(&self) -> bool {
+        self.pins_hold(false) && self.copies_hold().await
     }
 
     /// Checks the pinned inputs, and the program if asked. A change fails the run.

@@ -33,6 +33,8 @@ pub struct Folder {
     begun: OnceLock<Begun>,
     /// The earlier results that [`Folder::put_back`] has moved.
     put_back: OnceLock<BTreeSet<String>>,
+    /// The files here that the program has been seen to read.
+    read: Mutex<BTreeSet<String>>,
     _lock: File,
     is_durable: bool,
 }
@@ -79,8 +81,8 @@ impl Folder {
         }
         let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
         earlier.undo_publication(&staging)?;
-        let (begun, put_back) = Default::default();
-        Ok(Self { out, staging, earlier, made: made.into(), begun, put_back, _lock: lock, is_durable: true })
+        let (begun, put_back, read) = Default::default();
+        Ok(Self { out, staging, earlier, made: made.into(), begun, put_back, read, _lock: lock, is_durable: true })
     }
 
     /// Puts the earlier results that a failed run has set aside where a program would find them, so that they can be
@@ -113,6 +115,12 @@ impl Folder {
         std::mem::take(&mut *self.made.lock()).keep();
         self.begun.set(begun).expect("a folder is held for one run");
         self.delete_own_partial()
+    }
+
+    /// Says that the program reads the file at `path`, which has no links. An earlier result then outlasts a failure in
+    /// its place, as an input does.
+    pub fn note_read(&self, path: &Path) {
+        self.read.lock().extend(path.strip_prefix(&self.out).ok().and_then(Path::to_str).map(String::from));
     }
 
     pub(crate) fn start(&self) -> &Start {
@@ -220,7 +228,7 @@ impl Folder {
         self.earlier.set_aside()?;
         self.publish_text(REPORT_FILE, &report.to_json())?;
         self.set_others_partial_aside()?;
-        let stays = |file: &str| begun.start.is_alone || begun.reads(file);
+        let stays = |file: &str| begun.start.is_alone || begun.reads(file) || self.read.lock().contains(file);
         self.earlier.arrange(stays)?;
         self.earlier.link_stayers(stays)
     }

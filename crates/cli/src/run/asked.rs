@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_host::is_python;
-use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
+use ledgerline_results::{EARLIER_FOLDER, Folder, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
 
 use super::notes::{Note, Notes, Stat, has_contents, names_in, small_files_hash, value_hash};
 use super::preload::protocol::{ASKS, FINDS, LISTS, MAKES, MISSES, READS, UPDATES};
@@ -48,7 +49,7 @@ pub(super) struct Asked {
     /// The files and folders in which the watch sees reads.
     watched: HashSet<PathBuf>,
     known: Known,
-    out: PathBuf,
+    folder: Arc<Folder>,
     /// The words of the program's Python files.
     words: HashSet<String>,
     python_path: Vec<PathBuf>,
@@ -56,7 +57,7 @@ pub(super) struct Asked {
 }
 
 impl Asked {
-    pub fn new(job: &Job, notes: Notes, watched: HashSet<PathBuf>, known: Known, out: &Path) -> Self {
+    pub fn new(job: &Job, notes: Notes, watched: HashSet<PathBuf>, known: Known, folder: Arc<Folder>) -> Self {
         let sources = [&job.program].into_iter().chain(&job.inputs).filter(|file| is_python(file)).flat_map(fs::read);
         let mut words = HashSet::new();
         for source in sources {
@@ -65,7 +66,7 @@ impl Asked {
         }
         let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
         let python_path = env::split_paths(&python_path).flat_map(fs::canonicalize).collect();
-        Self { notes, watched, known, out: out.into(), words, python_path, seen: HashMap::new() }
+        Self { notes, watched, known, folder, words, python_path, seen: HashMap::new() }
     }
 
     pub fn hear(&mut self, kind: u8, name: &OsStr) {
@@ -106,12 +107,13 @@ impl Asked {
                     self.notes.add(&Note::Link(named.into(), path.clone().into()));
                 }
                 if before != Some(Use::Read) && !path.ancestors().take(2).any(|it| self.watched.contains(it)) {
-                    let stat = Stat::of(&path, &self.out);
+                    let stat = Stat::of(&path, self.folder.out());
                     self.notes.add(&Note::Read(path.clone().into(), stat, small_files_hash(&path)));
                     if kind == UPDATES && path.parent().is_some_and(is_hidden) {
                         self.notes.add(&Note::Cache(path.clone().into()));
                     }
                 }
+                self.folder.note_read(&path);
                 self.seen.insert(path, Use::Read);
             }
             (FINDS | MISSES, None) if kind == MISSES || path.is_file() => {
@@ -155,7 +157,7 @@ impl Asked {
             || path.ends_with("pyvenv.cfg")
             || path.ancestors().any(is_pythons)
             || self.python_path.iter().any(is_imported)
-            || [REPORT_FILE, TILES_FILE].iter().any(|name| path == self.out.join(name))
+            || [REPORT_FILE, TILES_FILE].iter().any(|name| path == self.folder.out().join(name))
     }
 }
 

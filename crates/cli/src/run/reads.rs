@@ -16,6 +16,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_files::Pin;
+use ledgerline_results::Folder;
 use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
@@ -36,7 +37,7 @@ pub(super) struct Watch {
 
 impl Watch {
     /// Settles the pins of the job's options, and adds to the notes at `notes`, if the run has saves.
-    pub fn start(job: &Job, pins: &[Pin], notes: Option<&Path>, out: &Path) -> anyhow::Result<Self> {
+    pub fn start(job: &Job, pins: &[Pin], notes: Option<&Path>, folder: &Arc<Folder>) -> anyhow::Result<Self> {
         let mut notes = notes.map(Notes::open).transpose()?;
         let options = pins.iter().filter(|pin| pin.may_be_output());
         let options = Vec::from_iter(options.filter_map(|pin| Some((pin.path().canonicalize().ok()?, pin.clone()))));
@@ -50,13 +51,18 @@ impl Watch {
         if let Some(notes) = &mut notes {
             watched.add_surroundings(job);
             watched.notes.drain(..).for_each(|note| notes.add(&note));
-            let mut asked =
-                Asked::new(job, notes.clone(), watched.paths.values().cloned().collect(), known.clone(), out);
+            let mut asked = Asked::new(
+                job,
+                notes.clone(),
+                watched.paths.values().cloned().collect(),
+                known.clone(),
+                folder.clone(),
+            );
             preload = Preload::start(move |kind, name| asked.hear(kind, name))
                 .inspect_err(|error| notes.add(&Note::Doubt(format!("what it asked for could not be heard ({error})"))))
                 .ok();
         }
-        let mut files = Files { seen: HashMap::new(), known, options, notes, out: out.into() };
+        let mut files = Files { seen: HashMap::new(), known, options, notes, out: folder.out().into() };
         let is_over = Arc::<AtomicBool>::default();
         let ends = is_over.clone();
         Ok(Self { is_over, thread: Some(std::thread::spawn(move || files.follow(&watched, &ends))), preload })
@@ -138,6 +144,9 @@ impl Files {
 
     fn take(&mut self, path: PathBuf, event: ReadFlags) {
         let is_read = event.intersects(ReadFlags::ACCESS | ReadFlags::CLOSE_NOWRITE);
+        if path.file_name().is_some_and(|name| name.as_bytes().starts_with(b".ledgerline-")) {
+            return;
+        }
         if path.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
             return source_of(&path).filter(|_| is_read).into_iter().for_each(|source| self.take(source, event));
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use crate::stand_in::StandIn;
-use crate::support::{List, Run, Scene, signal, wait_for};
+use crate::support::{List, Run, Scene, example, signal, wait_for};
 
 /// Starts an agent that is expected to refuse its folder.
 fn refusal(scene: &Scene, cluster: &StandIn, options: &str, words: &[&str]) {
@@ -162,6 +162,44 @@ fn rot_in_a_laid_out_file_fails_the_run_which_resumes_from_a_sound_copy() {
     fs::remove_dir(scene.path("model.d/brake")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged on the disk of m1"]);
     cluster.ask("ana", "resume 1 --out out").right(&list);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rot_in_a_laid_out_file_is_missed_if_its_machine_is_lost_before_the_next_save() {
+    assert_eq!(sum_after_rot_and_loss("replay"), 1 + 2 + 3 + 4, "known issue");
+}
+
+#[test]
+fn going_back_to_the_save_undoes_rot_on_a_machine_that_is_lost() {
+    assert_eq!(sum_after_rot_and_loss("roll-back"), 1 + 2 + 3 + 4);
+}
+
+/// Node 1 reads rotten rain in steps 2 and 3, and its machine then dies.
+fn sum_after_rot_and_loss(recovery: &str) -> u64 {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 1");
+    let (program, signs) = (example("rain_total"), scene.path("signs"));
+    scene.script("model", &format!("exec '{}' 4 $1 '{}'", program.display(), signs.display()));
+    ["brake-1", "brake-3"].iter().for_each(|sign| fs::create_dir_all(signs.join(sign)).unwrap());
+    fs::write(scene.path("rain"), "1").unwrap();
+    cluster.json("ana", &format!("submit --nodes 2 --save-every 1000 --audit 0 --recovery {recovery} ./model rain"));
+    let after =
+        |tasks| wait_for("tasks", || Some(cluster.json("ana", "ps 1 --json")).filter(|it| it["tasks_done"] == tasks));
+    let name = after(2)["nodes"][1]["machine"].clone();
+    let machine = cluster.machines.iter().position(|it| name == it.name).unwrap();
+    let mut files = walkdir::WalkDir::new(cluster.machines[machine].dir.join("runs/1/files")).into_iter().flatten();
+    let rain = files.find(|file| file.file_name() == "rain").unwrap().into_path();
+    fs::set_permissions(&rain, fs::Permissions::from_mode(0o755)).unwrap();
+    let file = fs::File::options().write(true).open(&rain).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"9", 0).and_then(|()| file.set_modified(modified)).unwrap();
+    fs::remove_dir(signs.join("brake-1")).unwrap();
+    after(6);
+    cluster.kill(&[machine]);
+    fs::remove_dir(signs.join("brake-3")).unwrap();
+    cluster.ask("ana", "wait 1 --out out").says(0, &[]);
+    u64::from_le_bytes(fs::read(scene.path("out/sum.bin")).unwrap().try_into().unwrap())
 }
 
 #[test]
