@@ -30,9 +30,12 @@ The stand-in sees each call's arguments and its fresh result. The nodes, and lat
 | take the entries out of the cache's dict, and put them back | a bounded cache also links them in a list, and would be left with freed links |
 | count the calls of `cache_clear` by wrapping it | misses a method that was bound before the flow |
 
-The first version looked for `cache_clear` in the files of all frames. `functools.py` was among them, so nothing was ever compared.
+Scripts written against the first version found two regressions. It refused any task that gave other bytes with the stand-in, and so a script that fills or changes a cached object itself,
+alike on all nodes. Now a trial in mid-run refuses only if two stand-ins disagree. And freeing a stand-in's result ran its `__del__`, which removed the script's folder. Such results are kept.
 
-**Tests:** the last two of `test_trials.py` that name a cache, and the last three of `test_restarts.py`.
+The first version also looked for `cache_clear` in the files of all frames. `functools.py` was among them, so nothing was ever compared.
+
+**Tests:** those that name a cache in `test_trials.py` and `test_restarts.py`.
 
 **Cost.** On nodes, two more runs of a task and one more of the cached function for each trial. A function's tasks are copied until it has used each of its caches.
 

@@ -6,6 +6,7 @@ A task is tried with a stand-in for each, which starts empty. The nodes compare 
 import contextlib
 import enum
 import functools
+import itertools
 import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from . import _script, _tasks
-from ._contents import SCALARS, is_record
+from ._contents import SCALARS, is_record, items_of
 from ._native import Session, Slot, Trail, Watch
 from ._reach import Reach
 from ._trials import Gate, Subject, for_a_cache, outcome_of
@@ -21,6 +22,7 @@ from ._variables import ANY_READER, END, Outer
 
 # The results of this many calls are compared for one trial.
 _MOST_CALLS = 16
+_MOST_SEARCHED = 1000
 # With these, a function may return something else on each node, whatever its variables are.
 _UNSET = {"empty", "empty_like"}
 
@@ -44,6 +46,8 @@ class Caches:
         self._session = session
         # What all nodes call a cache, or an object that its function may be given, by its id.
         self._names: dict[int, tuple[weakref.ref[Any], str]] = {}
+        # What stand-ins have made, and must not free: its clean-up may remove a folder that the script's own uses.
+        self._kept: list[object] = []
 
     def meet(self, caches: list[Any], outers: Iterable[Outer]) -> None:
         """A call has them in its reach."""
@@ -59,13 +63,29 @@ class Caches:
         with gate.closed():
             remembered = outcome_of(subject, args)
             for cache in caches:
-                places = [outer for outer in subject.outers if outer.place.keys and outer.slot.value() is cache]
-                calls: list[_Call] = []
-                fresh = outcome_of(subject, args, dict.fromkeys(places, _stand_in(cache, calls))) if places else None
-                # A function that calls itself may need its cache to keep the stack small.
-                if fresh not in (remembered, None, RecursionError):
+                fresh, calls = self._outcome_without(subject, cache, args)
+                # If fresh results agree, the script may have filled or changed the cache, as it does on every node.
+                if fresh != remembered and fresh != self._outcome_without(subject, cache, args)[0]:
                     raise for_a_cache(subject, cache)
                 self._note(subject, cache, calls)
+
+    def _outcome_without(self, subject: Subject, cache: Any, args: tuple[Any, ...]) -> tuple[object, list[_Call]]:
+        calls: list[_Call] = []
+
+        @functools.wraps(cache, assigned=("__name__",))
+        def recorded(*given: Any, **keywords: Any) -> Any:
+            result = cache.__wrapped__(*given, **keywords)
+            # The task must see no exception that comes of looking into the result.
+            with contextlib.suppress(Exception):
+                self._kept += _with_clean_ups(result)
+                if len(calls) < _MOST_CALLS:
+                    calls.append(_Call(given, keywords, _digest(result)))
+            return result
+
+        stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
+        stand_in.__wrapped__ = cache.__wrapped__
+        places = [outer for outer in subject.outers if outer.place.keys and outer.slot.value() is cache]
+        return outcome_of(subject, args, dict.fromkeys(places, stand_in)), calls
 
     def note_forgetful(self, caches: list[Any]) -> None:
         """A cache that has dropped a result may rightly have another for the same arguments later."""
@@ -118,17 +138,19 @@ class Caches:
         return self._name(value)
 
 
-def _stand_in(cache: Any, calls: list[_Call]) -> Any:
-    @functools.wraps(cache, assigned=("__name__",))
-    def recorded(*args: Any, **keywords: Any) -> Any:
-        result = cache.__wrapped__(*args, **keywords)
-        if len(calls) < _MOST_CALLS:
-            calls.append(_Call(args, keywords, _digest(result)))
-        return result
+def _with_clean_ups(value: object) -> list[object]:
+    """It and the objects in it, if freeing them may run code."""
+    found = [value]
+    for item in found:
+        parts = (part for _, part in items_of(item) if not isinstance(part, SCALARS))
+        found += itertools.islice(parts, _MOST_SEARCHED - len(found))
+    return [
+        item for item in found if hasattr(type(item), "__del__") or any(map(_calls_back, weakref.getweakrefs(item)))
+    ]
 
-    stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
-    stand_in.__wrapped__ = cache.__wrapped__
-    return stand_in
+
+def _calls_back(reference: object) -> bool:
+    return type(reference) is weakref.ref and isinstance(reference.__callback__, weakref.finalize)
 
 
 def _what(cache: Any) -> str:

@@ -312,3 +312,30 @@ def test_a_stale_cache_is_found_although_each_node_uses_it_once(scene, case):
 def test_a_cache_that_is_never_stale_may_read_what_the_script_changes(scene, before, value, each_round):
     script = program(scene, before + kernel(f"h += {value}"), f"for n in range(6):\n    {each_round}\n    step(y[n])")
     assert scene.run("--nodes", 3, script)["y"].tolist() == list(range(6))
+
+
+FOLDER = """
+import shutil
+class Folder:
+    def __init__(self):
+        self.path = f"work-{os.getpid()}"
+        os.makedirs(self.path, exist_ok=True)
+    def __del__(self, remove=shutil.rmtree):
+        remove(self.path, True)
+"""
+SET_BY_THE_SCRIPT = "for t in (2, 3, 1, 0):\n    {} = t\n    step.map(y)"
+
+
+@pytest.mark.parametrize(
+    ("before", "value", "block"),
+    [
+        ("def get(): return types.SimpleNamespace(dt=0)", "get().dt", SET_BY_THE_SCRIPT.format("get().dt")),
+        ("def get(): return n + 1\nn = 0\nget()", "get() * n", SET_BY_THE_SCRIPT.format("n")),
+        ("def get(): return Folder()" + FOLDER, "os.path.isdir(get().path)", EACH_DAY.format(6)),
+        ("def get(): return {'in': [Folder()]}" + FOLDER, "os.path.isdir(get()['in'][0].path)", EACH_DAY.format(6)),
+    ],
+    ids=["settings", "filled by the script", "a folder that is removed", "one inside a result"],
+)
+def test_a_stand_in_for_a_cache_spoils_no_correct_script(scene, before, value, block):
+    script = program(scene, f"@functools.cache\n{before}" + kernel(f"h += {value}"), block)
+    assert scene.run("--nodes", 2, script)["y"].tolist() == [6] * 6
