@@ -145,6 +145,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An added block was missing from its neighbours' halos](bug-added-block-is-missing-from-halos.md)
 - [An agent deleted the user's own `runs/7`](bug-agent-deletes-the-users-folders.md)
 - [Another column stood in for the flow or the time](bug-another-column-stands-in.md)
+- [ArcGIS's control points were passed over, or misapplied by our advice](bug-arcgis-control-points.md)
 - [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)

@@ -14,3 +14,8 @@ The best shift for land must agree too, to half a cell. Otherwise the line is re
 ## Test
 
 `a_line_is_not_placed_by_a_shift_that_is_withdrawn_or_disputed`, in crates/flood-io/tests/io/gaps_and_systems.rs, has the place off Qatar.
+
+## Numbers
+
+At 2,593 random places on older datums, with cells of 10 m, 1,870 lines landed in pyproj's cell and 702 were refused. At 20 the comparison itself failed.
+One, far off Angola, landed 350 m away. There pyproj applies no shift at all, and ours is the one that EPSG rates at 3 m for that place. That one was left alone.

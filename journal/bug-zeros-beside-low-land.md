@@ -12,7 +12,7 @@ The check asked whether any height came near 0, wherever it was.
 
 ## Test
 
-`zeros_at_which_low_land_is_cut_off_are_refused`, in crates/flood-io/tests/io/gaps_and_systems.rs. It also has six terrains that must pass.
+`zeros_at_which_low_land_is_cut_off_are_refused`, in crates/flood-io/tests/io/gaps_and_systems.rs. It also has seven terrains that must pass. The first version refused one of them, a broad sill across a flume, as a collar.
 
 ## Cost, and what was not chosen
 

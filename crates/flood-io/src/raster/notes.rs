@@ -38,6 +38,8 @@ pub(super) struct Placing {
     /// In GDAL's order.
     pub transform: Option<[f64; 6]>,
     pub has_control_points: bool,
+    /// ArcGIS has moved or stretched it, and noted that in its own way.
+    pub is_moved_by_arcgis: bool,
 }
 
 impl Notes {
@@ -80,12 +82,14 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
     };
     let (mut notes, mut placing) = (Notes::default(), Placing::default());
     for node in document.descendants().filter(|node| !node.ancestors().any(is_of_another_band)) {
-        let Some(text) = node.text().map(str::trim).filter(|_| node.is_element()) else { continue };
+        let text = node.text().filter(|_| node.is_element()).unwrap_or_default().trim();
+        let has_items = node.first_element_child().is_some();
         let number = |text: &str| text.trim().parse::<f64>().map_err(|_| format!("`{text:.40}` is not a number"));
         let parent = node.parent_element().map_or("", |parent| parent.tag_name().name());
         let item = node.attribute("key").or(node.attribute("name")).unwrap_or_default().to_lowercase();
         match (parent, &*node.attribute("role").unwrap_or(node.tag_name().name()).to_lowercase()) {
-            (_, "gcplist" | "sourcegcps") => placing.has_control_points = true,
+            (_, "gcplist") => placing.has_control_points |= has_items,
+            (_, "sourcegcps" | "coeffx") => placing.is_moved_by_arcgis |= has_items,
             _ if text.is_empty() => {}
             ("PAMRasterBand" | "GDALMetadata", "scale") => notes.scale = Some(number(text)?),
             ("PAMRasterBand" | "GDALMetadata", "offset") => notes.offset = Some(number(text)?),

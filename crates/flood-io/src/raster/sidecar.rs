@@ -22,6 +22,10 @@ pub(super) fn apply(path: &Path, header: &mut Header) -> Result<(Source, Rivals)
     let is_ascii = header.format == Format::Ascii;
     let aux = beside(&[path.with_added_extension("aux.xml")]);
     let (notes, placing) = aux.as_deref().map(read_aux).transpose()?.unwrap_or_default();
+    if placing.is_moved_by_arcgis {
+        let fix = "Export it from ArcGIS as a new GeoTIFF. If the .aux.xml is left from an earlier file, delete that";
+        return Err(source.error(format_args!("its .aux.xml places it in a way that only ArcGIS reads rightly. {fix}")));
+    }
     // QGIS writes statistics there whenever it shows the raster. They are no input of the run.
     source.sidecars.extend(aux.clone().filter(|_| notes != Notes::default() || placing != Placing::default()));
     rivals.stated_twice = header.notes.add(notes);

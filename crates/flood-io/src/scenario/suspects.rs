@@ -101,8 +101,8 @@ pub(super) fn filler(terrain: &Raster, source: &Source, to_m: f64) -> Result<Opt
 
 /// Whether land of any height is cut off at a terrain's zeros, where a shore would slope down to them. The land must
 /// be a third of the terrain, in few pieces. Outside a collar it must be uneven, unlike a step in a test bed.
-fn is_cut_off(terrain: &Raster, is_a_collar: bool, stored: impl Fn(f64) -> f64) -> Result<bool> {
-    let (mut zeros, mut land, mut ends, mut cuts, mut is_uneven) = (0, 0, 0, 0, false);
+fn is_cut_off(terrain: &Raster, has_blank_corners: bool, stored: impl Fn(f64) -> f64) -> Result<bool> {
+    let (mut zeros, mut land, mut ends, mut cuts, mut is_uneven) = (0, 0, [0; 2], 0, false);
     for part in terrain.parts(SURVEYED_CELLS_MAX) {
         let heights = terrain.read(with_rim(part))?;
         for at in inside_rim(part) {
@@ -113,16 +113,17 @@ fn is_cut_off(terrain: &Raster, is_a_collar: bool, stored: impl Fn(f64) -> f64) 
             }
             land += 1;
             let sides = [1, part.cols + 2].map(|step| [heights[at - step], heights[at + step]]);
-            for [beyond, inland] in sides.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+            for (axis, beyond, inland) in (0..).zip(sides).flat_map(|(axis, [a, b])| [(axis, a, b), (axis, b, a)]) {
                 let rise = (inland - height).abs();
                 // In whole numbers, every shore ends with a step of 1.
                 let is_cut = height.abs() > SHORE_M.max(3.0 * rise) && (stored(height).abs() - 1.0).abs() > 1e-6;
-                ends += usize::from(beyond == 0.0);
+                ends[axis] += usize::from(beyond == 0.0);
                 cuts += usize::from(beyond == 0.0 && is_cut && !rise.is_nan());
                 is_uneven |= beyond == 0.0 && inland != 0.0 && rise > 0.0;
             }
         }
     }
+    let (is_a_collar, ends) = (has_blank_corners && !ends.contains(&0), ends[0] + ends[1]);
     let is_whole = ends <= 4 * (terrain.grid().rows + terrain.grid().cols);
     Ok(2 * cuts > ends && 2 * land >= zeros && is_whole && (is_a_collar || is_uneven))
 }

@@ -3,8 +3,8 @@
 use toml::Value;
 
 use super::sheet::Sheet;
-use super::{Request, numbers};
-use crate::units::{Label, Unit};
+use super::{Request, headings, numbers};
+use crate::units::{self, Label, Unit};
 use crate::words::{is_among, words};
 
 /// Headings of columns that tell one series from another, in a table of several.
@@ -24,9 +24,14 @@ pub(super) fn choose_rows(sheet: &mut Sheet, request: &Request) -> Result<(), St
             return Err(format!("no row has {wanted:.60?} in the column {}", sheet.list([column])));
         }
     }
+    // Under the name of a measure, `1.25 m` is a reading, and no unit with a factor.
+    let is_unit = |column: usize, cell: &str| {
+        Unit::given(cell).is_some()
+            && !(units::split_factor(cell).is_some() && headings::names_a_measure(&sheet.headings[column]))
+    };
     let is_labels = |&column: &usize| {
         parts_series(&sheet.headings[column])
-            || sheet.cells(column).all(|cell| cell.is_empty() || Unit::given(cell).is_some())
+            || sheet.cells(column).all(|cell| cell.is_empty() || is_unit(column, cell))
     };
     for column in sheet.columns().filter(is_labels) {
         let first = sheet.sample(column);

@@ -34,12 +34,20 @@ fn has_readings(sheet: &Sheet, column: usize) -> bool {
             || sheet.cells(column).all(str::is_empty))
 }
 
-/// Whether a column of flags or notes belongs to one of the `others`, and not to `ours`. Its heading shares more words
-/// with that one's, or else each column of readings is followed by flags of this heading.
+/// Whether a column of flags or notes belongs to one of the `others`, and not to `ours`. Its heading names that one,
+/// or else each column of readings is followed by flags of this heading.
 fn is_of_another(sheet: &Sheet, flags: usize, ours: usize, others: &[usize]) -> bool {
-    let own = words(&sheet.headings[flags]);
-    let shared = |column: usize| words(&sheet.headings[column]).iter().filter(|word| own.contains(word)).count();
-    let most = others.iter().map(|&other| shared(other)).max().unwrap_or(0);
+    let shared = |a: usize, b: usize| {
+        let theirs = words(&sheet.headings[b]);
+        words(&sheet.headings[a]).iter().filter(|word| theirs.contains(word)).count()
+    };
+    // `Logger status` is not just of `Logger voltage`, unless ours has flags that are named for it.
+    let has_own = sheet.columns().any(|it| it != flags && is_about_values(&sheet.headings[it]) && shared(ours, it) > 0);
+    let known = [flags, ours].map(|column| words(&sheet.headings[column])).concat();
+    let is_named = |&other: &usize| {
+        shared(other, flags) > shared(ours, flags)
+            && (has_own || Label::read(&sheet.headings[other]).words.iter().all(|word| known.contains(word)))
+    };
     // Some programs number the headings that they repeat.
     let name = |column: usize| sheet.headings[column].trim_end_matches(|c: char| !c.is_alphabetic());
     let follows = |column: usize| {
@@ -47,7 +55,7 @@ fn is_of_another(sheet: &Sheet, flags: usize, ours: usize, others: &[usize]) -> 
         Vec::from_iter(after.filter(|&next| name(next) == name(flags)))
     };
     let is_repeated = !follows(ours).is_empty() && others.iter().all(|&other| !follows(other).is_empty());
-    if is_repeated { others.iter().any(|&other| follows(other).contains(&flags)) } else { most > shared(ours) }
+    if is_repeated { others.iter().any(|&other| follows(other).contains(&flags)) } else { others.iter().any(is_named) }
 }
 
 /// Makes NaN of the values that their flags disown. `taken` are the columns of times, and last that of the values.

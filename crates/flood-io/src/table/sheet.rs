@@ -44,7 +44,7 @@ impl Sheet {
         let is_value = |cell: &str| is_value(cell, time_format);
         let mut rows = rows(&lines, separator, &is_value)?;
         let Some((heading, first)) = layout(&rows, &lines, separator, &is_value) else {
-            let fix = "If it has dates in an unusual layout, give that as `time_format`";
+            let fix = "Put any units in the headings. If it has dates in an unusual layout, give that as `time_format`";
             return Err(Fault::new(lines.len().max(1), format_args!("it has no rows of numbers. {fix}")));
         };
         let (comments, data): (Vec<Row>, Vec<Row>) = rows.split_off(first).into_iter().partition(|row| row.is_comment);

@@ -69,12 +69,13 @@ fn zeros_at_which_low_land_is_cut_off_are_refused() {
     // A catchment that falls to the sea, and a mosaic that lacks a tile.
     assert_refused(on(&|y, x| if x.hypot(y) < 18.0 { 1.8 + 0.1 * x } else { 0.0 }), "cells of 0");
     assert_refused(on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) }), "cells of 0");
-    // An island, the same in whole metres, a beach, a town on a floor, a step in a flume, and a channel through a plain.
+    // An island, the same in whole metres, a beach, a town on a floor, a step and a sill in a flume, and a channel through a plain.
     on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0)).unwrap();
     on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0).round()).unwrap();
     on(&|_, x| (0.3 * x).max(0.0)).unwrap();
     on(&|y, x| if [x, y].iter().all(|at| (at.rem_euclid(8.0) - 4.0).abs() > 1.0) { 3.0 } else { 0.0 }).unwrap();
     on(&|_, x| if x < 0.0 { 1.0 } else { 0.0 }).unwrap();
+    on(&|_, x| if x.abs() < 8.0 { 1.5 } else { 0.0 }).unwrap();
     on(&|y, _| if y.abs() < 4.0 { 0.0 } else { 2.0 + 0.01 * y.abs() }).unwrap();
 }
 
@@ -174,6 +175,27 @@ fn the_advice_on_a_second_marker_keeps_the_description_and_takes_any_direction()
     assert_mends(&folder, "f.tif", "", 90_000.0, 60.96);
     let south_up = collared(200.0, -999.0, "-a_nodata -32000 -a_ullr 500000 4000000 500400 4000400");
     assert_mends(&south_up, "f.tif", "", 90_000.0, 200.0);
+}
+
+#[test]
+fn a_raster_that_an_aux_xml_moves_is_not_left_where_it_was() {
+    let open = |xml: &str| {
+        let folder = Folder::new().with_flat("t.tif", 0.0, "-a_srs EPSG:32631");
+        folder.with("t.tif.aux.xml", format!("<PAMDataset>{xml}</PAMDataset>")).scenario_on("t.tif", "")
+    };
+    let arcgis =
+        |xml: &str| open(&format!("<Metadata domain='xml:ESRI'><GeodataXform>{xml}</GeodataXform></Metadata>"));
+    for gap in ["", "\n"] {
+        // GDAL takes ArcGIS's map coordinates for rows and columns, so no command is advised.
+        for list in ["SourceGCPs", "CoeffX"] {
+            assert_refused(arcgis(&format!("<{list}>{gap}<Double>500100</Double></{list}>")), "Export it from ArcGIS");
+        }
+        assert_refused(
+            open(&format!("<GCPList>{gap}<GCP Pixel='0' Line='0' X='5' Y='5'/></GCPList>")),
+            "control points",
+        );
+        arcgis(&format!("<SourceGCPs>{gap}</SourceGCPs>")).unwrap();
+    }
 }
 
 #[test]

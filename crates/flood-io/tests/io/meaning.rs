@@ -430,6 +430,7 @@ fn a_flag_counts_only_against_its_own_column() {
     for (headings, row) in [
         ("Upper,Upper quality,Lower,Lower quality", "Q,U,3.2,L"),
         ("Lower (m3/s),Upper (m3/s),Lower flow flag,Upper flow flag", "3.2,Q,L,U"),
+        ("Upper,Upper quality,Lower stage (m),Lower quality", "Q,U,3.2,L"),
         ("Upper,Quality,Lower,Quality", "Q,U,3.2,L"),
         ("Lower,Quality,Upper,Quality.1", "3,L,Q,U"),
         ("Station,Upper,Station status,Lower,Lower status", "39001,Q,U,,L"),
@@ -440,7 +441,11 @@ fn a_flag_counts_only_against_its_own_column() {
         }
     }
     // These may be flags of either column.
-    for (headings, row) in [("Upper,Lower,Quality", "Q,3.2,U"), ("Lower,Flag,Level,Flag,Flag,Upper", "3,L,4,L,U,Q")] {
+    for (headings, row) in [
+        ("Upper,Lower,Quality", "Q,3.2,U"),
+        ("Upper,Logger voltage,Logger status", "Q,12.1,U"),
+        ("Lower,Flag,Level,Flag,Flag,Upper", "3,L,4,L,U,Q"),
+    ] {
         assert_refused(read(FLOW, csv(headings, row, ["Missing", "ok"]), upper), "has the flag");
     }
     assert_reads(FLOW, "time_s,Upper,Lower\n0,1,3.2\n900,0,missing\n1800,2,3.3\n", upper, &flows);
@@ -473,4 +478,10 @@ fn a_column_named_y_is_a_year_only_beside_a_month_or_a_day() {
     for headings in ["Y,M,D", "Y,M,Day"] {
         assert_refused(read(FLOW, format!("{headings},m3_s\n24,5,10,1\n24,5,11,2\n"), ""), "time_column = \"?\"");
     }
+}
+
+#[test]
+fn units_in_cells_are_not_labels_of_series() {
+    assert_reads(FLOW, "time_s,m3_s,Stage (m)\n0,1,1.25 m\n1800,2,3.5 m\n", "", &RISE);
+    assert_refused(read(FLOW, "time_s,m3_s\n0 s,1 m3/s\n1800 s,2 m3/s\n", ""), "units in the headings");
 }
