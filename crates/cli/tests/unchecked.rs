@@ -130,19 +130,20 @@ fn known_issue_an_option_of_ours_is_ignored_after_an_executable_that_holds_its_w
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_terrain_that_changed_under_water_exits_with_1() {
+fn a_terrain_that_changed_under_water_exits_with_2() {
     let scene = Scene::new();
-    let run = |out: &str, height: u32, keys: &str| {
+    let run = |mode: &str, out: &str, height: u32, keys: &str| {
         let cells = format!("{}\n", format!("{height} ").repeat(20)).repeat(20);
         fs::write(scene.path("dem.asc"), format!("ncols 20\nnrows 20\nxllcorner 0\nyllcorner 0\ncellsize 5\n{cells}"))
             .unwrap();
         let basin = "terrain = 'dem.asc'\nedges = 'closed'\ninflow = [{ x = 52, y = 52, m3_s = 50 }]";
         fs::write(scene.path("day.toml"), format!("{basin}\n{keys}")).unwrap();
-        scene.command(&format!("run --nodes 2 --out {out} flood day.toml")).output().unwrap()
+        scene.command(&format!("run {mode} --out {out} flood day.toml")).output().unwrap()
     };
-    assert!(run("first", 10, "duration_s = 100\nkeep_state = true").status.success());
-    let next = run("next", 11, "duration_s = 200\ncontinue_from = 'first'");
-    assert!(String::from_utf8_lossy(&next.stderr).contains("the terrain has changed"));
-    assert!(next.status.code() == Some(2), "known issue: bad input that a kernel finds exits with 1");
+    assert!(run("--nodes 2", "first", 10, "duration_s = 100\nkeep_state = true").status.success());
+    for mode in ["--nodes 2", "--sequential"] {
+        let next = run(mode, "next", 11, "duration_s = 200\ncontinue_from = 'first'");
+        assert!(String::from_utf8_lossy(&next.stderr).contains("the terrain has changed"));
+        assert_eq!(next.status.code(), Some(2), "{mode}");
+    }
 }

@@ -2,17 +2,16 @@
 
 pub use anyhow::{Error, Result};
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct BadInput(String);
+use crate::kernel::{BadInput, Failure};
 
-/// An error that blames the program's input or arguments. It ends the run with exit code 2.
+/// An error that blames the program's input or arguments. It ends the run with exit code 2, also from
+/// a task's kernel or a tile's first value.
 pub fn bad_input(message: impl std::fmt::Display) -> Error {
     BadInput(format!("{message:#}")).into()
 }
 
 pub(crate) fn is_bad_input(error: &Error) -> bool {
-    error.is::<BadInput>()
+    error.is::<BadInput>() || matches!(error.downcast_ref(), Some(Failure::BadInput(_)))
 }
 
 /// The exit code for a program whose flow has closed with `outcome`. An error is printed.

@@ -164,8 +164,8 @@ impl Flow {
         list.clear();
         accesses.list(&mut |access| list.push(access));
         let added = self.task_raw(name, arg.fold(name.fold(0)), &list, || {
-            Kernel::new(name, move |views| {
-                kernel(arg.clone(), accesses.slices(&mut views.iter_mut().map(View::reborrow))).into_result()
+            Kernel::returning(name, move |views| {
+                kernel(arg.clone(), accesses.slices(&mut views.iter_mut().map(View::reborrow)))
             })
         });
         self.accesses = list;

@@ -1,5 +1,6 @@
 //! Kernels, and how a thread runs them: with a known floating-point environment, a catch for panics, and the audit.
 
+use std::any::Any;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -17,6 +18,11 @@ use crate::sharing::with_outputs;
 pub trait Outcome {
     /// The error's message, if there is one.
     fn into_result(self) -> Result<(), String>;
+
+    /// Whether its error is one of `bad_input`.
+    fn blames_input(&self) -> bool {
+        false
+    }
 }
 
 impl Outcome for () {
@@ -25,13 +31,29 @@ impl Outcome for () {
     }
 }
 
-impl<E: Display> Outcome for Result<(), E> {
+impl<E: Display + Any> Outcome for Result<(), E> {
     fn into_result(self) -> Result<(), String> {
         self.map_err(|error| format!("{error:#}"))
     }
+
+    fn blames_input(&self) -> bool {
+        let error = self.as_ref().err().and_then(|error| (error as &dyn Any).downcast_ref::<anyhow::Error>());
+        error.is_some_and(|error| error.is::<BadInput>())
+    }
 }
 
-type Function = dyn Fn(&mut [View]) -> Result<(), String> + Send + Sync;
+/// An error that blames the program's input or arguments.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+type Function = dyn Fn(&mut [View]) -> Result<(), Returned> + Send + Sync;
+
+/// An error that a kernel returned.
+struct Returned {
+    message: String,
+    blames_input: bool,
+}
 
 /// A function in another language, whose compiler doesn't keep it from reading or changing the program's variables.
 #[derive(Clone, Copy, Debug)]
@@ -57,13 +79,23 @@ impl Kernel {
 
     /// A kernel that gets one view for each access, in declared order. The audit may call it twice.
     pub fn new(name: &'static str, run: impl Fn(&mut [View]) -> Result<(), String> + Send + Sync + 'static) -> Self {
-        Self { name, function: Arc::new(run), foreign: None }
+        Self::returning(name, run)
+    }
+
+    /// Likewise, with any [`Outcome`].
+    pub fn returning<R: Outcome>(name: &'static str, run: impl Fn(&mut [View]) -> R + Send + Sync + 'static) -> Self {
+        let function = move |views: &mut [View]| {
+            let outcome = run(views);
+            let blames_input = outcome.blames_input();
+            outcome.into_result().map_err(|message| Returned { message, blames_input })
+        };
+        Self { name, function: Arc::new(function), foreign: None }
     }
 
     /// The kernel that has `recipe` write a tile's first value into zeros.
     pub fn recipe<T: Pod, R: Outcome>(recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static) -> Self {
-        Self::new(Self::RECIPE, move |views| match views {
-            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)).into_result(),
+        Self::returning(Self::RECIPE, move |views| match views {
+            [View::Output(bytes)] => recipe(bytemuck::cast_slice_mut(bytes)),
             _ => unreachable!("a recipe is handed one output"),
         })
     }
@@ -99,6 +131,9 @@ pub enum Failure {
     /// The kernel returned an error. Another try would do the same.
     #[error("{0}")]
     Final(String),
+    /// The same, and the error blames the input.
+    #[error("{0}")]
+    BadInput(String),
     /// The kernel failed the audit.
     #[error("{0}")]
     NotDeterministic(String),
@@ -195,7 +230,10 @@ impl Runner {
             with_outputs(views, &*kernel.function)?;
             match before.is_none_or(|before| before == digests_of_inputs(views)) {
                 true => Ok(()),
-                false => Err("it changed a tile that it may only read. Declare that access as an update".to_owned()),
+                false => Err(Returned {
+                    message: "it changed a tile that it may only read. Declare that access as an update".to_owned(),
+                    blames_input: false,
+                }),
             }
         };
         let affordable = || {
@@ -216,7 +254,10 @@ impl Runner {
                     what()
                 )));
             }
-            Ok(Err(message)) => return Err(Failure::Final(format!("{} failed: {message}", what()))),
+            Ok(Err(Returned { message, blames_input })) => {
+                let failure = if blames_input { Failure::BadInput } else { Failure::Final };
+                return Err(failure(format!("{} failed: {message}", what())));
+            }
             Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
         };
         let took = began.elapsed();

@@ -240,6 +240,7 @@ impl Process {
             Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
             Err(Failure::NotDeterministic(error)) => self.kernel_failed(Report::NotDeterministic(error)),
             Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
+            Err(Failure::BadInput(error)) => self.kernel_failed(Report::Failed { error, bad_input: true }),
         };
         let (outputs, took, pace) = hand.meter.measure(hand.task_time, run);
         if let Some(trace) = &self.trace {
