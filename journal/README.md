@@ -212,6 +212,10 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
 - [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
+- [A long culvert under a small head carried too little](bug-long-culvert-under-a-small-head.md)
+- [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
+- [A continued run dropped past rows, and kept quiet about other snapshots](bug-continued-rows-and-snapshots.md)
+- [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
 - [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, known_issue, solve, write_grid
+from floods import CLOSED, attempt, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -37,40 +37,43 @@ def notes(results):
     return json.loads((results / "report.json").read_text()).get("notes", [])
 
 
-@known_issue
-def test_known_issue_a_culvert_that_a_continued_run_narrows_surges():
+@pytest.mark.parametrize("diameter_m", [0.5, 1, 1.8])
+def test_a_culvert_that_a_continued_run_narrows_passes_no_more_than_before(diameter_m):
     write_grid(20, 100, 5, road)
     keys = DRAINS_EAST + BROOK + 'output_every_s = 1\n[[culvert]]\nname = "c"\nline = [[222, 52], [278, 52]]\n'
     solve("first", 9000, KEEPS + keys + "diameter_m = 2")
-    m3_s = column(solve("second", 9100, CONTINUES + keys + "diameter_m = 0.5") / "culverts.csv", "c")
-    assert max(m3_s[9001:]) < 1.05 * max(m3_s[:9001])
+    m3_s = column(solve("second", 9100, CONTINUES + keys + f"diameter_m = {diameter_m}") / "culverts.csv", "c")
+    assert max(map(abs, m3_s[9001:])) < 1.05 * max(m3_s[:9001])
+    assert m3_s[-1] == pytest.approx(m3_s[9000] * (diameter_m / 2) ** 2, rel=0.5)
 
 
-@known_issue
-def test_known_issue_a_continued_run_gives_an_unnamed_culverts_past_to_another():
+@pytest.mark.parametrize("new_y", [82, 42, 32])
+def test_an_unnamed_culvert_keeps_its_past_when_another_is_listed_before_it(new_y):
     write_grid(20, 100, 5, road)
-    old, new = (f"[[culvert]]\nline = [[232, {y}], [268, {y}]]\ndiameter_m = {m}\n" for y, m in [(32, 2), (82, 0.6)])
-    solve("first", 3600, KEEPS + DRAINS_EAST + BROOK + old)
-    done = attempt("second", 4000, CONTINUES + DRAINS_EAST + BROOK + new + old)
-    assert done.returncode == 2 or not column(Path("second/culverts.csv"), "culvert 1")[5]
+    old, new = (f"[[culvert]]\nline = [[232, {y}], [268, {y}]]\ndiameter_m = {m}\n" for y, m in [(32, 6), (new_y, 0.6)])
+    first = solve("first", 3600, KEEPS + DRAINS_EAST + BROOK + old) / "culverts.csv"
+    second = solve("second", 4000, CONTINUES + DRAINS_EAST + BROOK + new + old) / "culverts.csv"
+    assert column(second, "culvert 1")[:6] == [None] * 6
+    assert column(second, "culvert 2")[:6] == column(first, "culvert 1")[:6]
 
 
-@known_issue
-def test_known_issue_a_continued_run_with_another_period_of_readings_drops_past_rows():
+def test_a_continued_run_with_another_period_of_readings_keeps_the_past_rows():
     write_grid(20, 100, 5, slope)
     keys = DRAINS_EAST + WAVE + 'gauge = [{ name = "g", x = 300, y = 50 }]\n'
-    solve("first", 1800, KEEPS + keys + "output_every_s = 60")
-    assert None not in column(solve("second", 2400, CONTINUES + keys + "output_every_s = 100") / "gauges.csv", "g")
+    first = solve("first", 1800, KEEPS + keys + "output_every_s = 60") / "gauges.csv"
+    second = solve("second", 2400, CONTINUES + keys + "output_every_s = 100") / "gauges.csv"
+    assert None not in column(second, "g")
+    assert second.read_text().splitlines()[:22] == first.read_text().splitlines()[:22]
+    assert column(second, "time_s")[-7:] == list(range(1800, 2401, 100))
 
 
-@known_issue
-def test_known_issue_a_continued_run_with_other_past_snapshots_has_other_bits_and_no_note():
+def test_a_continued_run_notes_other_past_snapshots():
     write_grid(20, 100, 5, slope)
-    solve("first", 3600, KEEPS + DRAINS_EAST + WAVE)
     keys = DRAINS_EAST + WAVE + "snapshot_every_s = 500"
-    whole, second = solve("whole", 4000, keys), solve("second", 4000, CONTINUES + keys)
-    is_same = (cells(whole / "max_depth.tif") == cells(second / "max_depth.tif")).all()
-    assert is_same or any("one run" in note for note in notes(second))
+    solve("first", 3600, KEEPS + keys)
+    for name, snapshots, is_other in [("same", "500", False), ("other", "600", True)]:
+        second = solve(name, 4000, CONTINUES + keys.replace("500", snapshots))
+        assert any("other snapshots" in note for note in notes(second)) == is_other
 
 
 def test_a_continued_run_sees_another_past_in_a_large_raster_of_rain():
@@ -138,13 +141,36 @@ def test_raised_cells_keep_their_arrival_through_a_second_continuation():
     assert cells("three/arrival_s.tif")[5, 12] == cells("one/arrival_s.tif")[5, 12] < 1800
 
 
-def test_a_long_culvert_under_a_small_head_follows_its_losses():
+@pytest.mark.parametrize("head_m", [0.005, 0.02])
+def test_a_long_culvert_under_a_small_head_follows_its_losses(head_m):
     write_grid(5, 100, 10, lambda x, y: 10 + 10 * (abs(x - 500) < 390))
-    keys = """culvert = [{ name = "c", line = [[95, 25], [905, 25]], diameter_m = 1, manning = 0.013 }]
+    keys = f"""culvert = [{{ name = "c", line = [[95, 25], [905, 25]], diameter_m = 1, manning = 0.013 }}]
         level = [
-            { edge = "west", level_m = [[0, 10], [600, 12.02]] },
-            { edge = "east", level_m = [[0, 10], [600, 12]] },
+            {{ edge = "west", level_m = [[0, 10], [600, {12 + head_m}]] }},
+            {{ edge = "east", level_m = [[0, 10], [600, 12]] }},
         ]"""
     m3_s = np.mean(column(solve("out", 14400, CLOSED + keys) / "culverts.csv", "c")[-6:])
     losses = 1.5 + 2 * 9.81 * 0.013**2 * 810 / 0.25 ** (4 / 3)
-    assert m3_s == pytest.approx(np.pi / 4 * (2 * 9.81 * 0.02 / losses) ** 0.5, rel=0.1)
+    assert m3_s == pytest.approx(np.pi / 4 * (2 * 9.81 * head_m / losses) ** 0.5, rel=0.02)
+
+
+@pytest.mark.parametrize("cell_m", [2, 5, 10])
+def test_a_pit_behind_a_culvert_surges_as_a_surge_tank_does(cell_m):
+    pit_x, middle = 9.5 * cell_m + 40, 10.5 * cell_m
+
+    def bed(x, y):
+        return 10 + 10 * ((x > 10 * cell_m) & (np.hypot(x - pit_x, y - middle) > cell_m / 2))
+
+    write_grid(21, 32, cell_m, bed)
+    write_grid(21, 32, cell_m, lambda x, y: (bed(x, y) == 10) * np.where(x < 10 * cell_m, 3, 1.5), "water.asc")
+    keys = f"""initial_depth = "water.asc"
+        level = [{{ edge = "west", level_m = 13 }}]
+        culvert = [{{ line = [[{pit_x - 40}, {middle}], [{pit_x}, {middle}]], diameter_m = 1 }}]"""
+    surge_m = cells(solve("out", 300, CLOSED + keys) / "max_depth.tif")[10, int(pit_x / cell_m)] - 3
+
+    # The water in the pipe as a rigid column.
+    losses, level_m, m_s, dt_s = 1.5 + 2 * 9.81 * 0.013**2 * 40 / 0.25 ** (4 / 3), -1.5, 0, 0.002
+    while m_s >= 0:
+        m_s -= dt_s * (9.81 * level_m + losses * m_s**2 / 2) / 40
+        level_m += dt_s * m_s * np.pi / 4 / cell_m**2
+    assert surge_m == pytest.approx(level_m, rel=0.06)

@@ -8,6 +8,9 @@ use crate::basin::Basin;
 use crate::kernel::sections;
 use crate::settings::MOST_READINGS;
 
+/// The culverts' table.
+pub const CULVERTS: &str = "culverts.csv";
+
 /// Gathers each table, with its file's name.
 pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(String, Readings)>> {
     let (scenario, times_s) = (&model.scenario, &model.gauge_times_s);
@@ -31,10 +34,10 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(Stri
     }
     if !culverts.is_empty() {
         let names = scenario.culverts.iter().map(|culvert| culvert.name.clone()).collect();
-        tables.push(("culverts.csv", table(names, culverts)));
+        tables.push((CULVERTS, table(names, culverts)));
     }
     if let Some(resumed) = &model.resumed {
-        tables.iter_mut().for_each(|(file, table)| resumed.prepend(file, table));
+        tables.iter_mut().for_each(|(file, table)| resumed.prepend(scenario, file, table));
     }
     Ok(tables.into_iter().map(|(file, table)| (file.to_owned(), table)).collect())
 }

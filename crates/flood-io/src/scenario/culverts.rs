@@ -58,6 +58,11 @@ pub struct Culvert {
 }
 
 impl Culvert {
+    /// The heading of one that has no name, by its number in the scenario.
+    pub fn heading(number: usize) -> String {
+        format!("culvert {number}")
+    }
+
     /// The width of all its barrels, in cells.
     pub fn cells_across(&self, cell_m: f64) -> f64 {
         // Rounding must not add a cell.
@@ -97,8 +102,7 @@ impl Scenario {
             let manning = document.within(table, "manning", keys.manning.unwrap_or(0.013), 0.001..=1.0)?;
             let entry_loss = document.within(table, "entry_loss", keys.entry_loss.unwrap_or(0.5), 0.0..=10.0)?;
 
-            let mut name =
-                keys.name.clone().filter(|name| !name.trim().is_empty()).unwrap_or(format!("culvert {number}"));
+            let mut name = keys.name.clone().filter(|name| !name.trim().is_empty()).unwrap_or(Culvert::heading(number));
             while !headings.insert(name.clone()) {
                 name = format!("{name} ({number})");
             }

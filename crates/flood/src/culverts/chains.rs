@@ -16,6 +16,8 @@ use crate::{Model, readings};
 
 /// A node stands for at least this share of a cell's side, so that it holds what a step moves through it.
 const SHORTEST_NODE: f64 = 0.7;
+/// A head this far above both mouths' levels is more than a ripple.
+const PRESSED_M: f64 = 0.01;
 
 /// A culvert, or a strip of one that is wider than a cell.
 pub struct Chain {
@@ -83,9 +85,39 @@ impl Chain {
         (head_m, self.full_m3 / head_m.max(self.height_m))
     }
 
+    /// The water in a node that has a head over its floor.
+    fn node_m3(&self, head_m: f64) -> f64 {
+        let fill = head_m / self.height_m;
+        self.full_m3 * if fill > 1.0 { 1.0 + libm::log(fill) } else { fill }
+    }
+
     /// The water in it, given the parts of all chains.
     pub fn m3(&self, parts: &[Part]) -> f64 {
         parts[self.first..][..self.parts()].iter().step_by(2).map(|node| node.m3).sum()
+    }
+
+    /// If any of its parts is pressed higher than both mouths' levels, as in a barrel that has shrunk, lowers them to the
+    /// line between those, and their flow in proportion. Returns the higher mouth, and the water that no longer fits.
+    pub fn relieve(&self, parts: &mut [Part]) -> Option<(usize, f64)> {
+        let levels_m = parts[self.middle()].ends_m;
+        let is_pressed = |node: usize| {
+            let head_m = self.head_and_area(parts[2 * node].m3).0;
+            head_m > self.height_m && self.floor_m(node) + head_m > levels_m[0].max(levels_m[1]) + PRESSED_M
+        };
+        (1..self.links()).any(is_pressed).then(|| {
+            let (mut held_m3, mut left_m3) = (0.0, 0.0);
+            for node in 1..self.links() {
+                let level_m = levels_m[0] + node as f64 / self.links() as f64 * (levels_m[1] - levels_m[0]);
+                let m3 = &mut parts[2 * node].m3;
+                held_m3 += *m3;
+                *m3 = m3.min(self.node_m3((level_m - self.floor_m(node)).max(0.0)));
+                left_m3 += *m3;
+            }
+            parts.iter_mut().skip(1).step_by(2).for_each(|link| {
+                (link.m3, link.m3_s) = (link.m3 * left_m3 / held_m3, link.m3_s * left_m3 / held_m3);
+            });
+            (usize::from(levels_m[1] > levels_m[0]), held_m3 - left_m3)
+        })
     }
 
     /// Its parts at rest between two levels. It is empty unless both are over its sill.
@@ -94,8 +126,7 @@ impl Chain {
         let is_filled = level_m > self.sill_m();
         (0..self.parts()).map(move |part| {
             let holds = is_filled && part % 2 == 0 && part > 0 && part + 1 < self.parts();
-            let fill = if holds { (level_m - self.floor_m(part / 2)) / self.height_m } else { 0.0 };
-            let m3 = self.full_m3 * if fill > 1.0 { 1.0 + libm::log(fill) } else { fill };
+            let m3 = if holds { self.node_m3(level_m - self.floor_m(part / 2)) } else { 0.0 };
             Part { m3, m3_s: 0.0, ends_m: levels_m }
         })
     }
@@ -165,7 +196,7 @@ impl Chains {
         }
         chains.initial_m3 = chains.first.iter().fold(0.0, |m3, part| m3 + part.m3);
         if let Some(resumed) = &model.resumed {
-            resumed.culverts.fill(&mut chains);
+            resumed.culverts.fill(&scenario.culverts, &mut chains);
         }
         Ok(chains)
     }

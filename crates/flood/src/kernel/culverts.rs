@@ -23,9 +23,10 @@ const MOST_STIRRED: f64 = 0.7;
 const MOST_STIRRED_CELL: f64 = 0.3;
 /// A link that is filling a node may turn at the next step, and has this claim on its water beside one that draws.
 const TURNING: f64 = 0.05;
-/// Losses are linear in the speed below this Froude number, so that a surge dies away. It adds at most a millimetre of
-/// head for each metre of depth to a usual culvert's loss.
+/// A barrel that loses [`LINEAR_LOSSES`] velocity heads has losses that are linear in the speed below this Froude number,
+/// so that a surge dies away. One that loses more has them below the same head: 2 mm for each metre of depth.
 const LINEAR_FROUDE: f64 = 0.05;
+const LINEAR_LOSSES: f64 = 1.5;
 /// A difference of level below this share of the depths is rounding, and would stir a lake.
 const ROUNDING: f64 = super::momentum::ROUNDING as f64;
 
@@ -296,7 +297,7 @@ impl<'a> Barrels<'a> {
             let driven_m3_s = Some(sign * old_m3_s + gain_m2_s * fall_m).filter(|&m3_s| m3_s > 0.0)?;
             // Friction is implicit: Q·(1 + drag·max(Q, linear)) = driven.
             let drag = gain_m2_s * losses / (links * 2.0 * GRAVITY * area_m2 * area_m2);
-            let linear_m3_s = LINEAR_FROUDE * area_m2 * (GRAVITY * depth_m).sqrt();
+            let linear_m3_s = LINEAR_FROUDE * area_m2 * (GRAVITY * depth_m * (LINEAR_LOSSES / losses).min(1.0)).sqrt();
             let m3_s = driven_m3_s / (0.5 + (0.25 + drag * driven_m3_s).sqrt()).max(1.0 + drag * linear_m3_s);
             Some(Part { m3: most_m3, m3_s: sign * m3_s.min(up.most_m3_s).min(most_m3 / dt_s), ends_m })
         };

@@ -73,7 +73,11 @@ impl Keeper {
     fn keep(&mut self, flow: &mut Flow, basin: &Basin, clock: &Clock) -> Result<()> {
         let (model, moment, time_s) = (Arc::clone(&self.model), MOMENTS[self.clocks.len()], clock.memory().now_s);
         self.clocks.push(clock.memory().clone());
-        let (transit, bytes) = culverts::keep(&model.chains, &basin.culverts(flow, &format!("{moment} culverts"))?)?;
+        let (transit, bytes) = culverts::keep(
+            &model.scenario.culverts,
+            &model.chains,
+            &basin.culverts(flow, &format!("{moment} culverts"))?,
+        )?;
         if !transit.is_empty() {
             flow.write_file(&model.own(&self.name(format!("{moment}/{}", culverts::FILE))), bytes);
         }

@@ -36,6 +36,9 @@ pub struct Past {
     is_regraded: bool,
     /// Why the flood is not one run's.
     pub notes: Vec<String>,
+    /// The times of the snapshots. They follow the rest in the file, from version 3 of the state on.
+    #[serde(skip)]
+    snapshots_s: Option<Vec<f64>>,
 }
 
 /// Compares a model with the state that it continues, if any, and has `find` complete it with its edges.
@@ -57,7 +60,8 @@ pub fn settle(
     let sections =
         model.scenario.sections.iter().map(|it| (format!("section {:?}", it.name), forcing::text(&it.faces)));
     past.meters = gauges.chain(sections).collect();
-    past.breaches_s = model.scenario.weirs.iter().flat_map(|weir| &weir.breach).map(|it| it.during_s.start).collect();
+    past.breaches_s = model.scenario.breaches().map(|it| it.during_s.start).collect();
+    past.snapshots_s = Some(model.scenario.snapshots_s.clone());
 
     let (mut changed, mut kept_edges) = (Vec::new(), None);
     if let Some(state) = &state {
@@ -75,7 +79,9 @@ pub fn settle(
             if sampled.is_some() {
                 history.take_rain(&past.history, if is_same_rain { 0.0 } else { end_s });
             }
+            let snapshots = kept.note_on_snapshots(&model.scenario, end_s);
             (past.history, past.notes, kept_edges) = (history, kept.notes, Some(kept.edges));
+            past.notes.extend(snapshots);
             changed.extend(series);
             let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
             model.resumed = Some(resumed.map_err(bad_input)?);
@@ -139,14 +145,17 @@ impl Past {
     /// A state of version 1 has none.
     fn read(state: &KeptState) -> Result<Option<Self>> {
         let is_sound = |past: &Self| past.history.is_sound();
-        let read =
-            || postcard::from_bytes(&state.bytes(FILE)?).ok().filter(is_sound).ok_or_else(|| state.damaged(FILE));
+        let decode = |bytes: &[u8]| {
+            let (past, rest) = postcard::take_from_bytes(bytes).ok()?;
+            Some(Self { snapshots_s: if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? }, ..past })
+        };
+        let read = || decode(&state.bytes(FILE)?).filter(is_sound).ok_or_else(|| state.damaged(FILE));
         state.has(FILE).then(read).transpose().map_err(bad_input)
     }
 
     /// A breach that is whole at time 0 is an opening, and counts as a change to the weirs.
     fn check_breaches(&self, new: &Scenario, end_s: f64) -> Result<()> {
-        let breaches = new.weirs.iter().flat_map(|weir| &weir.breach).filter(|it| it.during_s.end > 0.0);
+        let breaches = new.breaches().filter(|it| it.during_s.end > 0.0);
         match breaches.map(|it| it.during_s.start).find(|time_s| *time_s < end_s && !self.breaches_s.contains(time_s)) {
             Some(time_s) => Err(bad_input(format!(
                 "`continue_from`: the first run had no breach at {time_s} s, and that time is past. Times count from \
@@ -154,6 +163,17 @@ impl Past {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Steps end on snapshots, so a run with other ones takes other steps.
+    fn note_on_snapshots(&self, new: &Scenario, end_s: f64) -> Option<String> {
+        let inside = |all_s: &[f64]| Vec::from_iter(all_s.iter().copied().filter(|&at_s| 0.0 < at_s && at_s < end_s));
+        (inside(self.snapshots_s.as_ref()?) != inside(&new.snapshots_s)).then(|| {
+            format!(
+                "the run that was continued had other snapshots before {end_s} s. Steps end on those, so the results \
+                 differ slightly from those of one run of this scenario"
+            )
+        })
     }
 
     fn check_meters(&self, new: &Past) -> Result<()> {
@@ -169,7 +189,10 @@ impl Past {
 
 /// Writes it into the state at the run's end, and returns the names of its files there.
 pub fn keep(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Result<[String; 2]> {
-    flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&model.past)?);
+    flow.write_file(
+        &model.own(&KeptState::result_name(FILE)),
+        postcard::to_stdvec(&(&model.past, &model.past.snapshots_s))?,
+    );
     let depths =
         recorder::water_map(model, basin, KeptState::result_name(regraded::LEVEL), DEPTH, model.scenario.duration_s);
     write_maps(flow, &model.last_terrain(), &[Map { on_terrain: true, convert: Convert::Positive, ..depths }])?;

@@ -12,7 +12,7 @@ use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcin
 use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::{DEPTH, records};
 use crate::tally::Tally;
-use crate::{SCHEME, ground, survey};
+use crate::{SCHEME, ground, readings, survey};
 
 /// The moment that a run continues from.
 pub struct Resumed {
@@ -58,7 +58,9 @@ impl Resumed {
         let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables }: Summary =
             summary.map_err(|_| damaged(SUMMARY))?;
         let is_table = |(_, it): &(String, Readings)| {
-            !it.times_s.is_empty() && it.values.len() == it.names.len() * it.times_s.len()
+            it.times_s == tables[0].1.times_s
+                && !it.times_s.is_empty()
+                && it.values.len() == it.names.len() * it.times_s.len()
         };
         let times_s = [0.0, clocks[0].now_s, clocks[1].now_s];
         let ends_with_the_run = (clocks[1].now_s / state.time_s() - 1.0).abs() < 1e-9;
@@ -170,17 +172,31 @@ impl Resumed {
         self.regraded.iter().try_for_each(|regraded| regraded.forget(block, tile))
     }
 
-    /// Fills a table's rows up to this moment from the kept one, by their names and times. What that lacks is NaN.
-    pub fn prepend(&self, file: &str, table: &mut Readings) {
+    /// Gives a table its rows up to this moment from the kept one. A column that this lacks is NaN there. If the kept
+    /// rows lack some of its times, they take the place of all those.
+    pub fn prepend(&self, scenario: &Scenario, file: &str, table: &mut Readings) {
         let kept = self.tables.iter().find(|(name, _)| name == file).map(|(_, kept)| kept);
-        let columns = kept.into_iter().flat_map(|kept| kept.names.iter().zip(kept.values.chunks(kept.times_s.len())));
-        let columns: HashMap<_, _> = columns.collect();
-        let earlier = table.times_s.iter().take_while(|&&time_s| time_s <= self.clock.now_s);
-        let rows = Vec::from_iter(earlier.map(|time_s| kept?.times_s.binary_search_by(|at| at.total_cmp(time_s)).ok()));
-        for (name, values) in table.names.iter().zip(table.values.chunks_mut(table.times_s.len())) {
-            for (value, row) in values.iter_mut().zip(&rows) {
-                *value = columns.get(name).zip(*row).map_or(f32::NAN, |(column, row)| column[row]);
-            }
+        let headings = kept.map_or(&[][..], |kept| &kept.names);
+        let places: HashMap<_, _> = headings.iter().zip(0..).collect();
+        let columns = match file {
+            readings::CULVERTS => self.culverts.columns(scenario, headings),
+            _ => table.names.iter().map(|name| places.get(name).copied()).collect(),
+        };
+
+        // All the kept tables have the same times.
+        let kept_s = self.tables.first().map_or(&[][..], |(_, kept)| &kept.times_s);
+        let past = |times_s: &[f64]| times_s.partition_point(|&time_s| time_s <= self.clock.now_s);
+        let (earlier_s, later_s) = table.times_s.split_at(past(&table.times_s));
+        let rows = earlier_s.iter().map(|time_s| kept_s.binary_search_by(|at| at.total_cmp(time_s)).ok());
+        let rows = rows.collect::<Option<Vec<_>>>().unwrap_or_else(|| (0..past(kept_s)).collect());
+
+        let mut values = Vec::new();
+        for (column, own) in columns.into_iter().zip(table.values.chunks(table.times_s.len())) {
+            let value = |row: &usize| Some(kept?.values[column? * kept_s.len() + row]);
+            values.extend(rows.iter().map(|row| value(row).unwrap_or(f32::NAN)));
+            values.extend(&own[earlier_s.len()..]);
         }
+        let times_s = rows.iter().map(|&row| kept_s[row]).chain(later_s.iter().copied()).collect();
+        (table.times_s, table.values) = (times_s, values);
     }
 }
