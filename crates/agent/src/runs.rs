@@ -456,7 +456,9 @@ impl Hosted {
             }
             Event::Report(..) | Event::Exited { .. } | Event::Output(..) => {}
         }
-        let is_ending = |report: &_| matches!(report, Report::Computed | Report::Delivered | Report::Failed { .. });
+        let is_ending = |report: &_| {
+            matches!(report, Report::Computed | Report::Delivered | Report::Failed { .. } | Report::Spoilt(_))
+        };
         let other = match event {
             Event::Output(source, line) => {
                 self.output.push(source, line);

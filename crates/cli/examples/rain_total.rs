@@ -1,8 +1,8 @@
 //! A test program whose kernels read an input: `rain_total STEPS RAIN FOLDER`.
 //!
 //! Each step adds the number in the file RAIN to a total, and that to a sum. Files in the folder steer it. With
-//! `spoil-N`, the kernel of step N overwrites RAIN. The walk stops after step N while `brake-N` exists. With `early`, each
-//! step exports the total at once.
+//! `spoil-N`, the kernel of step N overwrites RAIN. The walk stops after step N while `brake-N` exists, and says so by
+//! `reached-N`. With `early`, each step exports the total at once, and with `early-sum` the sum.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -27,8 +27,12 @@ fn main() -> ExitCode {
             if folder.join("early").exists() {
                 flow.export_now(|flow| flow.export(far, &format!("total-{step}.bin"), 0));
             }
+            if folder.join("early-sum").exists() {
+                flow.export_now(|flow| flow.export(near, &format!("sum-{step}.bin"), 0));
+            }
             flow.read(near)?;
             while folder.join(format!("brake-{step}")).exists() {
+                fs::create_dir_all(folder.join(format!("reached-{step}")))?;
                 sleep(Duration::from_millis(20));
             }
         }

@@ -48,6 +48,8 @@ pub struct Config {
     pub restart_limit: u32,
     /// Whether the user vouches that a change of software since the last save leaves the result as it is.
     pub any_software: bool,
+    /// Whether each machine has its own copies of the inputs, which it checks when a node ends.
+    pub copies_inputs: bool,
     /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
     pub seed: u64,
     /// [`Rules::ALL`], except in the simulator.
@@ -71,6 +73,7 @@ impl Config {
             patience: Duration::from_secs(5),
             restart_limit: 9,
             any_software: false,
+            copies_inputs: false,
             seed,
             rules: Rules::ALL,
         }

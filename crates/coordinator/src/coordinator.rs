@@ -137,8 +137,11 @@ impl Coordinator {
             }
             Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
             Event::Spawned(machine, process) => self.spawned(machine, process),
-            Event::Exited { instance, signalled, how, crash } if run.is_current(instance) => {
-                self.failures.exited(run, instance.node, signalled, &how, crash.as_deref())
+            Event::Exited { instance, signalled, how, crash } => {
+                if run.is_current(instance) {
+                    self.failures.exited(run, instance.node, signalled, &how, crash.as_deref());
+                }
+                run.leavers.ended(instance);
             }
             Event::Report(instance, report) => self.report(instance, report),
             Event::Persisted => run.outbox.persisted(),
@@ -151,7 +154,7 @@ impl Coordinator {
                 run.note(Change::MustRollBack);
             }
             Event::Move(node) if run.has_node(node) => relocation::move_on_request(run, node),
-            Event::Exited { .. } | Event::CollectFailed(..) | Event::Move(_) => {}
+            Event::CollectFailed(..) | Event::Move(_) => {}
             Event::Cancel => run.end(Outcome::Cancelled),
         }
         self.pass_on_changes();
@@ -192,6 +195,11 @@ impl Coordinator {
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
+            |this| {
+                if this.run.leavers.is_overdue(&mut this.run.clock) {
+                    this.run.note(Change::MustRollBack);
+                }
+            },
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| this.relocation.poll(&mut this.run),
@@ -202,7 +210,10 @@ impl Coordinator {
             |this| this.saves.confirm(&mut this.run),
             |this| this.saves.watch_machines(&mut this.run),
             |this| {
-                if this.relocation.prepare_reshard(&mut this.run) && !this.shifts.is_under_way() {
+                if this.relocation.prepare_reshard(&mut this.run)
+                    && !this.shifts.is_under_way()
+                    && this.run.leavers.is_empty()
+                {
                     this.saves.announce_if_due(&mut this.run);
                 }
             },
@@ -313,6 +324,7 @@ impl Coordinator {
             Change::Spawning(node, machine) => self.search.spawning(&mut self.run, node, machine),
             Change::MustRollBack => self.recovery.roll_back(),
             Change::RolledBack => {
+                self.run.leavers = Default::default();
                 self.recovery.rolled_back();
                 self.saves.rolled_back();
             }
@@ -440,11 +452,13 @@ impl Coordinator {
                 _ => self.failures.vanished(&mut self.run, node),
             }
         }
+        self.run.leavers.give_up(machine.id);
     }
 
     fn machine_lost(&mut self, machine: MachineId) {
         let run = &mut self.run;
         let nodes = run.hosts.disconnect(machine);
+        run.leavers.give_up(machine);
         if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
             self.balance.machine_gone();
             self.crowding.take_stock(run, self.saves.seconds());
@@ -482,7 +496,8 @@ impl Coordinator {
     fn report(&mut self, instance: Instance, report: Report) {
         self.pass_on_changes();
         let (run, node) = (&mut self.run, instance.node);
-        if !run.is_current(instance) {
+        // What a replaced process has sent may still be in use.
+        if !run.is_current(instance) && !matches!(report, Report::Spoilt(_)) {
             if let (Report::Saved(ack), false) = (report, run.config.rules.on(Rule::Fencing)) {
                 self.saves.saved(run, ack);
             }
@@ -565,6 +580,7 @@ impl Coordinator {
                 self.search.node_broken(run, node);
                 self.failures.no_port(run, node, &error);
             }
+            Report::Spoilt(error) => run.fail(error),
             Report::NotDeterministic(error) => Failures::not_deterministic(run, error),
             Report::Failed { error, bad_input } => {
                 let cause = if bad_input { Cause::BadInput } else { Cause::Other };

@@ -11,6 +11,7 @@ use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::Clock;
 use crate::hosts::{Host, Hosts};
+use crate::leavers::Leavers;
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
 use crate::record::{Assignment, add_counters};
@@ -80,6 +81,7 @@ pub(crate) struct Run {
     pub outbox: Outbox,
     pub hosts: Hosts,
     pub nodes: Nodes,
+    pub leavers: Leavers,
     pub walks: Walks,
     pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
@@ -101,6 +103,7 @@ impl Run {
             outbox: Outbox::default(),
             hosts: Hosts::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
+            leavers: Leavers::default(),
             walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
@@ -347,6 +350,10 @@ impl Run {
         }
         if let Some(machine) = self.machine_of(node) {
             self.outbox.push(Action::Kill(machine, self.instance(node)));
+            let has_process = self.nodes[node].process.is_some() && self.hosts.is_connected(machine);
+            if self.config.copies_inputs && has_process && self.nodes[node].may_have_run() {
+                self.leavers.add(self.instance(node), machine, now);
+            }
         }
         let dir = self.nodes[node].dir.clone();
         let mut next = Node { dir, short_of_copies: self.has_part(node), ..Node::default() };

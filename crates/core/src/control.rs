@@ -403,4 +403,7 @@ pub enum Report {
     Sealing(u64),
     /// The audit has found a kernel that is not deterministic. The run fails, and its saves may hold such work.
     NotDeterministic(String),
+    /// From the node's host: its machine's copy of an input is not as it should be. The run fails, and all work since its
+    /// last save is in doubt, on any machine.
+    Spoilt(String),
 }

@@ -139,9 +139,14 @@ impl Pin {
         self.kind == Kind::Program
     }
 
+    /// Whether it is a [`Pin::copy`].
+    pub fn is_copy(&self) -> bool {
+        self.kind == Kind::Copy
+    }
+
     /// Whether it is a machine's own copy and is gone, so that the node should move and the run need not fail.
     pub fn is_lost_copy(&self) -> bool {
-        self.kind == Kind::Copy && !Path::new(&self.absolute).exists()
+        self.is_copy() && !Path::new(&self.absolute).exists()
     }
 
     /// Says what is wrong if the file is no longer the one that was pinned.

@@ -26,7 +26,7 @@ use super::questions::{is_question, vouch};
 use super::silence::Liveness;
 use super::software::{self, Software};
 use super::supervisor::{Descriptors, Supervised};
-use super::{Event, Frame, Setup, Sink, is_disk_trouble};
+use super::{Event, Frame, Setup, Sink, Unready, is_disk_trouble};
 use crate::disk;
 
 /// A report can name every tile of a node.
@@ -259,6 +259,8 @@ impl Node {
         if pin.is_lost_copy() {
             let error = format!("{} is gone from its machine", pin.path().display());
             (self.sink)(Event::Report(self.instance, Report::Broken(error)));
+        } else if pin.is_copy() {
+            (self.sink)(Event::Report(self.instance, Report::Spoilt(error)));
         } else {
             self.fail(error);
         }
@@ -268,7 +270,13 @@ impl Node {
     /// Checks the bytes of the machine's own copies, which the pins can't vouch for.
     async fn copies_hold(&self) -> bool {
         let Some(reread) = &self.setup.reread else { return true };
-        reread().await.map_err(|unready| (self.sink)(Event::Report(self.instance, unready.into_report()))).is_ok()
+        let report = match reread().await {
+            Ok(()) => return true,
+            Err(Unready::Run(error)) => Report::Spoilt(error),
+            Err(unready) => unready.into_report(),
+        };
+        (self.sink)(Event::Report(self.instance, report));
+        false
     }
 
     fn fail(&self, error: String) {
@@ -299,6 +307,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
+        Report::Spoilt(_) => false,
     }
 }
 

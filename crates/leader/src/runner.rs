@@ -13,6 +13,7 @@ use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
+use ledgerline_core::control::Report;
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use ledgerline_host::Command;
 use ledgerline_host::drive::{self, Once, Step};
@@ -99,6 +100,7 @@ pub fn launch(
     // A repair commits no save, so it makes the copies that the active machines can hold.
     let machines = if repairs { attainable(registry, run.copies()) } else { machines_with_cores(registry).max(COPIES) };
     config.machines = machines.min(run.copies()) as u8;
+    config.copies_inputs = !repairs;
     let mut coordinator = match record.cloned() {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
@@ -128,6 +130,7 @@ pub fn launch(
         persisting: None,
         collecting: None,
         has_met_gap: false,
+        is_spoilt: false,
         logging: None,
         parts: Vec::new(),
         superfluous: BTreeSet::new(),
@@ -173,6 +176,8 @@ struct Runner {
     collecting: Option<AbortOnDropHandle<Collected>>,
     /// Whether the run has gone back to its save for exports that no part has. If they still lack, that save has their tasks.
     has_met_gap: bool,
+    /// Whether a machine has found its copy of an input damaged. What came of that may be in any machine's early parts.
+    is_spoilt: bool,
     logging: Option<BoxFuture<'static, ()>>,
     collection: Arc<Collection>,
     early: EarlyParts,
@@ -252,6 +257,7 @@ impl Runner {
                 for event in events {
                     match event.for_coordinator(machine) {
                         Ok(event) => {
+                            self.is_spoilt |= matches!(event, Event::Report(_, Report::Spoilt(_)));
                             self.early.note(machine, &event);
                             self.gate.pass(event).into_iter().for_each(|event| self.handle(event));
                         }
@@ -456,6 +462,11 @@ impl Runner {
             return self.leader.repair_ended(self.id, &outcome);
         }
         OptionFuture::from(self.logging.take()).await;
+        if self.is_spoilt && outcome != Outcome::Complete {
+            self.early.tasks.shutdown().await;
+            OptionFuture::from(self.persisting.take()).await;
+            self.leader.commit(Edit::Spoilt(self.id)).await;
+        }
         if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
             self.leader.commit(redone).await;
         }

@@ -151,6 +151,8 @@ pub enum Edit {
     RemoveUnknown(RunId),
     /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
     Swept(BTreeSet<Blob>),
+    /// Removes the early parts since a run's last save, which may have been computed from a damaged input.
+    Spoilt(RunId),
 }
 
 impl Registry {
@@ -260,7 +262,9 @@ impl Registry {
             Edit::Swept(parts) => self.removed_parts.retain(|part| !parts.contains(part)),
             Edit::FoundParts(id, parts) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
-                (&parts - &run.early_parts).into_iter().for_each(|part| early::EarlyParts::of(run).add(part));
+                (&(&parts - &run.early_parts) - &self.removed_parts)
+                    .into_iter()
+                    .for_each(|part| early::EarlyParts::of(run).add(part));
             }
             Edit::Superfluous(id, parts) => {
                 let run = self.runs.get_mut(&id)?;
@@ -273,6 +277,11 @@ impl Registry {
             Edit::Redone(id, parts) => {
                 let mut early = early::EarlyParts::of(self.runs.get_mut(&id)?);
                 parts.iter().for_each(|part| early.forget(part));
+            }
+            Edit::Spoilt(id) => {
+                let run = self.runs.get_mut(&id)?;
+                run.early_parts = &run.early_parts - &run.unsaved_parts;
+                self.removed_parts.append(&mut run.unsaved_parts);
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

@@ -175,18 +175,58 @@ fn going_back_to_the_save_undoes_rot_on_a_machine_that_is_lost() {
     assert_eq!(sum_after_rot_and_loss("roll-back"), 1 + 2 + 3 + 4);
 }
 
-/// Node 1 reads rotten rain in steps 2 and 3, and its machine then dies.
+#[test]
+fn rot_on_a_machine_that_is_drained_fails_the_run() {
+    let scene = Scene::new();
+    let (cluster, machine) = run_on_rotten_rain(&scene, "replay");
+    cluster.ask("admin", &format!("cluster drain {}", cluster.machines[machine].name)).says(0, &[]);
+    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
+    assert_eq!(sum_of(&scene, &cluster, "resume 1"), 1 + 2 + 3 + 4);
+}
+
+#[test]
+fn rot_stays_in_no_early_export_of_another_machine() {
+    let scene = Scene::new();
+    fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
+    let (cluster, _) = run_on_rotten_rain(&scene, "replay");
+    let is_shown = || {
+        cluster.ask("ana", "fetch 1 --out out");
+        scene.path("out/ledgerline-partial/sum-3.bin").exists()
+    };
+    wait_for("the export", || is_shown().then_some(()));
+    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
+    assert!(!is_shown());
+    assert_eq!(sum_of(&scene, &cluster, "resume 1"), 1 + 2 + 3 + 4);
+    assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
+}
+
 fn sum_after_rot_and_loss(recovery: &str) -> u64 {
     let scene = Scene::new();
-    let cluster = StandIn::up(&scene, "--machines 3 --cores 1");
+    let (cluster, machine) = run_on_rotten_rain(&scene, recovery);
+    cluster.kill(&[machine]);
+    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+    sum_of(&scene, &cluster, "wait 1")
+}
+
+fn sum_of(scene: &Scene, cluster: &StandIn, command: &str) -> u64 {
+    cluster.ask("ana", &format!("{command} --out out")).says(0, &[]);
+    u64::from_le_bytes(fs::read(scene.path("out/sum.bin")).unwrap().try_into().unwrap())
+}
+
+/// A run that waits after step 3 of 4, and the machine on which node 1 has read rotten rain since step 2.
+fn run_on_rotten_rain<'a>(scene: &'a Scene, recovery: &str) -> (StandIn<'a>, usize) {
+    let cluster = StandIn::up(scene, "--machines 4 --cores 1");
     let (program, signs) = (example("rain_total"), scene.path("signs"));
     scene.script("model", &format!("exec '{}' 4 $1 '{}'", program.display(), signs.display()));
     ["brake-1", "brake-3"].iter().for_each(|sign| fs::create_dir_all(signs.join(sign)).unwrap());
     fs::write(scene.path("rain"), "1").unwrap();
     cluster.json("ana", &format!("submit --nodes 2 --save-every 1000 --audit 0 --recovery {recovery} ./model rain"));
-    let after =
-        |tasks| wait_for("tasks", || Some(cluster.json("ana", "ps 1 --json")).filter(|it| it["tasks_done"] == tasks));
-    let name = after(2)["nodes"][1]["machine"].clone();
+    let after = |step: u32| wait_for("a step", || signs.join(format!("reached-{step}")).exists().then_some(()));
+    after(1);
+    let name =
+        wait_for("its place", || cluster.json("ana", "ps 1 --json")["nodes"][1]["machine"].as_str().map(String::from));
     let machine = cluster.machines.iter().position(|it| name == it.name).unwrap();
     let mut files = walkdir::WalkDir::new(cluster.machines[machine].dir.join("runs/1/files")).into_iter().flatten();
     let rain = files.find(|file| file.file_name() == "rain").unwrap().into_path();
@@ -195,11 +235,8 @@ fn sum_after_rot_and_loss(recovery: &str) -> u64 {
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(b"9", 0).and_then(|()| file.set_modified(modified)).unwrap();
     fs::remove_dir(signs.join("brake-1")).unwrap();
-    after(6);
-    cluster.kill(&[machine]);
-    fs::remove_dir(signs.join("brake-3")).unwrap();
-    cluster.ask("ana", "wait 1 --out out").says(0, &[]);
-    u64::from_le_bytes(fs::read(scene.path("out/sum.bin")).unwrap().try_into().unwrap())
+    after(3);
+    (cluster, machine)
 }
 
 #[test]

@@ -44,6 +44,26 @@ fn a_slow_save_is_given_up_only_once_nothing_moves() {
 }
 
 #[test]
+fn no_save_is_made_until_a_moved_nodes_machine_has_checked_its_inputs_or_all_have_gone_back() {
+    for answers in [true, false] {
+        let mut stage = Stage::new(3, 4, |config| config.copies_inputs = true);
+        stage.save(5);
+        let (save, instance) =
+            (stage.announced(), Instance { epoch: stage.announced().unwrap().epoch, node: 1, incarnation: 0 });
+        stage.happen(Event::Move(1));
+        stage.work(8);
+        stage.wait(30);
+        assert_eq!((stage.announced(), stage.view().roll_backs), (save, 0));
+        if answers {
+            stage.happen(Event::Exited { instance, signalled: true, how: String::new(), crash: None });
+        }
+        stage.wait(40);
+        stage.save(9);
+        assert_eq!((stage.view().tasks_saved, stage.view().roll_backs), (27, u64::from(!answers)));
+    }
+}
+
+#[test]
 fn replay_restarts_one_node_and_keeps_its_counters() {
     let mut stage = Stage::new(3, 3, |_| {});
     stage.save(5);
