@@ -22,6 +22,8 @@ bed is constant in a batch and the same at any block size. The crests on the not
 A breach after the run's end now changes no bit. One within it ends a batch, as a snapshot does. At half of its fall, a gradual breach passes 0.87 of
 1.705·L·H^1.5, and 0.86 once it has fallen.
 
-**Cost.** Up to 200 more batches for each gradual breach of a bank, and a copy of the bed in each task near a notch. Neither was timed.
+**Cost.** Up to 200 more batches for each gradual breach of a bank, and a copy of the bed in each task near a notch. One river took 4,069 steps,
+and 3,971 before. A bank under 2 m of still water that goes at once leaves a hollow, whose collapse reached 1.6 m above the lake and 4.4 m/s. Over 300 s it
+was 3 cm and 0.04 m/s. Keeping the level instead would make water out of the bank.
 
 **Tests.** `python/tests/test_flood_breaches.py`. Those of the four symptoms were expected failures before, with looser limits.
