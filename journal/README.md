@@ -244,6 +244,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
+- [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)

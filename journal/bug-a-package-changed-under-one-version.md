@@ -14,3 +14,6 @@ a repository. Hashing every package would have changed the line of each untouche
 **Later.** That missed a released package whose compiled code or data is replaced, and two wheels with one version. Now every file that `RECORD` has a hash for is compared
 with it, and all code counts in a package that came from no index. The test is `test_a_resume_does_not_mix_a_packages_compiled_code_or_data`. Listing NumPy, SciPy, pandas, xarray,
 Numba and Rasterio went from 1.1 s to 1.7 s. Two indexes that serve different files under one version are still taken for one.
+
+A model testing the clients then found that a library on `PYTHONPATH` counted, but not what it imports. Those imports are followed now, but for those of its tests. The test is
+`test_a_resume_does_not_mix_two_versions_of_what_a_library_imports`.

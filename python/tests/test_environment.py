@@ -142,6 +142,19 @@ def test_a_resume_does_not_mix_two_values_of_a_variable_that_a_package_reads(sce
     assert ll.load("out")["y"].tolist() == [2000] * 2
 
 
+def test_a_resume_does_not_mix_two_versions_of_what_a_library_imports(scene, script):
+    site = Path(os.environ["PYTHONPATH"])
+    (site / "friction.py").write_text("import drag\nFACTOR = 1\n")
+    about = site / "drag-0.dist-info"
+    about.mkdir()
+    (site / "drag.py").touch()
+    (about / "RECORD").write_text("drag.py,,\n")
+    (about / "METADATA").write_text("Name: drag\nVersion: 1.0\n")
+    interrupt_locally(scene, script)
+    (about / "METADATA").write_text("Name: drag\nVersion: 1.1\n")
+    assert "has drag 1.1" in scene.command(*RUN, script, code=1)
+
+
 def test_a_resume_without_its_record_does_not_mix_two_versions_of_a_package(scene, script):
     site = Path(os.environ["PYTHONPATH"])
     install(site, 1, "1.0")

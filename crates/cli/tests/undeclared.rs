@@ -159,6 +159,19 @@ fn a_file_after_an_equals_sign_is_an_input() {
 }
 
 #[test]
+fn verify_tells_inputs_of_one_name_apart() {
+    let scene = scene("", &["dem", "old/dem"]);
+    scene.script("model", "for it; do cat ${it#*=}; done\nexec ./program sum");
+    fs::write(scene.path("dem"), "2").unwrap();
+    for what in ["--new=dem old/dem", "--old=old/dem dem", "--new=dem --old=old/dem", "--old=old/dem --new=dem"] {
+        scene.run("--sequential", &format!("./model {what}")).complete();
+        scene.ledgerline(&format!("verify --recompute out ./model {what}")).says(0, &[]);
+        let swapped = what.replace("old/dem", "@").replace("dem", "old/dem").replace('@', "dem");
+        scene.ledgerline(&format!("verify out ./model {swapped}")).says(1, &["another hash"]);
+    }
+}
+
+#[test]
 fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
     let prelude = "echo a >${1#*=}\nexec 7>>${2#*=}\necho b >&7\necho c >>log\ncat log ${1#*=}\n\
                    echo d >tmp.$$\ncat tmp.$$\nrm tmp.$$\necho e >new.$$\nmv new.$$ ${3#*=}";

@@ -36,6 +36,12 @@ def code_of(module: str) -> list[Path]:
     return [Path(spec.origin)] if spec and spec.origin and Path(spec.origin).is_file() else []
 
 
+def is_own_source(file: Path) -> bool:
+    """Whether its imports count. An installed package and a test import much that a run never uses."""
+    is_a_test = file.name == "conftest.py" or file.name.startswith("test_")
+    return file.suffix == ".py" and not is_a_test and not {"site-packages", "dist-packages"} & set(file.parts)
+
+
 def installers(module: str) -> list[metadata.Distribution]:
     """The distributions that put a module where Python finds it."""
     spec = util.find_spec(module)
@@ -75,12 +81,16 @@ def with_hash(code: list[Path]) -> str:
 
 def describe(files: list[str]) -> dict[str, str]:
     found, unread = {"Python": "{}.{}.{}".format(*sys.version_info)}, []
-    for module in {name for file in files for name in imports(file)} - sys.stdlib_module_names - {"__main__"}:
+    modules, seen = {name for file in files for name in imports(file)}, {"__main__", *sys.stdlib_module_names}
+    while modules := modules - seen:
+        seen.add(module := modules.pop())
         if distributions := installers(module):
             unread += distributions
         elif code := code_of(module):
             # It is on PYTHONPATH, or installed to be edited, so no version vouches for it.
             found[module] = with_hash(code)
+            if module != "ledgerline":
+                modules.update(name for file in code if is_own_source(file) for name in imports(str(file)))
     while unread:
         distribution = unread.pop()
         about = distribution.metadata

@@ -1,5 +1,6 @@
 //! Holds a command and its inputs against those that a run recorded, each in its place.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
@@ -71,15 +72,23 @@ fn pair_arguments<'a>(report: &'a Report, args: &[OsString], findings: &mut Find
     let (recorded, mut pairs) = (&report.provenance, Vec::new());
     let words = recorded.command.get(1..).unwrap_or_default();
     findings.note(format_args!("the number of arguments of `{}`", recorded.command.join(" ")), words.len(), args.len());
-    // The report has the arguments' files first and in order, so the first that is left is the one that a word named.
+    // The report has the plain arguments' files first and in order, so the first that is left is the one that a word
+    // named. Those after a `=` are last, and outputs are left out, so there the longer name chooses first.
     let (mut left, mut taken) = (Vec::from_iter(&recorded.inputs), HashMap::new());
-    for (then, now) in words.iter().zip(args) {
-        let (before, path) = path_in(now).unwrap_or((now, Path::new("")));
+    let mut both = Vec::from_iter(
+        words.iter().zip(args).map(|(then, now)| (then, now, path_in(now).unwrap_or((now, Path::new(""))))),
+    );
+    both.sort_by_key(|(then, _, (before, _))| {
+        (!before.is_empty()).then(|| Reverse(then.len().saturating_sub(before.len())))
+    });
+    for (then, now, (before, path)) in both {
         let named = then.strip_prefix(&*before.to_string_lossy()).filter(|_| path.is_file());
         let source = named.and_then(|named| {
             *taken.entry(named).or_insert_with(|| {
                 let named = PathBuf::from_iter(Path::new(named).components().filter(|it| *it != Component::CurDir));
-                Some(left.remove(left.iter().position(|source| Path::new(&source.path).ends_with(&named))?))
+                let mut fits = left.iter().map(|source| Path::new(&source.path).ends_with(&named));
+                let place = if before.is_empty() { fits.position(|it| it) } else { fits.rposition(|it| it) };
+                Some(left.remove(place?))
             })
         });
         match source {
