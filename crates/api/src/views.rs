@@ -118,6 +118,11 @@ pub struct Line {
     pub text: String,
 }
 
+impl Line {
+    /// How the event of a run's failure begins.
+    pub const FAILURE: &str = "the run has failed";
+}
+
 /// What is wanted of a machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -162,6 +167,8 @@ pub struct MachineView {
     pub standing: Standing,
     /// Whether its agent is connected to the leader.
     pub up: bool,
+    /// Whether the leader has yet to hear from it or give it up, so that it is neither up nor down.
+    pub awaited: bool,
     /// Whether it has a vote in the registry.
     pub voter: bool,
     /// Whether it leads the registry.

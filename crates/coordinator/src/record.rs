@@ -31,6 +31,9 @@ pub struct Record {
     pub(crate) roll_backs: u64,
     /// How long the run has computed, if it has begun.
     pub(crate) ran_for: Option<Duration>,
+    /// The tasks that were saved already when that time began.
+    #[serde(default)]
+    pub(crate) tasks_resumed: u64,
     /// What replaced incarnations last reported.
     pub(crate) retired: Counters,
     /// The tasks whose kernels have failed once.
@@ -113,6 +116,7 @@ impl Record {
             roll_backs: 0,
             reshards: 0,
             ran_for,
+            tasks_resumed: self.floor(),
             retired: Counters::default(),
             suspect_tasks: Vec::new(),
             ..self.with_layouts()

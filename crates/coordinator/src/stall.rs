@@ -202,9 +202,18 @@ impl Stall {
         } else {
             "tiles are missing, whose names can't be learnt without the saved values of flow.read".into()
         };
+        let holders = self.lacks.keys().flat_map(|&node| run.assignment(node).holders.iter().copied().chain([node]));
+        let mut away = BTreeSet::from_iter(holders.flat_map(|disk| run.hosts.folders_of(disk)));
+        away.retain(|&machine| !run.hosts.is_connected(machine));
+        // A new leader has never heard which folders an absent machine has.
+        let away = if away.is_empty() { run.hosts.absent().collect() } else { away };
+        let places = match some_of(away.into_iter().map(|machine| run.hosts.name_of(machine))) {
+            names if names.is_empty() => "one of those nodes' machines or folders".into(),
+            names => format!("{names}, or one of those nodes' folders,"),
+        };
         Some(format!(
-            "{missing}: no disk within reach holds the saved copy of {disks}. Bring back one of those \
-             nodes' machines or folders while the run waits, or else run it again from the start"
+            "{missing}: no disk within reach holds the saved copy of {disks}. Bring back {places} while the run \
+             waits, or else run it again from the start"
         ))
     }
 }

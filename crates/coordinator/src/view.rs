@@ -81,6 +81,9 @@ pub struct View {
     /// What the program has shown.
     #[serde(default)]
     pub readout: Readout,
+    /// Tasks that were saved already when the run was last resumed. `run_seconds` leaves their time out.
+    #[serde(default)]
+    pub tasks_resumed: u64,
 }
 
 impl View {
@@ -89,10 +92,11 @@ impl View {
         fraction(self.walk, self.tasks_done, self.progress)
     }
 
-    /// How long the rest would take at the run's average pace, while it is running and has a pace.
+    /// How long the rest would take at the run's average pace since it was last resumed, while it is running and has a pace.
     pub fn seconds_left(&self) -> Option<f64> {
-        let done = self.fraction().filter(|&done| done > 0.0 && self.state == State::Running)?;
-        Some(self.run_seconds * (1.0 - done).max(0.0) / done)
+        let done = self.fraction().filter(|_| self.state == State::Running)?;
+        let gained = done * (1.0 - self.tasks_resumed as f64 / self.tasks_done.max(1) as f64);
+        (gained > 0.0).then(|| self.run_seconds * (1.0 - done).max(0.0) / gained)
     }
 }
 
@@ -170,6 +174,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         reshards: run.record.reshards,
         shifts: run.layout().shifts().len() as u64,
         readout: run.readout.clone(),
+        tasks_resumed: run.record.tasks_resumed,
         nodes,
     }
 }

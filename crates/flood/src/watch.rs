@@ -49,7 +49,7 @@ impl Watch {
 pub struct EnsembleWatch {
     /// Each member's newest sound survey.
     surveys: Vec<Option<Survey>>,
-    /// Each member's looks at the gauges that the ensemble gives to all.
+    /// Each member's looks at its gauges.
     glances: Vec<Glances>,
     /// The member of the last glance, and the share of the run then, in steps of `1 / GLANCES`.
     glanced: Option<(usize, u32)>,
@@ -57,7 +57,8 @@ pub struct EnsembleWatch {
 
 impl EnsembleWatch {
     pub fn new(scenario: &Scenario, members: &[Solve]) -> Self {
-        let glances = members.iter().map(|_| Glances::new(scenario.terrain.grid(), &scenario.gauges)).collect();
+        let glances =
+            members.iter().map(|it| Glances::new(scenario.terrain.grid(), &it.model.scenario.gauges)).collect();
         Self { surveys: members.iter().map(|_| None).collect(), glances, glanced: None }
     }
 
@@ -91,6 +92,9 @@ impl EnsembleWatch {
             let place = (0..members.len()).max_by(|a, b| stored(a).total_cmp(&stored(b))).unwrap_or(0);
             let (Solve { model, basin, .. }, time_s) = (&members[place], members[place].time_s());
             let depths = water_map(model, basin, String::new(), DEPTH, time_s).planes;
+            if let Some((before, _)) = self.glanced {
+                self.glances[before].give_way_to(&self.glances[place], flow);
+            }
             self.glances[place].take(flow, &depths, format!("{} in {}", clock(time_s), model.name()));
             flow.show("wettest member", model.name());
             self.glanced = Some((place, due));

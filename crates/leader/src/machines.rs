@@ -270,6 +270,7 @@ impl Leader {
                     release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
                     standing: machine.standing,
                     up: live.session(id).is_some(),
+                    awaited: live.members.get(&id).is_some_and(|it| !it.has_been_heard() && !it.is_lost()),
                     // A machine that is back on an empty or old disk has no vote until it has caught up.
                     voter: voters.iter().any(|voter| voter.id == id)
                         && !(absent.contains(&id) && live.session(id).is_some()),

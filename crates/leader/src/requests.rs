@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
-use ledgerline_coordinator::{MachineId, Outcome, View};
+use ledgerline_coordinator::{MachineId, Outcome};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_registry::session::{Answer, Ask, Down};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
@@ -173,10 +173,11 @@ impl Leader {
     async fn cancel(&self, role: &Role, id: RunId) -> Verdict {
         let queued = self.with_run(id, |live, _, run| {
             may_change(role, id, run)?;
-            Ok(live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none() && run.ending().is_none())
+            let is_idle = live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none();
+            Ok((is_idle && run.ending().is_none()).then(|| run.last_view.clone().unwrap_or_default()))
         })?;
-        if queued {
-            let ending = Ending::new(Outcome::Cancelled, View::default(), Vec::new());
+        if let Some(view) = queued {
+            let ending = Ending::new(Outcome::Cancelled, *view, Vec::new());
             self.commit(Edit::End(id, ending.into(), Log::default())).await;
             self.retire(id);
         }

@@ -314,6 +314,10 @@ impl Runner {
         self.log.push(Line { at: SystemTime::now(), printed: true, text });
     }
 
+    fn note(&mut self, text: String) {
+        self.log.push(Line { at: SystemTime::now(), printed: false, text });
+    }
+
     fn act(&mut self) -> Option<Outcome> {
         if !self.awaited.is_empty() {
             return None;
@@ -340,7 +344,7 @@ impl Runner {
                     let collect = self.collection.clone().collect(parts, self.early.given_up());
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
-                Step::Log(text) => self.log.push(Line { at: SystemTime::now(), printed: false, text }),
+                Step::Log(text) => self.note(text),
                 Step::End(outcome) => return Some(outcome),
             }
         }
@@ -472,6 +476,9 @@ impl Runner {
         }
         if outcome == Outcome::Complete && !self.superfluous.is_empty() {
             self.leader.commit(Edit::Superfluous(self.id, std::mem::take(&mut self.superfluous))).await;
+        }
+        if let Outcome::Failed { error, .. } = &outcome {
+            self.note(format!("{}: {}", Line::FAILURE, error.lines().next().unwrap_or_default()));
         }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
         let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };

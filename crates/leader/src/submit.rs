@@ -128,6 +128,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         kept: None,
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
+        last_view: None,
     };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)

@@ -218,6 +218,7 @@ impl Registry {
                 for (id, allotment) in runs {
                     if let Some(run) = self.runs.get_mut(&id).filter(|run| matches!(run.stage, Stage::Queued)) {
                         (run.stage, run.started) = (Stage::Started(allotment, run.kept.take()), Some(at));
+                        run.last_view = None;
                         self.starts += 1;
                         self.last_served.insert(run.owner.clone(), self.starts);
                     }
@@ -243,6 +244,7 @@ impl Registry {
             }
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
+                run.last_view = run.ending().map(|ending| ending.view.clone().into());
                 (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
                 run.kept = run.kept.take().map(|record| record.resumed_with(!run.early_parts.is_empty()).into());
                 if nodes != run.spec.options.nodes {

@@ -80,6 +80,9 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
+    /// How it was shown when it last ended, from when it is resumed until it starts again.
+    #[serde(default)]
+    pub last_view: Option<Box<View>>,
 }
 
 /// How far a run has got.

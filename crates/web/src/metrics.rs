@@ -28,7 +28,9 @@ const OF_THE_CLUSTER: &[Metric<ClusterView>] = &[
 ];
 
 const OF_A_MACHINE: &[Metric<MachineView>] = &[
-    ("machine_up", "Whether its agent is connected to the leader", |machine| Some(machine.up.into())),
+    ("machine_up", "Whether its agent is connected to the leader", |machine| {
+        (!machine.awaited).then_some(machine.up.into())
+    }),
     ("machine_voter", "Whether it has a vote in the registry", |machine| Some(machine.voter.into())),
     ("machine_leader", "Whether it leads the registry", |machine| Some(machine.leader.into())),
     ("machine_cores", "Cores that it offers", |machine| Some(machine.size.cores.into())),

@@ -79,7 +79,7 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
   const row = (machine) => [
     machine.name,
     machine.address,
-    badge(machine.up ? machine.standing : "down"),
+    badge(machine.up ? machine.standing : machine.awaited ? "awaited" : "down"),
     machine.leader ? "leader" : machine.voter && "voter",
     `${machine.used.cores} of ${machine.size.cores}`,
     `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,

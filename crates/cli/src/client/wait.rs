@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_api::client::Client;
-use ledgerline_api::{Request, RunId, RunView};
+use ledgerline_api::{Line, Request, RunId, RunView};
 use ledgerline_results::Folder;
 
 use super::download::Download;
@@ -72,7 +72,9 @@ async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Downlo
     let mut lost = None;
     loop {
         let run = run_view(client, Request::Wait(id)).await?;
-        tail.next(client).await?.iter().for_each(|line| progress.log(&printable_entry(&line.text)));
+        // A failure is told in full at the end.
+        let is_news = |line: &&Line| line.printed || !line.text.starts_with(Line::FAILURE);
+        tail.next(client).await?.iter().filter(is_news).for_each(|line| progress.log(&printable_entry(&line.text)));
         if std::mem::replace(&mut lost, run.inputs_lost.clone()) != lost {
             lost.iter().for_each(|lost| progress.log(&printable(lost)));
         }

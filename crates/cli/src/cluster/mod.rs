@@ -104,6 +104,7 @@ async fn stand(Target { machine: name, connect }: Target, standing: Standing, do
 fn state(machine: &MachineView) -> &'static str {
     match machine.standing {
         Standing::Active if machine.up => "up",
+        Standing::Active if machine.awaited => "awaited",
         Standing::Active => "down",
         Standing::Draining if machine.empty => "drained",
         Standing::Draining => "draining",
@@ -127,7 +128,7 @@ fn row(machine: &MachineView) -> Vec<String> {
 fn describe(view: &ClusterView) -> String {
     let header = ["machine", "address", "release", "state", "registry", "cores", "memory", "free disk"];
     let mut text = table(&header, view.machines.iter().map(row)) + "\n";
-    if view.machines.iter().filter(|machine| machine.voter && machine.up).count() < 3 {
+    if view.machines.iter().filter(|machine| machine.voter && (machine.up || machine.awaited)).count() < 3 {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
     }
     if view.short_of_copies > 0 {

@@ -36,36 +36,35 @@ fn gauges_are_shown_with_the_time_of_their_readings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_wettest_member_is_shown_with_its_own_gauges() {
+fn the_wettest_member_is_shown_with_its_own_gauges() {
     let figures = figures_of(
         "[[member]]\nname = \"low\"\n[[member]]\nname = \"high\"\n\
          inflow = [{ x = 10, y = 320, m3_s = 500 }]\ngauge = [{ name = \"town\", x = 90, y = 320 }]\n",
     );
     assert_eq!(figures["wettest member"], "high");
-    assert!(figures.contains_key("gauge town"), "known issue: it has the gauges of the ensemble");
+    assert!(figures.contains_key("gauge town"), "it has the gauges of the ensemble");
+    assert!(figures.get("gauge inlet").is_none_or(|it| it == "not in this member"), "{figures:?}");
 }
 
-/// A leader counts a silent machine as up until its time-out, unless it has yet to hear from that machine.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_new_leader_shows_only_the_old_one_as_down() {
+fn a_new_leader_shows_no_machine_as_down_before_its_time_out() {
     let scene = Scene::new();
-    let cluster = StandIn::founded(&scene, 5, "--voters 5");
+    let cluster = StandIn::founded(&scene, 5, "--voters 5 --silence 600");
     let leader = cluster.leader();
     // Holding it draws out the moment before an agent has found the new leader.
-    let slow = cluster.machines[(leader + 1) % 5].pid;
-    signal(slow, libc::SIGSTOP);
+    let slow = (leader + 1) % 5;
+    signal(cluster.machines[slow].pid, libc::SIGSTOP);
     cluster.kill(&[leader]);
-    let up = cluster.count_machines("up");
-    signal(slow, libc::SIGCONT);
+    let table = cluster.ask("admin", "cluster status").says(0, &[]).output;
+    signal(cluster.machines[slow].pid, libc::SIGCONT);
+    let rows = Vec::from_iter(table.lines().filter(|row| row.starts_with('m') && row.contains("127.0.0.1")));
+    assert!(rows[slow].contains(" awaited "), "{table}");
+    assert!((0..5).all(|machine| machine == leader || !rows[machine].contains(" down ")), "{table}");
     wait_for("the other machines", || (cluster.count_machines("up") == 4).then_some(()));
-    assert_eq!(up, 4, "known issue: a machine that has yet to dial is shown as down");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_time_left_after_a_resume_follows_the_pace_since_then() {
+fn the_time_left_after_a_resume_follows_the_pace_since_then() {
     let (scene, list) = (Scene::new(), List::ring(1, 64, 20_500));
     let cluster = StandIn::up(&scene, "--machines 3");
     scene.model("model", &list, 20_000, "");
@@ -80,7 +79,7 @@ fn known_issue_the_time_left_after_a_resume_follows_the_pace_since_then() {
     });
     // Each task since the resume has taken at least half a second.
     let least_s = 0.5 * (list.tasks() - done) as f64;
-    assert!(left_s > least_s / 2.0, "known issue: {left_s} s are said to be left, of at least {least_s} s");
+    assert!(left_s > least_s / 2.0, "{left_s} s are said to be left, of at least {least_s} s");
 }
 
 /// Cancels run 1, resumes it behind another, and cancels it again. Returns it as it was after the first time.
@@ -108,17 +107,15 @@ fn a_run_that_is_cancelled_in_the_queue_shows_its_earlier_saves() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_is_cancelled_in_the_queue_shows_its_earlier_progress() {
+fn a_run_that_is_cancelled_in_the_queue_shows_its_earlier_progress() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 3");
     cancel_twice(&scene, &cluster);
-    assert!(cluster.json("ana", "ps 1 --json")["fraction"].is_number(), "known issue: it has no percentage");
+    assert!(cluster.json("ana", "ps 1 --json")["fraction"].is_number(), "it has no percentage");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stall_names_the_machines_to_bring_back() {
+fn a_stall_names_the_machines_to_bring_back() {
     let (scene, list) = (Scene::new(), List::ring(2, 64, 1000));
     let cluster = StandIn::founded(&scene, 5, "--voters 5 --cores 2");
     scene.model("model", &list, 10, "");
@@ -131,12 +128,11 @@ fn known_issue_a_stall_names_the_machines_to_bring_back() {
     let names_all_tiles = |run: &Value| run["state"] == "stalled" && run["missing_tiles"] == json!(["t0", "t1"]);
     let run = wait_for("the stall", || Some(cluster.json("ana", "ps 1 --json")).filter(names_all_tiles));
     let error = run["error"].as_str().unwrap();
-    assert!(hosts.iter().all(|host| error.contains(host)), "known issue: it names only nodes: {error}");
+    assert!(hosts.iter().all(|host| error.contains(host)), "it names only nodes: {error}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_runs_failure_is_among_its_events() {
+fn a_runs_failure_is_among_its_events() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 3");
     scene.script("model", &format!("cd '{}'\nexec ./program bad-input", scene.path("").display()));
@@ -144,5 +140,5 @@ fn known_issue_a_runs_failure_is_among_its_events() {
     let log = cluster.ask("ana", "logs 1 --json").says(0, &[]).output;
     let mut lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let tells = |line: Value| line["printed"] == false && line["text"].as_str().unwrap().contains("no such basin");
-    assert!(lines.any(tells), "known issue: only the run's error tells of it: {log}");
+    assert!(lines.any(tells), "only the run's error tells of it: {log}");
 }

@@ -34,6 +34,13 @@ impl Glances {
         Self { grid: *grid, gauges, factor, tiles: HashMap::new(), shown: None }
     }
 
+    /// Takes back the readings of the gauges that `next`, which is shown in their place, doesn't have.
+    pub fn give_way_to(&self, next: &Self, flow: &mut Flow) {
+        for gauge in self.gauges.iter().filter(|gauge| next.gauges.iter().all(|it| it.name != gauge.name)) {
+            flow.show(&format!("gauge {}", gauge.name), "not in this member");
+        }
+    }
+
     /// Shows the planes' present values, which are the depths at `time`. Cells that no plane covers are dry.
     pub fn take(&mut self, flow: &mut Flow, planes: &[Plane], time: String) {
         let (factor, mut parts, mut inputs) = (self.factor, Vec::new(), Vec::new());
