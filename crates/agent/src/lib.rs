@@ -125,6 +125,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
             size,
             boot: u64::from_le_bytes(random()),
             release: Some(ledgerline_results::RELEASE.into()),
+            ports: config.node_ports.as_ref().map(|ports| ports.len() as u32),
         },
         store: Store::open(dir.join(folder::STORE), address, dialer.clone())?,
         dialer,

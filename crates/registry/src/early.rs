@@ -36,7 +36,49 @@ impl<'a> EarlyParts<'a> {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_api::options::{RunOptions, Size};
+    use ledgerline_api::package::Package;
+    use ledgerline_coordinator::Record;
+    use serde_json::{from_value, json};
+
     use super::*;
+    use crate::{Edit, Log, Registry, Spec, Stage};
+
+    fn record_of_save(number: u64) -> Box<Record> {
+        let mut record = json!(Record::default());
+        record["save"] = json!({ "epoch": 1, "number": number });
+        from_value(record).unwrap()
+    }
+
+    fn stopped_with(record: Box<Record>) -> Run {
+        let options = json!({
+            "nodes": 2, "roll_back": false, "copies": 2, "save_every": "Auto", "audit": 0, "dump": false, "trace": false,
+            "stall_timeout": { "secs": 1, "nanos": 0 },
+        });
+        let options: RunOptions = from_value(options).unwrap();
+        let (files, args, folder, env, python, provenance) = Default::default();
+        let package = Package { files, args, folder, env, python, provenance };
+        let spec =
+            Spec { settings: options.settings(Size { cores: 1, memory: 1 << 30 }), options, package, secret: [0; 32] };
+        let (submitted, stage, log) = (std::time::UNIX_EPOCH, Stage::Queued, Log::default());
+        let run = json!({
+            "owner": "ana", "name": "", "spec": spec, "submitted": submitted, "stage": stage, "log": log, "kept": record,
+        });
+        from_value(run).unwrap()
+    }
+
+    #[test]
+    fn a_repair_that_takes_a_later_save_counts_the_parts_before_it_as_saved() {
+        let part = Blob { hash: [0; 32], bytes: 1 };
+        let mut registry = Registry::default();
+        registry.runs.insert(1, stopped_with(record_of_save(1)));
+        registry.edit(Edit::EarlyPart(1, part));
+        registry.edit(Edit::Repair(1, record_of_save(1)));
+        assert_eq!(registry.runs[&1].unsaved_parts, BTreeSet::from([part]));
+        registry.edit(Edit::Repair(1, record_of_save(2)));
+        registry.edit(Edit::Redone(1, BTreeSet::from([part])));
+        assert_eq!(registry.runs[&1].early_parts, BTreeSet::from([part]));
+    }
 
     #[test]
     fn a_lost_part_that_is_computed_again_bit_for_bit_is_kept() {

@@ -85,6 +85,9 @@ pub struct Profile {
     /// Its agent's release. The first release stored none.
     #[serde(default)]
     pub release: Option<String>,
+    /// How many ports it has for nodes, unless they may take any.
+    #[serde(default)]
+    pub ports: Option<u32>,
 }
 
 /// A machine that has joined the cluster.
@@ -225,15 +228,11 @@ impl Registry {
                 }
             }
             Edit::Record(id, new) => {
-                let run = self.runs.get_mut(&id)?;
-                if let Stage::Started(_, record) = &mut run.stage {
-                    if record.as_deref().and_then(Record::save) != new.save() {
-                        run.unsaved_parts.clear();
-                    }
-                    *record = Some(new);
-                }
+                self.runs.get_mut(&id).filter(|run| run.is_under_way())?.set_record(new);
             }
-            Edit::Repair(id, new) => **self.runs.get_mut(&id)?.kept.as_mut()? = new.resumed(),
+            Edit::Repair(id, new) => {
+                self.runs.get_mut(&id).filter(|run| run.kept.is_some())?.set_record(new.resumed().into());
+            }
             Edit::Log(id, more) => self.append(id, more)?,
             Edit::End(id, ending, more) => {
                 self.append(id, more)?;

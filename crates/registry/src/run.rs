@@ -172,6 +172,14 @@ impl Run {
         }
     }
 
+    /// Replaces that record. If the new one names another save, that may have the tasks of every early part so far.
+    pub(crate) fn set_record(&mut self, new: Box<Record>) {
+        if self.record().and_then(Record::save) != new.save() {
+            self.unsaved_parts.clear();
+        }
+        *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
+    }
+
     /// How many machines are to hold each of its files.
     pub fn copies(&self) -> usize {
         self.spec.options.copies.into()
