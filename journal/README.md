@@ -149,19 +149,29 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
+- [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
+- [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
+- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
+- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
+- [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
 - [New checks refused clean files](bug-clean-files-were-refused.md)
 - [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
 - [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
+- [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
 - [A continued lake lost its wall](bug-continued-lake-loses-its-wall.md)
+- [A continued run dropped past rows, and kept quiet about other snapshots](bug-continued-rows-and-snapshots.md)
 - [A continued run trusted any `max_level.tif`](bug-continued-run-trusts-max-level.md)
 - [Copies counted without proof, and machines left with the last ones](bug-copies-counted-without-proof.md)
+- [A run kept the number of machines that the cluster had at its start](bug-copies-fixed-at-launch.md)
+- [A copy on a machine without cores blocked every resume](bug-copy-on-a-machine-without-python.md)
 - [Correct Python scripts were refused](bug-correct-scripts-were-refused.md)
 - [A new leader counted no copy as missing](bug-count-after-a-new-leader.md)
 - [A kernel that overflowed its stack was not named](bug-crashed-kernel-is-not-named.md)
 - [A cut-off agent served a revoked user](bug-cut-off-agent-serves-a-revoked-user.md)
 - [Under `run`, a damaged copy of an early export was never mended](bug-damaged-early-copy-under-run.md)
+- [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
 - [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
@@ -187,11 +197,15 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Holes in a record passed](bug-holes-in-records.md)
 - [Horton's infiltration never reached its final rate](bug-horton-never-reaches-its-final-rate.md)
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
+- [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
+- [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
+- [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
 - [A converted line could differ between processors](bug-lines-differed-between-processors.md)
 - [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
 - [`ll.load` listed arrays that the run had not exported](bug-load-listed-other-arrays.md)
+- [A long culvert under a small head carried too little](bug-long-culvert-under-a-small-head.md)
 - [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
 - [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
 - [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
@@ -199,6 +213,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
 - [New checks on series misfired](bug-new-checks-on-series-misfired.md)
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
+- [Keepers and repairs ran out of ports](bug-nobody-counted-ports.md)
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
 - [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
@@ -207,34 +222,27 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [One inflow without dates took the dates from all](bug-one-undated-inflow-undated-all.md)
 - [The launcher asked for too few open files](bug-open-files-were-miscounted.md)
 - [An option after a script's name was ignored](bug-options-after-a-script-were-ignored.md)
+- [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
 - [Padding made equal tiles differ](bug-padding-in-tiles.md)
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
-- [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
-- [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
-- [A long culvert under a small head carried too little](bug-long-culvert-under-a-small-head.md)
-- [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
-- [A continued run dropped past rows, and kept quiet about other snapshots](bug-continued-rows-and-snapshots.md)
-- [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
-- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
-- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
-- [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
 - [Printed lines repeat or go missing after a resume](bug-printed-lines-after-a-resume.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
+- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
 - [A raster's factor, feet, projection or spheroid was passed over](bug-raster-labels-passed-over.md)
 - [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)
 - [The registry stopped on disks without inodes, or that root had filled](bug-registry-stops-on-a-full-disk.md)
 - [A second continuation forgot when raised ground had been flooded](bug-regraded-cells-forget-their-arrival.md)
 - [Removed variables stayed on a former voter](bug-removed-variables-stay-on-a-former-voter.md)
+- [A repair made the registry forget early exports that a save had](bug-repair-forgets-saved-exports.md)
 - [A replay hid a node's different call](bug-replay-hides-a-different-call.md)
 - [A report changed the numbers that it was given](bug-report-changed-numbers.md)
 - [A report field that only one node gave was dropped](bug-report-field-of-one-node.md)
 - [A reshard adopted the work of a node that had made another call](bug-reshard-adopts-diverged-work.md)
 - [After a reshard, a stop could leave out a tile's name](bug-reshard-forgets-names.md)
 - [A restart forgot what was known of a script's variables](bug-restart-forgot-variables.md)
-- [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
 - [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
@@ -246,11 +254,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
+- [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
 - [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
 - [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
+- [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
 - [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
 - [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
@@ -269,20 +279,18 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
 - [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)
 - [A snapshot in a loop repeated its first value](bug-snapshot-repeats-its-first-value.md)
+- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
 - [The page showed old figures as true](bug-stale-page.md)
 - [A stop named only some of the lost tiles](bug-stop-names-only-some-tiles.md)
 - [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
 - [Surplus copies of results stay until `rm`](bug-surplus-copies-of-results.md)
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
-- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
-- [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
-- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
-- [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
 - [Times were read in whichever way met the run](bug-times-read-to-fit-the-run.md)
 - [The checks' reruns disturbed correct Python scripts](bug-trials-disturbed-the-script.md)
+- [True records were doubted, and any two absent machines then stopped the run](bug-true-records-were-doubted.md)
 - [`--trust-disk` did nothing for a moved folder](bug-trust-disk-ignores-a-moved-folder.md)
 - [Two `cluster up` at once could pick one port](bug-two-clusters-pick-one-port.md)
 - [Two old images vouched for each other](bug-two-images-vouch-for-each-other.md)
@@ -294,6 +302,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)
 - [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
 - [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
+- [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
+- [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)

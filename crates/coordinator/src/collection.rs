@@ -50,7 +50,7 @@ impl Collection {
         *self = Self { timed_until: self.timed_until, list: self.list, ..Self::default() };
     }
 
-    /// A machine may have missed the request for final counters.
+    /// A machine or a new process may have missed the request for final counters.
     pub fn count_again(&mut self) {
         self.counting = false;
     }

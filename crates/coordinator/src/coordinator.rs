@@ -135,13 +135,17 @@ impl Coordinator {
                 run.hosts.drain(machine);
                 self.relocation.look_again();
             }
+            Event::MachinesNeeded(machines) => self.machines_needed(machines),
             Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => {
-                if run.is_current(instance) {
-                    self.failures.exited(run, instance.node, signalled, &how, crash.as_deref());
+                match run.is_current(instance) {
+                    // Such a machine need not have what the program needs.
+                    true if run.lacks_cores(instance.node) => self.report(instance, Report::Broken(how)),
+                    true => self.failures.exited(run, instance.node, signalled, &how, crash.as_deref()),
+                    false => {}
                 }
-                run.leavers.ended(instance);
+                self.run.leavers.ended(instance);
             }
             Event::Report(instance, report) => self.report(instance, report),
             Event::Persisted => run.outbox.persisted(),
@@ -347,6 +351,7 @@ impl Coordinator {
                 self.recovery.reshaped();
                 self.relocation.look_again();
                 self.stall.forget_nodes_beyond(&self.run);
+                self.collection.count_again();
                 self.run.clock.wake_at(now);
             }
             Change::NewLayout => {
@@ -453,6 +458,16 @@ impl Coordinator {
             }
         }
         self.run.leavers.give_up(machine.id);
+    }
+
+    /// Keepers come or go, and every node's backups are chosen again before the next save.
+    fn machines_needed(&mut self, machines: u8) {
+        if std::mem::replace(&mut self.run.config.machines, machines) != machines {
+            self.run.grow_to(self.run.keepers());
+            self.relocation.look_again();
+            self.startup.repeat_orders();
+            self.saves.interrupt();
+        }
     }
 
     fn machine_lost(&mut self, machine: MachineId) {

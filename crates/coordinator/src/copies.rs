@@ -60,6 +60,12 @@ impl Run {
         self.nodes.ids().filter(|&node| self.has_part(node) && !is_safe(node)).count()
     }
 
+    /// The machines out of reach that may hold a save which the record doesn't know of.
+    pub fn awaited_machines(&self) -> impl Iterator<Item = MachineId> {
+        let only = self.record.first_save_on.as_ref();
+        self.hosts.absent().filter(move |it| only.is_none_or(|only| only.contains(it) && !self.hosts[*it].draining))
+    }
+
     /// Whether a search of the disks would find the record's save. That needs even the parts that have no task.
     pub fn has_all_parts(&self) -> bool {
         !self.nodes.ids().any(|node| self.nodes[node].lacks_part)

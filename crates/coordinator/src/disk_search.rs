@@ -75,8 +75,8 @@ impl DiskSearch {
     }
 
     fn draw_epoch(&mut self, run: &mut Run) {
-        run.record.epoch = run.draw();
-        run.record.announced = 0;
+        let epoch = run.draw();
+        run.record.begin_epoch(epoch);
         (self.epoch_unused, self.inherited, self.unchecked) = (true, 0, false);
         run.outbox.record_changed();
     }
@@ -146,10 +146,18 @@ impl DiskSearch {
     }
 
     fn doubt_record(&mut self, run: &mut Run) {
-        if run.config.rules.on(Rule::DisksAreTheTruth) && run.config.save_every != SaveEvery::Never {
-            run.record.doubt = Some(self.new_folders.clone());
+        // A run that never saves may have been resumed from one that did.
+        let may_have_saved = run.config.save_every != SaveEvery::Never || self.has_foreign_manifests(run);
+        if run.config.rules.on(Rule::DisksAreTheTruth) && may_have_saved {
+            (run.record.doubt, run.record.first_save_on) = (Some(self.new_folders.clone()), None);
             run.outbox.record_changed();
         }
+    }
+
+    /// Whether a folder has a manifest of an epoch that the record knows nothing of.
+    fn has_foreign_manifests(&self, run: &Run) -> bool {
+        let is_foreign = |save: SaveId| save.epoch != run.record.epoch && !run.record.has_left_behind(save);
+        self.manifests.values().flatten().any(|ack| is_foreign(ack.save))
     }
 
     /// Restarts the nodes if they can't vouch for the record. Call it once the record's machines are heard or lost.
@@ -160,8 +168,14 @@ impl DiskSearch {
         let has_process = |node: NodeId| run.nodes[node].process.is_some();
         let is_deserted = !self.reviewed && !run.nodes.ids().any(has_process);
         self.reviewed = true;
-        if is_deserted && self.first_save_may_be_hidden(run) {
+        let hidden = if is_deserted { self.machines_with_hidden_first_save(run) } else { BTreeSet::new() };
+        if !hidden.is_empty() {
+            // A folder that is missing from a machine in reach may have been given up under a later record.
+            let are_away = hidden.iter().all(|&machine| !run.hosts.is_connected(machine));
+            let earlier =
+                if run.record.is_in_doubt() { run.record.first_save_on.take() } else { Some(BTreeSet::new()) };
             self.doubt_record(run);
+            run.record.first_save_on = earlier.filter(|_| are_away).map(|earlier| &earlier | &hidden);
             self.renew_epoch(run);
         }
         if take(&mut self.must_search) && run.nodes.ids().any(|node| run.nodes[node].may_have_run()) {
@@ -172,14 +186,16 @@ impl DiskSearch {
         }
     }
 
-    /// Whether the record names no save, and the folders in which it would have a node's part are all out of sight.
-    fn first_save_may_be_hidden(&self, run: &Run) -> bool {
+    /// If the record names no save: the machines of each node whose part would be only in folders that are out of sight.
+    fn machines_with_hidden_first_save(&self, run: &Run) -> BTreeSet<MachineId> {
         let is_hidden = |disk: NodeId| {
             // Folders are made after the record that names them, and before the run begins.
             let is_gone = |machine| !self.unvisited.contains(&(disk, machine)) && run.has_begun();
             run.machine_of(disk).is_some_and(|machine| !run.hosts.is_connected(machine) || is_gone(machine))
         };
-        run.record.save.is_none() && (0..run.layout().nodes()).any(|node| run.disks_of(node).all(is_hidden))
+        let nodes =
+            (0..run.layout().nodes()).filter(|&it| run.record.save.is_none() && run.disks_of(it).all(is_hidden));
+        nodes.flat_map(|node| run.disks_of(node)).filter_map(|disk| run.machine_of(disk)).collect()
     }
 
     pub fn save_committed(&mut self) {
@@ -264,7 +280,7 @@ impl DiskSearch {
     /// Whether enough machines are out of sight to hold all copies of some part.
     fn may_miss_a_part(&self, run: &Run) -> bool {
         let unlisted = self.unlisted.iter().map(|&(_, machine)| machine);
-        BTreeSet::from_iter(run.hosts.absent().chain(unlisted)).len() >= run.machines_needed()
+        BTreeSet::from_iter(run.awaited_machines().chain(unlisted)).len() >= run.machines_needed()
     }
 
     /// Whether every folder within reach has been listed, and the record's save is surely the best of them.
@@ -282,6 +298,8 @@ impl DiskSearch {
     fn is_unheard_of(&self, run: &Run, node: NodeId, ack: &Ack) -> bool {
         if ack.save.epoch == run.record.epoch {
             return ack.save.number > run.record.announced;
+        } else if run.record.has_left_behind(ack.save) {
+            return false;
         }
         // Task counts can't be compared across layouts, so such a manifest counts as newer. The exception is an
         // inherited node: it listed its folder before any later epoch began, and perhaps before it deleted the save
@@ -350,6 +368,9 @@ impl DiskSearch {
         let within_reach = self.unvisited.iter().filter(|&&(_, machine)| run.hosts.is_connected(machine));
         if run.grow_to(within_reach.map(|&(node, _)| node + 1).max().unwrap_or(0)) || self.visit_other_folders(run) {
             return false;
+        }
+        if self.homes.is_none() && !run.record.is_in_doubt() && self.has_foreign_manifests(run) {
+            self.doubt_record(run);
         }
         let saves = self.candidates(run);
         self.tasks_safe = self.tasks_safe.max(self.tasks_with_all_copies(&saves));

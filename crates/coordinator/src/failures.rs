@@ -119,8 +119,10 @@ impl Failures {
             run.log(format!("stalled: {why}"));
             run.now()
         });
-        if run.now() >= since + run.config.stall_timeout {
-            return run.fail(format!("gave up after {} s: {why}", run.config.stall_timeout.as_secs_f64()));
+        // A repair must not keep the ports that it has from a run, which may be waiting for them.
+        let limit = if run.repairs { run.config.patience } else { run.config.stall_timeout };
+        if run.now() >= since + limit {
+            return run.fail(format!("gave up after {} s: {why}", limit.as_secs_f64()));
         }
         self.no_port = Some((since, why));
         run.avoid_machine_of(node);

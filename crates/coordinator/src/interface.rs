@@ -87,6 +87,8 @@ pub enum Event {
     MachineLost(MachineId),
     /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
     MachineDraining(MachineId),
+    /// The cluster has gained or lost members, and this is now [`Config::machines`](crate::Config::machines).
+    MachinesNeeded(u8),
     /// How many of this run's nodes a machine has cores and memory for, beside other runs. Nodes that must move go
     /// where there is room, if they can. Without this a machine has room for its share.
     Room(MachineId, u32),
@@ -125,7 +127,7 @@ pub enum Event {
 pub enum Action {
     /// Make this durable, replacing the last one, and answer [`Event::Persisted`]. One is in flight at a time.
     /// The coordinator itself holds back whatever must wait for it.
-    Persist(Record),
+    Persist(Box<Record>),
     /// Start a node in its folder on this machine. First kill any other process of that node there, and wait for it.
     Spawn {
         /// Where.

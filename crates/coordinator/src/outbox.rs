@@ -62,7 +62,7 @@ impl Outbox {
             if take(&mut self.changed) {
                 let record = record();
                 self.in_flight = Some((take(&mut self.fresh), record.tasks_saved()));
-                self.ready.push(Action::Persist(record));
+                self.ready.push(Action::Persist(record.into()));
             } else {
                 self.ready.append(&mut self.fresh);
             }

@@ -61,6 +61,13 @@ pub struct Record {
     /// meanwhile. That they lack a save says nothing about whether it committed.
     #[serde(default)]
     pub(crate) doubt: Option<BTreeSet<(NodeId, MachineId)>>,
+    /// If nothing has shown the record to be old, and the doubt is only that a first save may be out of sight: the machines
+    /// that would have it.
+    #[serde(default)]
+    pub(crate) first_save_on: Option<BTreeSet<MachineId>>,
+    /// The last save to be announced in each of the latest epochs that the run has left, oldest first.
+    #[serde(default)]
+    pub(crate) past_epochs: Vec<SaveId>,
     /// What the audit has found, once there may be saves. No later command goes on from those.
     #[serde(default)]
     pub(crate) finding: Option<String>,
@@ -81,6 +88,9 @@ pub(crate) struct Assignment {
     /// What this incarnation last reported.
     pub counters: Counters,
 }
+
+/// How many [`Record::past_epochs`] are kept.
+const PAST_EPOCHS: usize = 256;
 
 impl Record {
     /// The record of a run that has yet to start.
@@ -176,6 +186,19 @@ impl Record {
     /// No save with fewer tasks than this is ever used.
     pub fn floor(&self) -> u64 {
         self.tasks_saved.max(self.tasks_committed)
+    }
+
+    pub(crate) fn begin_epoch(&mut self, epoch: u64) {
+        if self.announced > 0 {
+            self.past_epochs.push(SaveId { epoch: self.epoch, number: self.announced });
+            self.past_epochs.drain(..self.past_epochs.len().saturating_sub(PAST_EPOCHS));
+        }
+        (self.epoch, self.announced) = (epoch, 0);
+    }
+
+    /// Whether the run announced this save in an epoch that it has left.
+    pub(crate) fn has_left_behind(&self, save: SaveId) -> bool {
+        self.past_epochs.iter().any(|last| last.epoch == save.epoch && save.number <= last.number)
     }
 
     pub(crate) fn tasks_in_save(&self) -> u64 {

@@ -349,7 +349,7 @@ impl Saves {
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
-        run.record.doubt = None;
+        (run.record.doubt, run.record.first_save_on) = (None, None);
         self.hurried = false;
         run.note(Change::SaveCommitted);
         run.broadcast(Order::Committed(save));

@@ -143,16 +143,16 @@ fn order_backups(run: &mut Run, node: NodeId) {
     let backups = run.assignment(node).backups.clone();
     let has_part = run.has_part(node);
     run.nodes.edit(node, |state| state.short_of_copies = has_part);
-    if let Some(save) = run.record.save.filter(|_| has_part) {
+    if has_part {
         for &backup in &backups {
             if !run.assignment(node).holders.contains(&backup) {
                 run.assignment_mut(node).holders.push(backup);
             }
         }
-        // A save that was only found on the disks may lack a copy, so older ones stay until the next commit.
-        if save.epoch == run.record.epoch {
-            run.order(node, Order::Committed(save));
-        }
+    }
+    // A save that was only found on the disks may lack a copy, so older ones stay until the next commit.
+    if let Some(save) = run.record.save.filter(|save| save.epoch == run.record.epoch) {
+        run.order(node, Order::Committed(save));
     }
     // Tickets are random, so that an answer to an earlier leader's order never matches.
     let ticket = run.draw();

@@ -117,7 +117,7 @@ impl Vigil {
                 format!("tiles {tiles} are missing: the disks hold a save without the part of node {nodes}")
             }
         };
-        let advice = match some_of(run.hosts.absent().map(|machine| run.hosts.name_of(machine))) {
+        let advice = match some_of(run.awaited_machines().map(|machine| run.hosts.name_of(machine))) {
             machines if machines.is_empty() => "Bring back the missing folders".into(),
             machines => format!("Bring back {machines}, or have those that are gone for good leave the cluster"),
         };

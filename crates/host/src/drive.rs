@@ -15,7 +15,7 @@ pub enum Step {
     /// For the hosts of all of the run's machines.
     ToAll(Command),
     /// Store the coordinator's record durably.
-    Persist(Record),
+    Persist(Box<Record>),
     /// Gather these nodes' parts of the results.
     Collect(Vec<(MachineId, Instance)>),
     /// Add a line to the run's log.

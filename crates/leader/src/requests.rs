@@ -244,6 +244,12 @@ impl Leader {
         let (now, others) = self.with(|live, registry| {
             (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
         });
+        // Whether a machine may be forgotten depends on whether it was lost when it was told to leave.
+        let is_undecided =
+            |live: &Live| live.session(id).is_none() && live.members.get(&id).is_some_and(|it| !it.is_lost());
+        if standing == Standing::Leaving && is_undecided(&self.live.lock()) {
+            return Ok(Reply::Later(format!("{name} is not connected, and not yet known to be lost")));
+        }
         let needed_by = self.with(|live, registry| live.stopped_run_that_keeps(registry, id));
         if let (Some(run), Standing::Draining | Standing::Leaving) = (needed_by, standing) {
             return Err(format!(

@@ -97,15 +97,15 @@ pub fn launch(
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
     let repairs = !run.is_under_way();
-    // A repair commits no save, so it makes the copies that the active machines can hold.
-    let machines = if repairs { attainable(registry, run.copies()) } else { machines_with_cores(registry).max(COPIES) };
-    config.machines = machines.min(run.copies()) as u8;
+    config.machines = machines_needed(registry, run.copies(), repairs);
     config.copies_inputs = !repairs;
     let mut coordinator = match record.cloned() {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
     };
     registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
+    let idle = registry.members().filter(|&(id, _)| !registry.is_active(id));
+    idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));
     let view = coordinator.view(now);
     let mut once = Once::default();
     run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
@@ -153,6 +153,12 @@ pub fn launch(
         delivered: None,
         inputs,
     }
+}
+
+/// On how many machines a run's saves must be. A repair commits no save, so it makes the copies that the active ones can hold.
+fn machines_needed(registry: &Registry, copies: usize, repairs: bool) -> u8 {
+    let machines = if repairs { attainable(registry, copies) } else { machines_with_cores(registry).max(COPIES) };
+    machines.min(copies) as u8
 }
 
 struct Runner {
@@ -292,10 +298,18 @@ impl Runner {
         let spare_workers = share.saturating_sub(1) * self.spec.settings.workers;
         self.awaited.remove(&id);
         self.opened.remove(&id);
+        self.count_machines();
         let has_no_cores = session.profile.size.cores == 0;
         self.sessions.insert(id, session);
         let machine = coordinator::Machine { id, name, share, has_no_cores, spare_workers, folders, processes };
         self.handle(Event::MachineUp(machine));
+    }
+
+    fn count_machines(&mut self) {
+        if !self.repairs {
+            let copies = self.spec.options.copies.into();
+            self.handle(Event::MachinesNeeded(self.leader.group.peek(|it| machines_needed(it, copies, false))));
+        }
     }
 
     fn measure_room(&mut self) {
@@ -330,12 +344,12 @@ impl Runner {
                     sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
                 }
                 Step::Persist(record) if self.repairs => {
-                    self.persisting = Some(self.commit(Edit::Repair(self.id, record.into())));
+                    self.persisting = Some(self.commit(Edit::Repair(self.id, record)));
                 }
                 Step::Persist(record) => {
                     self.changes_count = resume::changes_count(&record, &self.spec.options);
                     let redone = OptionFuture::from(self.early.redone_by(&record).map(|edit| self.commit(edit)));
-                    let persist = self.commit(Edit::Record(self.id, record.into()));
+                    let persist = self.commit(Edit::Record(self.id, record));
                     self.persisting = Some(redone.then(|_| persist).boxed());
                 }
                 Step::Collect(parts) => {
@@ -438,6 +452,7 @@ impl Runner {
             });
         });
         if each_second {
+            self.count_machines();
             self.measure_room();
         }
         if each_second && !self.repairs && self.logging.is_none() && !self.log.lines.is_empty() {

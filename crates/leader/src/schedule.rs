@@ -100,6 +100,8 @@ impl Live {
     pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
         if let Some(why) = self.why_too_large(registry, id, run) {
             return why;
+        } else if !self.ports(registry, false).fit(run) {
+            return "too few of the machines' --node-ports are free".into();
         }
         match self.queue.kept_for() {
             Some(head) if head == id => "cores are being kept free for it".into(),
@@ -141,7 +143,8 @@ impl Leader {
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };
-                let starts = live.queue.decide(&situation);
+                let (mut starts, mut ports) = (live.queue.decide(&situation), live.ports(registry, false));
+                starts.retain(|(id, _)| ports.take(&registry.runs[id]));
                 if situation.waiting.is_empty() || !starts.is_empty() {
                     last_change = Instant::now();
                 }

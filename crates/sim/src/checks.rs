@@ -37,6 +37,8 @@ pub struct History {
     harmed: BTreeMap<NodeId, Micros>,
     /// When the last fault came, or the run was last seen in no state to make copies.
     pub troubled_at: Micros,
+    /// A save that was announced by this time may have needed only two machines.
+    pub two_machines_until: Micros,
     /// When the registry was given an old record, or early exports were lost, unless a later save has committed.
     pub may_roll_back: Option<Micros>,
     /// How many roll-backs have been accounted for.
@@ -446,6 +448,7 @@ impl World {
         let written_on = |node| self.registry.records.last()?.machine(node);
         // Only a fault that changes the shares makes a run save that never should. It has no processes for copies alone.
         let Config { machines, save_every, .. } = self.conditions.coordinator;
+        let machines = if announced <= self.history.two_machines_until { machines.min(2) } else { machines };
         let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
         let stayed = |node| written_on(node) == record.machine(node);
         for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner)))
@@ -573,7 +576,11 @@ impl World {
     }
 
     fn has_too_few_machines(&self) -> bool {
-        self.machines_left().filter(|machine| !machine.draining).count() < self.conditions.coordinator.machines.into()
+        self.has_too_few_machines_for(self.conditions.coordinator.machines)
+    }
+
+    pub fn has_too_few_machines_for(&self, copies: u8) -> bool {
+        self.machines_left().filter(|machine| !machine.draining).count() < copies.into()
     }
 
     /// Whether the newest save to count as saved has lost all copies of some node's part. An older one's loss

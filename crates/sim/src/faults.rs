@@ -116,7 +116,10 @@ impl Focus {
                 vec![every_copy, ("fault: rot under a live node", World::rot_own_copy), named("moved"), named("moved")]
             }
             Focus::Registry => ["registry lost", "put back", "put back", "moved", "crash"].map(named).into(),
-            Focus::Layouts => ["node count", "shares", "shares", "shifted"].map(named).into(),
+            Focus::Layouts => {
+                let members: Fault = ("fault: a third machine needed, or no longer", World::change_machines_needed);
+                ["node count", "shares", "shares", "shifted"].map(named).into_iter().chain([members]).collect()
+            }
             Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
             Focus::Shifts => ["shifted", "shifted", "shifted", "shifted", "crash", "leader change"].map(named).into(),
         }
@@ -396,6 +399,20 @@ impl World {
     fn change_node_count(&mut self, target: Target) {
         self.conditions.coordinator.nodes = conditions::node_count(&mut self.dice);
         if self.dice.one_in(2) { self.blackout(target) } else { self.depose(target.until - self.clock.now) }
+    }
+
+    /// A cluster with three copies loses its third member, or gains one.
+    fn change_machines_needed(&mut self, _: Target) {
+        let has_third = self.machines.len() >= 3 && !self.has_too_few_machines_for(3);
+        let config = &mut self.conditions.coordinator;
+        config.machines = match config.machines {
+            3 => 2,
+            2 if config.copies == 3 && has_third => 3,
+            _ => return,
+        };
+        let needed = config.machines;
+        self.history.two_machines_until = self.clock.now;
+        self.inform(coordinator::Event::MachinesNeeded(needed));
     }
 
     fn change_shares(&mut self, change: fn(&mut Coordinator, RunLayout)) {

@@ -186,7 +186,7 @@ impl World {
         match action {
             Action::Persist(record) => {
                 let delay = self.dice.delay(self.conditions.control);
-                self.schedule(delay, LeaderEvent::Persist(Box::new(record)));
+                self.schedule(delay, LeaderEvent::Persist(record));
             }
             Action::Spawn { machine, .. }
             | Action::Kill(machine, _)

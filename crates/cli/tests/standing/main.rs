@@ -13,6 +13,7 @@ mod machines;
 mod network;
 mod no_room;
 mod own_folder;
+mod ports;
 mod printed;
 mod privacy;
 mod proof;

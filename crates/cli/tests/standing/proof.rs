@@ -65,7 +65,7 @@ fn block_others(cluster: &StandIn, holders: &[usize]) -> Vec<PathBuf> {
 #[test]
 fn machines_that_fall_silent_while_they_leave_are_not_forgotten_with_the_last_copies() {
     let scene = Scene::new();
-    let (cluster, list, holders) = cancel_on_five(&scene, "--nodes 2 --stall-timeout 600");
+    let (mut cluster, list, holders) = cancel_on_five(&scene, "--nodes 2 --stall-timeout 600");
     let blocks = block_others(&cluster, &holders);
     let leave = |it: &usize| Run::start(&scene, cluster.command("admin", &format!("cluster leave m{it}")));
     let leaves = Vec::from_iter(holders.iter().map(leave));
@@ -77,14 +77,11 @@ fn machines_that_fall_silent_while_they_leave_are_not_forgotten_with_the_last_co
     holders.iter().for_each(|&it| signal(cluster.machines[it].pid, libc::SIGSTOP));
     wait_for("their silence", || (cluster.count_machines("up") == 3).then_some(()));
     // The leader looks at its leavers in every tick, and takes many ticks to give up a further machine.
-    let losses = || {
-        let logs = cluster.machines.iter().map(|it| fs::read_to_string(it.dir.with_extension("log")).unwrap());
-        logs.map(|log| log.matches(" is lost").count()).sum::<usize>()
-    };
-    let (leader, before) = (cluster.leader(), losses());
+    let losses = |cluster: &mut StandIn| cluster.logged().matches(" is lost").count();
+    let (leader, before) = (cluster.leader(), losses(&mut cluster));
     let further = (0..5).find(|it| !holders.contains(it) && *it != leader).unwrap();
     signal(cluster.machines[further].pid, libc::SIGSTOP);
-    wait_for("its loss", || (losses() > before).then_some(()));
+    wait_for("its loss", || (losses(&mut cluster) > before).then_some(()));
     signal(cluster.machines[further].pid, libc::SIGCONT);
     wait_for("its return", || (cluster.count_machines("up") == 3).then_some(()));
     assert!(holders.iter().all(|&it| machine(&cluster, it)["needed_for"].as_str().unwrap().contains("save of run 1")));

@@ -248,3 +248,22 @@ fn with_only_a_machine_without_cores_left_nodes_name_their_tiles_there_and_run_n
     stage.wait(20);
     assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![8, 9]));
 }
+
+#[test]
+fn a_node_whose_program_does_not_start_on_a_machine_without_cores_moves() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    let login_host = || Event::MachineUp(Machine { id: 7, has_no_cores: true, ..Machine::default() });
+    repair(&mut stage);
+    [spare(0), login_host(), Event::MachineLost(1)].into_iter().for_each(|event| stage.happen(event));
+    assert_eq!(stage.record.as_ref().unwrap().machine(1), Some(7));
+
+    resume(&mut stage, 2);
+    stage.slow_to_copy = true;
+    [spare(0), spare(1), login_host()].into_iter().for_each(|event| stage.happen(event));
+    while stage.nodes[&1].machine == 7 && stage.view().state != State::Failed {
+        let instance = stage.nodes[&1].process.instance;
+        stage.happen(Event::Exited { instance, signalled: false, how: "no Python".into(), crash: None });
+    }
+    assert_eq!((stage.view().state, stage.nodes[&1].machine), (State::Running, 1));
+}

@@ -121,15 +121,22 @@ fn machines_that_a_run_never_used_hold_up_neither_its_start_nor_its_resumption()
     assert_eq!((starts(&stage), stage.view().state), (vec![Some(save)], State::Running));
 }
 
-#[test]
-fn the_committed_save_is_still_used_if_a_later_one_that_the_search_took_has_rotted() {
+/// The committed save, and a later one that is whole and has not committed.
+fn with_a_later_save_on_the_disks() -> (Stage, SaveId, SaveId) {
     let mut stage = Stage::new(2, 2, |_| {});
     stage.save(5);
     let committed = stage.announced().unwrap();
     stage.work(8);
     stage.wait(1);
-    let (found, record) = (stage.announced().unwrap(), stage.record.clone());
+    let found = stage.announced().unwrap();
     stage.on_disks = [whole(committed, 5), whole(found, 8)].concat();
+    (stage, committed, found)
+}
+
+#[test]
+fn the_committed_save_is_still_used_if_a_later_one_that_the_search_took_has_rotted() {
+    let (mut stage, committed, found) = with_a_later_save_on_the_disks();
+    let record = stage.record.clone();
     stage.rotten = vec![found];
     elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
     stage.wait(20);
@@ -140,13 +147,8 @@ fn the_committed_save_is_still_used_if_a_later_one_that_the_search_took_has_rott
 /// The simulator met this with `--focus disks`: the copies of the committed save add up again in the second search.
 #[test]
 fn a_search_returns_to_the_committed_save_that_it_had_given_up_for_a_later_one() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    stage.save(5);
-    let committed = stage.announced().unwrap();
-    stage.work(8);
-    stage.wait(1);
-    let (found, record) = (stage.announced().unwrap(), stage.record.clone());
-    stage.on_disks = [whole(committed, 5), whole(found, 8)].concat();
+    let (mut stage, committed, found) = with_a_later_save_on_the_disks();
+    let record = stage.record.clone();
     stage.rotten = vec![committed, found];
     elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
     assert_eq!(stage.view().state, State::Stalled);
@@ -190,4 +192,43 @@ fn folders_that_a_search_has_made_count_once_the_run_has_gone_on_in_them() {
     let record = stage.record.clone();
     elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
     assert_eq!(starts(&stage), [None]);
+}
+
+#[test]
+fn a_manifest_from_before_a_reshard_puts_no_true_record_in_doubt() {
+    let mut stage = Stage::new(2, 2, |config| config.machines = 2);
+    stage.save(5);
+    let (old, record) = (stage.announced().unwrap(), stage.record.clone());
+    (stage.on_disks, stage.config.nodes) = (whole(old, 5).into(), 1);
+    elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+    stage.wait(1);
+    stage.acknowledge(10);
+    let (new, record) = (stage.announced().unwrap(), stage.record.clone());
+    assert_eq!(stage.view().reshards, 1);
+    stage.on_disks.push(Ack { disks: vec![0, 1], ..part(new, 1, 0, 10) });
+    elect(&mut stage, record, 4, &[(0, &[0]), (1, &[1])]);
+    stage.wait(20);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Running, vec![Some(new)]));
+}
+
+#[test]
+fn a_run_without_a_save_waits_only_for_its_own_machines() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    let record = stage.record.clone();
+    elect(&mut stage, record, 6, &[(2, &[]), (3, &[])]);
+    stage.wait(100);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+    assert!(stage.view().error.unwrap().contains("Bring back m0, m1, or"));
+    stage.happen(with_folders(0, &[0]));
+    assert_eq!((stage.view().state, starts(&stage)), (State::Running, vec![None]));
+}
+
+#[test]
+fn a_run_without_a_save_does_not_wait_for_drained_machines() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    let record = stage.record.clone();
+    elect(&mut stage, record, 4, &[(2, &[]), (3, &[])]);
+    (0..2).for_each(|machine| stage.happen(Event::MachineDraining(machine)));
+    stage.wait(20);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Running, vec![None]));
 }

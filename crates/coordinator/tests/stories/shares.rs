@@ -275,7 +275,7 @@ fn a_new_leader_releases_the_walks_that_the_last_one_held() {
 fn so_does_one_whose_record_is_from_before_the_run_began() {
     let mut stage = Stage::new(3, 3, |_| {});
     let first = stage.actions.iter().find_map(|action| match action {
-        Action::Persist(record) => Some(record.clone()),
+        Action::Persist(record) => Some(Record::clone(record)),
         _ => None,
     });
     (0..3).for_each(|node| stage.obey(node, &Order::Hold));

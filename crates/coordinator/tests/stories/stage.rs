@@ -174,7 +174,7 @@ impl Stage {
     pub fn perform(&mut self, action: &Action) {
         match action.clone() {
             Action::Persist(record) => {
-                self.record = Some(record);
+                self.record = Some(*record);
                 self.run.handle(self.now, Event::Persisted);
             }
             Action::Spawn { machine, instance, .. } if self.refusals.contains_key(&machine) => {

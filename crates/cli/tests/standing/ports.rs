@@ -1,0 +1,51 @@
+//! Machines with only a few ports for nodes.
+
+use ledgerline_wire::Reserved;
+
+use crate::repair::until_logged;
+use crate::resume::until;
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, wait_for};
+
+/// Three machines with two cores and four ports each.
+fn with_few_ports(scene: &Scene) -> (StandIn<'_>, Vec<Reserved>) {
+    let reserve =
+        |first: u16| (first..first + 12).map(|port| Reserved::new(([127, 0, 0, 1], port).into()).ok()).collect();
+    let ports: Vec<Reserved> = (7000..9000).step_by(12).find_map(reserve).unwrap();
+    let mut cluster = StandIn::founding(scene, 3, "--cores 2");
+    for (machine, ports) in ports.chunks(4).enumerate() {
+        let range = format!("--node-ports={}-{}", ports[0].address.port(), ports[3].address.port());
+        cluster.machines[machine].command.push(range);
+        cluster.restart(machine);
+    }
+    cluster.until_whole(3);
+    (cluster, ports)
+}
+
+#[test]
+fn a_run_whose_copies_would_find_no_port_waits_in_the_queue() {
+    let (scene, list) = (Scene::new(), List::ring(1, 64, 1000));
+    let (cluster, _ports) = with_few_ports(&scene);
+    scene.model("model", &list, 10, "");
+    (0..6).for_each(|_| _ = cluster.json("ana", "submit --nodes 1 --copies 3 --save-every 0.2 ./model"));
+    (1..=2).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved >= 10));
+    let last = cluster.json("ana", "ps 6 --json");
+    assert!(last["waiting"].as_str().is_some_and(|why| why.contains("ports")), "{last}");
+    std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    (1..=6).for_each(|run| _ = cluster.ask("ana", &format!("wait {run} --out out")).right(&list));
+}
+
+#[test]
+fn repairs_that_do_not_fit_the_ports_together_take_turns() {
+    let (scene, list) = (Scene::new(), List::ring(6, 64, 1000));
+    let (mut cluster, _ports) = with_few_ports(&scene);
+    scene.model("model", &list, 0, "");
+    for run in 1..=4 {
+        cluster.json("ana", "submit --nodes 6 --save-every 0.2 --stall-timeout 3600 ./model");
+        until(&cluster, run, |now| now.tasks_saved > 0 && now.short_of_copies == 0);
+        cluster.ask("ana", &format!("cancel {run}")).says(0, &[]);
+    }
+    cluster.kill(&[(cluster.leader() + 1) % 3]);
+    (1..=4).for_each(|run| until_logged(&mut cluster, &format!("the saves of run {run} are copied")));
+    wait_for("all copies", || (cluster.json("ana", "cluster status --json")["short_of_copies"] == 0).then_some(()));
+}

@@ -1,0 +1,13 @@
+# Keepers and repairs ran out of ports
+
+**Found by** a model testing a cluster with `--node-ports` as documented. With no fault, 4 or 5 of 12 runs of one node and three copies failed. After one lost machine, four repairs each held some
+ports and waited for the rest, so nothing was copied and a new run failed.
+
+**Cause.** The queue counts cores. Keepers and repairs take none, but a port each.
+
+**Fix.** Agents say how many ports they have, and a run or a repair starts only if its processes fit the sum. Keepers leave one machine's ports free. A start doesn't wait for repairs, so a repair that
+finds no port gives its own back after 5 s.
+
+Asking for three ports a core would have mended only the first case, and giving up at once only the second, by luck: four repairs fail together as easily as they start together.
+
+**Tests.** Both are in crates/cli/tests/standing/ports.rs.
