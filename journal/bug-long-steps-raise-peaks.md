@@ -34,8 +34,7 @@ rasters of rain. Each is compared with its own build at a `max_dt_s` of 0.1 s or
 | about 1.3 to 2.5 mm | 111 | 59 | 136% | 18 | 193% |
 
 **What is left.** The six of these that I looked at, the worst among them, are not long steps. Their rain only just tops the film, so every face opens
-at once, and the peak is a spike of one or two *basic* steps, of some litres a second. A smaller `max_dt_s` shows it, and so does
-`known_issue_rain_that_only_just_tops_the_film_peaks_by_the_length_of_one_step`. No fixed step can bound this, since the rain may top the film by as little as one likes.
+at once, and the peak is a spike of one or two *basic* steps, of some litres a second. That has [its own page](bug-rain-just-over-the-film.md).
 
 `bench/flood_accuracy.py` had one peak 1.4% too high, [under Green-Ampt soil](mid-wait-flux.md#on-fresh-seeds). It is 0.4% high with this rule.
 

@@ -77,6 +77,8 @@ pub struct Beside {
     pub passing_m_s: f32,
     /// What culverts bring into the cell, for each metre of its side.
     pub piped_m2_s: f32,
+    /// The share of Manning's speed that it has, which is less than all just over the film.
+    pub freed: f32,
 }
 
 /// An open face of a cell in one of a tile's rows.
@@ -139,7 +141,10 @@ impl Opening {
     /// by the water in line with the face alone.
     pub fn flow(&self, water: Beside) -> (f32, f32) {
         let sign = if outward(self.facing) < (0, 0) { -1.0 } else { 1.0 };
-        let water = Beside { inner_velocity: sign * water.inner_velocity, ..water };
+        // Water that clings to the film follows the same law, with all its speeds less by one share.
+        let (inner_velocity, passing_m_s) =
+            (sign * water.inner_velocity / water.freed, water.passing_m_s / water.freed);
+        let (water, sign) = (Beside { inner_velocity, passing_m_s, ..water }, sign * water.freed);
         let in_line = self.leaving_m_s(Beside { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..water });
         let passes = !matches!(self.law, Law::Inlet(_));
         // A shut face has a velocity of +0.
@@ -161,7 +166,9 @@ impl Opening {
             Law::Outlet(slope) => {
                 // Nothing can arrive in a ditch behind a bank or a weir.
                 let is_ditch = arriving == 0.0 && (water.inner_depth - depth).abs() > FILM_M;
-                (uniform(slope).min(critical), is_head_on || is_ditch || water.passing_m_s < STILL_M_S)
+                // A film that has only just begun to move is not still, and may be about to run past.
+                let is_still = water.passing_m_s < STILL_M_S && water.depth >= 2.0 * FILM_M;
+                (uniform(slope).min(critical), is_head_on || is_ditch || is_still)
             }
             Law::FlatOutlet { fall_m, cell_m } => {
                 let sloping = uniform((fall_m + (water.inner_depth - depth)) / cell_m);

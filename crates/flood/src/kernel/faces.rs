@@ -150,7 +150,10 @@ impl Step<'_> {
                 let (mut east, mut south, timer) = (Faces::new(simd), Faces::new(simd), Timer(flux.get(TIMER, 0, 0)));
                 let timers = [[timer, Timer(flux.get(TIMER, 0, 1))], [timer, Timer(flux.get(TIMER, 1, 0))]];
                 (east.steps, south.steps) = (beat.steps(simd, timers[U]), beat.steps(simd, timers[V]));
-                let mut advected = [east.advect::<U>(simd, &water, &flux), south.advect::<V>(simd, &water, &flux)];
+                let mut advected = [
+                    east.advect::<U>(simd, constants.spread, &water, &flux),
+                    south.advect::<V>(simd, constants.spread, &water, &flux),
+                ];
                 if IS_HELD {
                     self.start_from_rest(place, &mut advected);
                 }

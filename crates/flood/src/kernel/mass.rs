@@ -34,6 +34,8 @@ pub struct Balance<'a, 's> {
     pub taken: u32,
     /// When it ends.
     pub time_s: f64,
+    /// Whether the rain changes then, so that a depth's last change says nothing of its next.
+    pub is_turn: bool,
 }
 
 impl Balance<'_, '_> {
@@ -49,7 +51,7 @@ impl Balance<'_, '_> {
 
     #[inline(always)]
     fn update_with<S: Simd, const IS_PLAIN: bool>(self, simd: S, constants: Constants, spots: &[Spot]) -> u64 {
-        let Balance { sheet, ground, soil, rain, poured, records, soaked_m, taken, time_s } = self;
+        let Balance { sheet, ground, soil, rain, poured, records, soaked_m, taken, time_s, is_turn } = self;
         let (rain, poured) = if IS_PLAIN { (None, None) } else { (rain, poured) };
         let (shape, zero) = (Shape::of(simd, &sheet.block), all(simd, 0.0));
         let ((water, flux), gain) = sheet.arrays_and_gain();
@@ -85,7 +87,7 @@ impl Balance<'_, '_> {
                 }
             }
             let new = larger::<S>(old + change, zero);
-            let easing = momentum::easing(simd, new, change, near.leaving() * steps);
+            let easing = if is_turn { zero } else { momentum::easing(simd, new, change, near.leaving() * steps) };
             store::<S>(new, shape.layers(water, at), DEPTH * stride);
             store::<S>(change / larger::<S>(steps, all(simd, 1.0)), gain, cell);
             store::<S>(timer.updated(due, taken, easing).0, shape.layers(flux, at), TIMER * stride);

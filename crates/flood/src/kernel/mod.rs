@@ -102,7 +102,7 @@ impl Constants {
             rain: (work.uniform_rain_m_s * dt_s) as f32,
             film: (model.cell_m() / dt_s) as f32 / FILM_M,
             n2: model.uniform_n2(),
-            pace: Pace::new(model, dt_s, work.rains),
+            pace: Pace::new(model, &work.batch, work.rains),
         }
     }
 

@@ -19,6 +19,8 @@ const MOST_DRAWN: f32 = 16.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
 const AHEAD: f32 = 0.5;
+/// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
+const MOST_SLANT: f32 = 1e4;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
@@ -91,10 +93,16 @@ impl<S: Simd> Sill<S> {
 /// gives just that, and elsewhere it does nothing. Looking ahead would be unstable as the cell's Courant number nears 1, so it fades out.
 #[inline(always)]
 pub fn easing<S: Simd>(simd: S, depth: S::f32s, change: S::f32s, given: S::f32s) -> S::f32s {
-    let per_depth = all(simd, 1.0) / larger::<S>(depth, all(simd, FILM_M));
-    let fading = (given * per_depth).mul_add_precise(-5.0, 2.5);
-    let power = smaller::<S>(larger::<S>(fading, all(simd, 0.0)), all(simd, 5.0 / 3.0));
-    smaller::<S>(change * per_depth * power, all(simd, 0.5))
+    let (depth, zero) = (larger::<S>(depth, all(simd, FILM_M)), all(simd, 0.0));
+    let (per_depth, per_freed) = (all(simd, 1.0) / depth, all(simd, 1.0) / (depth - DRAINED_M));
+    // The flux of water that clings also goes as its depth over the film.
+    let per_freed = per_freed.simd_gt(1.0 / FILM_M).select(per_freed, zero);
+    let mut sum = zero;
+    for (per, power) in [(per_depth, 5.0 / 3.0), (per_freed, 1.0)] {
+        let fading = (given * per).mul_add_precise(-3.0, 1.5);
+        sum += per * power * smaller::<S>(larger::<S>(fading, zero), all(simd, 1.0));
+    }
+    smaller::<S>(change * sum, all(simd, 0.5))
 }
 
 /// The velocities and fluxes of faces from a water tile. They are those that the step before computed.
@@ -116,7 +124,13 @@ impl<S: Simd> Faces<S> {
 
     /// Finds what the flows around the faces give them.
     #[inline(always)]
-    pub fn advect<const LAYER: usize>(&mut self, simd: S, water: &Near<'_, S>, flux: &Near<'_, S>) -> Advected<S> {
+    pub fn advect<const LAYER: usize>(
+        &mut self,
+        simd: S,
+        spread: f32,
+        water: &Near<'_, S>,
+        flux: &Near<'_, S>,
+    ) -> Advected<S> {
         let (at, crosswise, zero) = (turned::<S, LAYER>, if LAYER == U { V } else { U }, all(simd, 0.0));
         let (own, own_flux) = (water.get(LAYER, 0, 0), flux.get(LAYER, 0, 0));
         let before = at(water, crosswise, 0, -1) + at(water, crosswise, 0, 0);
@@ -135,8 +149,12 @@ impl<S: Simd> Faces<S> {
         // would make every bank that is at an angle to the grid rough.
         let rounded = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
         let mut gained = [zero; 4];
+        let carried = [behind, ahead, at(flux, LAYER, 0, -1), at(flux, LAYER, 0, 1)];
         for side in 0..4 {
-            gained[side] = parallel[side].simd_eq(0.0).select(rounded, parallel[side]) - own;
+            // So would the water that clings to it for hours.
+            let clings = carried[side].abs().simd_lt(parallel[side].abs() * (2.0 * FILM_M * spread));
+            let is_shut = parallel[side].simd_eq(0.0) | clings & carried[side].simd_ne(0.0);
+            gained[side] = is_shut.select(rounded, parallel[side]) - own;
         }
         let in_line = |side: usize, flux: S::f32s| {
             smaller::<S>(entering[side] * gained[side], flux * parallel[side] * MOST_DRAWN)
@@ -180,8 +198,24 @@ impl<S: Simd> Faces<S> {
         let climbs = (step * velocity).simd_gt(0.0);
         self.most2 = climbs.select((energy * constants.weir) * (energy * energy), all(simd, f32::INFINITY));
         self.fastest = (level - DRAINED_M) * constants.film;
-        self.rubbed = Timer::<S>(forward.select(timers[0].0, timers[1].0)).easing().mul_add_precise(-steps, steps);
+        let eased = Timer::<S>(forward.select(timers[0].0, timers[1].0)).easing().mul_add_precise(-steps, steps);
+        self.rubbed = eased * self.cling(simd, level, water.get(LAYER, 0, 0));
         (self.velocity, self.depth) = (velocity, depth);
+    }
+
+    /// How many times its friction a face has, given its level over the sill and its `old` velocity.
+    ///
+    /// Within a film's depth of the film, its speed rises from nothing to Manning's. Such water can double in a step, so
+    /// the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
+    #[inline(always)]
+    fn cling(&mut self, simd: S, level: S::f32s, old: S::f32s) -> S::f32s {
+        let (one, was_shut) = (all(simd, 1.0), old.simd_eq(0.0));
+        let freed = (larger::<S>(level, all(simd, FILM_M)) - DRAINED_M) * (1.0 / FILM_M);
+        let clings = freed.simd_lt(1.0);
+        let slant = self.sideways * 2.0 / was_shut.select(one, old.abs()) + 1.0;
+        let slant = was_shut.select(one, smaller::<S>(larger::<S>(slant, one), all(simd, MOST_SLANT)));
+        self.sideways = clings.select(was_shut.select(one, all(simd, 0.0)), self.sideways);
+        clings.select(slant / (freed * freed), one)
     }
 
     /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven. The

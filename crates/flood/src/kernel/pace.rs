@@ -1,14 +1,15 @@
 //! Judging cells by their newest flows: the signal that limits Δt, the level of each, and its greatest speed.
 
 use fearless_simd::prelude::*;
-use ledgerline_flood_io::SoilLaw;
+use ledgerline_flood_io::{Scenario, SoilLaw};
 
 use super::records::{self, HAZARD2, SPEED2};
 use super::schedule::{Beat, LEVELS, Schedule, Spot, Timer};
 use super::sheet::{Shape, Sheet, TIMER};
 use super::soil::{self, SOAKED};
 use super::vector::{all, apart, larger, load, mask, smaller, store};
-use super::{Constants, DEPTH, FILM_M};
+use super::{Constants, DEPTH, DRAINED_M, FILM_M};
+use crate::clock::Batch;
 use crate::ground::{Ground, OUTSIDE};
 use crate::{GRAVITY, Model};
 
@@ -24,6 +25,8 @@ const FRICTION_CELLS: f64 = 4.3;
 /// Waves count so many times, less the water's speed. Only a current damps them, and from a Courant number of 0.71 those
 /// of one level resonate with the next level's steps.
 const WAVE_MARGIN: f32 = 1.5;
+/// Changes in water that clings count twice, since a wait is eased rightly only up to half a cell.
+const CLINGING_MARGIN: f32 = 2.0;
 /// Deep water never waits if its speed is under this share of its waves'. Each change of level gains or loses a little
 /// energy, and without a current to damp it, a ripple would feed on the changes that it causes.
 const CALM: f32 = 0.05;
@@ -45,11 +48,14 @@ pub struct Pace {
     most_m_s: f32,
     /// Water no deeper than this never changes by itself. It is negative under rain.
     still_m: f32,
+    /// How many times the changes in water that clings count.
+    clinging: f32,
 }
 
 impl Pace {
-    /// For steps of some length.
-    pub fn new(model: &Model, dt_s: f64, rains: bool) -> Self {
+    /// For the steps of a batch.
+    pub fn new(model: &Model, batch: &Batch, rains: bool) -> Self {
+        let dt_s = batch.dt_s();
         let most_m_s = COURANT_SHARE * model.settings.alpha * model.cell_m() / dt_s;
         let signal = |level: usize| match f64::from(2 << level) {
             steps if steps * dt_s > LONGEST_WAIT_S => -1.0,
@@ -62,6 +68,8 @@ impl Pace {
             deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
             most_m_s: most_m_s as f32,
             still_m: if rains { -1.0 } else { still_m },
+            // The last step's rain may have opened faces, which have yet to find their speed.
+            clinging: if is_turn(&model.scenario, batch.start_s) { 1e20 } else { CLINGING_MARGIN },
         }
     }
 
@@ -70,6 +78,11 @@ impl Pace {
     pub fn awake<S: Simd>(&self, bed: S::f32s, depth: S::f32s, velocities: S::u32s) -> S::mask32s {
         (!depth.simd_le(self.still_m) | velocities.simd_ne(0)) & bed.simd_lt(OUTSIDE)
     }
+}
+
+/// Whether the rain changes at a time, or may change for a run that goes on from there.
+pub fn is_turn(scenario: &Scenario, time_s: f64) -> bool {
+    time_s == scenario.duration_s || scenario.rain.binary_search_by(|spell| spell.from_s.total_cmp(&time_s)).is_ok()
 }
 
 /// What judging needs of a task.
@@ -123,6 +136,8 @@ impl Judge<'_, '_> {
             let is_deep = (crossing2 * crossing2).simd_gt(deep * deep * deep);
             let local_waves = is_deep.select(waves, wave_speed::<S>(crossing));
             let haste = larger::<S>(signal::<S>(leaving, local_waves), local_waves * WAVE_MARGIN - leaving);
+
+            let haste = larger::<S>(haste, clinging(simd, depth, leaving) * pace.clinging);
 
             let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
             let share = is_deep.select(all(simd, MOST_CHANGE[1]), rough * rough * MOST_CHANGE[0]);
@@ -178,6 +193,14 @@ fn spent<S: Simd>(simd: S, depth: S::f32s, gain: S::f32s, share: S::f32s) -> S::
     let flows = over.simd_gt(0.0);
     let allowed = larger::<S>(flows.select(over * share, -over), all(simd, f32::MIN_POSITIVE));
     flows.select(gain.abs(), larger::<S>(gain, zero)) / allowed
+}
+
+/// The speed at which a change of depth travels in water that clings to the film, or 0 in other water. Its flux goes as
+/// its depth over the film, so that is far faster than the water itself.
+#[inline(always)]
+fn clinging<S: Simd>(simd: S, depth: S::f32s, leaving: S::f32s) -> S::f32s {
+    let over = larger::<S>(depth, all(simd, FILM_M)) - DRAINED_M;
+    over.simd_lt(FILM_M).select(leaving * (depth / over + 5.0 / 3.0), all(simd, 0.0))
 }
 
 /// The speed of waves. They cross two axes, which doubles g·h.

@@ -12,7 +12,7 @@ use super::culverts::Barrels;
 use super::faces::{self, Stages, Waiting};
 use super::gauges::Traces;
 use super::mass::{self, Balance};
-use super::pace::Judge;
+use super::pace::{Judge, is_turn};
 use super::prefetch::Coming;
 use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
@@ -203,6 +203,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             soaked_m: &mut self.soaked_m,
             taken: taken as u32,
             time_s: batch.time_s(step + 1),
+            is_turn: step + 1 == batch.steps && is_turn(&self.model.scenario, batch.end_s),
         };
         self.effort.cells += balance.update(self.simd, &self.constants, spots);
         if boundary.gauges.any_in(&rows) || boundary.sections.any_in(&rows) || boundary.openings.any_in(&rows) {
@@ -306,6 +307,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                         .map(|(layer, row, col)| sheet.water[sheet.at(layer, row, col)].abs())
                         .fold(0.0, f32::max),
                     piped_m2_s: (piped_m3_s / self.model.cell_m()) as f32,
+                    freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
                 });
                 let most = depth - DRAINED_M;
                 (sheet.water[face], sheet.flux[face]) =

@@ -53,7 +53,7 @@ fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
     let hillside = |cell: Cell| (0.3 * (cell.row as f64 - 11.5).abs() - 0.2 * cell.col as f64 + 0.2 * noise(cell), 0.0);
     let soil = Soil { law: SoilLaw::GreenAmpt, parameters: [2e-6, 0.1, 0.3].map(Field::Uniform) };
     for (infiltration_m_s, soil) in [(0.0, None), (5e-6, None), (0.0, Some(soil))] {
-        let mut scenario = beside_a_well(SIZE, 1500.0, 20.0, hillside);
+        let mut scenario = beside_a_well(SIZE, 1500.0, 25.0, hillside);
         scenario.rain = vec![rain(0.0, 90.0), rain(900.0, 0.0)];
         (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);
         let waiting = Run::of(&scenario);

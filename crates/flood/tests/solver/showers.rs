@@ -58,13 +58,45 @@ fn a_burst_on_ground_that_soaks_peaks_as_in_short_steps() {
     }
 }
 
+/// A catchment of 40 by 21 cells, after a burst that ends `over_mm` above the film.
+fn just_wet(turned: Turned, [cell_m, slope, side_slope, manning, mm_h, over_mm]: [f64; 6]) -> Scenario {
+    let burst_s = (1.0 + over_mm) / mm_h * 3600.0;
+    let bed = move |x: f64, y: f64| side_slope * (y - 10.5 * cell_m).abs() - slope * x;
+    let mut scenario = turned.scenario(burst_s + 260.0, manning, bed);
+    let faces = turned.faces(&[[40.0 * cell_m, 0.0], [40.0 * cell_m, 21.0 * cell_m]]);
+    scenario.sections = vec![Section { name: "outlet".into(), faces }];
+    (scenario.rain, scenario.output_every_s) = (vec![rain(0.0, mm_h), rain(burst_s, 0.0)], 0.5);
+    scenario
+}
+
+#[test]
+fn rain_that_only_just_tops_the_film_peaks_as_in_short_steps() {
+    let cases = [
+        [30.0, 0.02, 0.2, 0.013, 100.0, 1.0 / 9.0],
+        [90.0, 0.2, 0.2, 0.1, 20.0, 0.02],
+        [5.0, 0.2, 0.2, 0.02, 20.0, 0.04],
+        [10.0, 0.005, 0.05, 0.1, 200.0, 0.03],
+    ];
+    for (direction, case) in cases.into_iter().enumerate() {
+        let [usual_m3_s, short_m3_s] = peaks_m3_s(just_wet(Turned::each(40, 21, case[0])[direction], case));
+        assert_within(usual_m3_s, short_m3_s, 0.02);
+    }
+}
+
+#[test]
+fn a_plane_that_is_only_just_wet_gives_mannings_flow_times_its_share_over_the_film() {
+    for (turned, over_mm) in Turned::each(40, 21, 30.0).into_iter().zip([0.01, 0.1, 0.4, 0.9]) {
+        let mut scenario = just_wet(turned, [30.0, 0.02, 0.0, 0.03, 200.0, over_mm]);
+        scenario.sections[0].faces = turned.faces(&[[600.0, 0.0], [600.0, 630.0]]);
+        let mannings_m3_s = 630.0 * (1e-3 * (1.0 + over_mm)).powf(5.0 / 3.0) * 0.02_f64.sqrt() / 0.03;
+        peaks_m3_s(scenario).into_iter().for_each(|m3_s| assert_within(m3_s, mannings_m3_s * (over_mm + 1e-3), 0.02));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_rain_that_only_just_tops_the_film_peaks_by_the_length_of_one_step() {
-    let turned = Turned::each(40, 21, 30.0)[0];
-    let mut scenario = turned.scenario(300.0, 0.013, |x, y| 0.2 * (y - 315.0).abs() - 0.02 * x);
-    scenario.sections = vec![Section { name: "outlet".into(), faces: turned.faces(&[[1200.0, 0.0], [1200.0, 630.0]]) }];
-    (scenario.rain, scenario.output_every_s) = (vec![rain(0.0, 100.0), rain(40.0, 0.0)], 0.5);
-    let [usual_m3_s, short_m3_s] = peaks_m3_s(scenario);
+fn known_issue_a_cloudburst_on_steep_paving_in_coarse_cells_peaks_too_high() {
+    let [usual_m3_s, short_m3_s] =
+        peaks_m3_s(just_wet(Turned::each(40, 21, 30.0)[0], [30.0, 0.2, 0.2, 0.013, 200.0, 5.25]));
     assert!((usual_m3_s / short_m3_s - 1.0).abs() < 0.02, "known issue: {usual_m3_s} m³/s for {short_m3_s}");
 }
