@@ -11,17 +11,22 @@ from typing import Any
 
 import numpy as np
 
+from . import _libraries
 from ._native import without_mirror
 
 
 class _Pickler(pickle.Pickler):
-    """Pickles without the memo, so that the bytes don't depend on which parts happen to be the same object."""
+    """Pickles without the memo, so that the bytes don't depend on which parts happen to be the same object.
 
-    def __init__(self, value: object) -> None:
+    Bytes that are `for_hash` leave out the noise: what libraries' objects hold that is no data, and differs by process.
+    """
+
+    def __init__(self, value: object, for_hash: bool = False) -> None:
         file = io.BytesIO()
         super().__init__(file, protocol=5)
         self.fast = True
         self.generators: list[object] = []
+        self.has_noise, self._for_hash = False, for_hash
         self.dump(value)
         self.data = file.getvalue()
 
@@ -31,7 +36,15 @@ class _Pickler(pickle.Pickler):
             is_numpy and isinstance(value, np.random.RandomState | np.random.BitGenerator)
         ):
             self.generators.append(value)
-        return NotImplemented
+        data = [] if is_numpy and _is_unseeded(value) else _libraries.data_of_argument(value)
+        self.has_noise |= data is not None
+        return (list, ([type(value).__name__, data],)) if data is not None and self._for_hash else NotImplemented
+
+
+def _is_unseeded(generator: object) -> bool:
+    """Whether it is NumPy's own, as each of SciPy's distributions holds it, and as the process began it."""
+    own: Any = np.random.random.__self__  # type: ignore[attr-defined]
+    return (generator is own or generator is own._bit_generator) and own._bit_generator._seed_seq is not None
 
 
 def _state(generator: object) -> bytes:
@@ -43,6 +56,10 @@ class _Use:
 
     def __init__(self, generator: object) -> None:
         self.generator, self.state, self.tasks = generator, _state(generator), 0
+        self.is_unseeded = type(generator).__module__.startswith("numpy.random") and _is_unseeded(generator)
+
+    def may_not_be_drawn_from(self) -> bool:
+        return self.tasks > 1 or self.is_unseeded
 
 
 class _Uses:
@@ -78,32 +95,37 @@ class Generators:
 
     def check_for(self, copy: object) -> Callable[[], None]:
         """What to call when a kernel has had `copy`."""
-        shared = any(use.tasks > 1 for use in self._uses)
+        shared = any(use.may_not_be_drawn_from() for use in self._uses)
         found = zip(self._uses, _Pickler(copy).generators, strict=False) if shared else ()
-        before = [(generator, _state(generator)) for use, generator in found if use.tasks > 1]
+        before = [(generator, _state(generator)) for use, generator in found if use.may_not_be_drawn_from()]
 
         def check() -> None:
             if any(_state(generator) != state for generator, state in before):
                 raise RuntimeError(
-                    "the kernel draws from a generator that other tasks are given too. Each gets a copy, so all would "
-                    "draw the same values. Pass a seed, as in `np.random.default_rng([member, step])`"
+                    "the kernel draws from a generator that other tasks are given too, or that has no seed. Each gets a "
+                    "copy, so all on a node would draw the same values. Pass a seed, as in `np.random.default_rng([member, step])`"
                 )
 
         return check
 
 
-def pickle_argument(value: object) -> tuple[bytes, Generators | None]:
-    """The bytes from which the kernel gets its copy of an argument, and which stand for it in the walk's hash."""
+def pickle_argument(value: object) -> tuple[bytes, bytes, Generators | None]:
+    """The bytes from which the kernel gets its copy of an argument, and those that stand for it in the walk's hash."""
     pickler = _Pickler(value)
-    return pickler.data, Generators(pickler.generators) if pickler.generators else None
+    hashed = _Pickler(value, for_hash=True).data if pickler.has_noise else pickler.data
+    return pickler.data, hashed, Generators(pickler.generators) if pickler.generators else None
 
 
 def pickle_as_submitted(value: object) -> bytes | None:
     """The same bytes as on the submitter's machine, if the argument holds paths of a cluster machine's own."""
     paths: list[object] = []
+    kept: list[object] = []
 
     class Finder(pickle.Pickler):
         def persistent_id(self, item: Any) -> int | None:
+            if type(item).__module__.startswith("numpy.random") and _is_unseeded(item):
+                kept.append(item)
+                return -len(kept)
             if type(item) in (str, bytes) or isinstance(item, PurePath):
                 given = item.encode(errors="surrogatepass") if type(item) is str else os.fsencode(item)
                 if (submitted := without_mirror(given)) != given:
@@ -113,8 +135,8 @@ def pickle_as_submitted(value: object) -> bytes | None:
 
     class Replacer(pickle.Unpickler):
         def persistent_load(self, index: int) -> object:
-            return paths[index]
+            return paths[index] if index >= 0 else kept[-index - 1]
 
     file = io.BytesIO()
     Finder(file, protocol=5).dump(value)
-    return _Pickler(Replacer(io.BytesIO(file.getvalue())).load()).data if paths else None
+    return _Pickler(Replacer(io.BytesIO(file.getvalue())).load(), for_hash=True).data if paths else None

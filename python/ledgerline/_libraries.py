@@ -61,6 +61,21 @@ def data_of(value: Any, for_saves: bool) -> object:
     return None
 
 
+def data_of_argument(value: Any) -> object:
+    """The same for a task's argument. The task gets a copy, so only what differs between processes is left out."""
+    kind = type(value)
+    if not _has_noise(kind):  # type: ignore[arg-type]
+        return None
+    return [] if kind.__name__ == "SerializableLock" else data_of(value, for_saves=False)
+
+
+@functools.cache
+def _has_noise(kind: type) -> bool:
+    """A class of the script's that is derived from one may hold more data."""
+    names = {"UnivariateSpline", "cKDTree", "CachingFileManager", "SerializableLock"}
+    return kind.__module__.partition(".")[0] in ("scipy", "xarray") and any(it.__name__ in names for it in kind.__mro__)
+
+
 def hidden_data_of(value: Any) -> object:
     """What a compiled object that can't be pickled or changed shows of its data, if its class is known."""
     if type(value).__name__ == "SuperLU" and "scipy" in sys.modules:

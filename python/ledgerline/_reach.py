@@ -144,10 +144,12 @@ class Reach:
     """The variables that can be reached from some values by the names in the code that is met on the way.
 
     `inside` has the functions that each variable held when it was first met. A cache may hold others later, on some
-    nodes only. Code in `skipped` is not followed.
+    nodes only. Code in `skipped` is not followed. With `reads_only`, an attribute that code only assigns is left out.
     """
 
-    def __init__(self, inside: dict[str, list[object]], skipped: Container[types.CodeType] = ()) -> None:
+    def __init__(
+        self, inside: dict[str, list[object]], skipped: Container[types.CodeType] = (), reads_only: bool = False
+    ) -> None:
         # By what to call them, and where they start. Two closures or objects may have variables of one name.
         self.places: dict[tuple[str, int], Place] = {}
         self.codes: set[types.CodeType] = set()
@@ -158,7 +160,7 @@ class Reach:
         # Its functions that Numba compiles.
         self.dispatchers: dict[int, Any] = {}
         self._assigned: set[str] = set()
-        self._inside, self._skipped = inside, skipped
+        self._inside, self._skipped, self._reads_only = inside, skipped, reads_only
         self._seen: dict[int, object] = {}
 
     def explore(self, places: dict[str, Place], values: Iterable[tuple[str, object]] = ()) -> "Reach":
@@ -294,8 +296,8 @@ class Reach:
             self._follow(label, wrapped)
             if hasattr(value, "cache_clear"):
                 self.caches[id(value)] = value
-            elif hasattr(value, "overloads") and hasattr(value, "py_func"):
-                self.dispatchers[id(value)] = value
+            elif (dispatcher := _dispatcher_of(value)) is not None:
+                self.dispatchers[id(dispatcher)] = dispatcher
 
     def _function(self, function: types.FunctionType) -> None:
         code = function.__code__
@@ -304,7 +306,8 @@ class Reach:
         names, scope = self._names(code), function.__globals__
         self.codes.add(code)
         self.attributes |= names.attributes
-        self._assigned |= names.assigned_attributes
+        if not self._reads_only:
+            self._assigned |= names.assigned_attributes
         for name in sorted(names.globals & scope.keys() | names.assigned_globals):
             self._variable(*global_place(scope, name))
         for name in sorted(names.imports) if not self._skipped else ():
@@ -409,6 +412,13 @@ def _held(label: str, value: object) -> Place:
 
 def _below(place: Place, key: str, value: object) -> Place:
     return Place(place.root, (*place.keys, key), place.value, value, key)
+
+
+def _dispatcher_of(value: object) -> object:
+    """What keeps the compiled versions of a function of Numba's, or of one of its ufuncs."""
+    builder = getattr(value, "gufunc_builder", None)
+    found = (value, getattr(value, "_dispatcher", None), getattr(builder, "nb_func", None))
+    return next((it for it in found if hasattr(it, "overloads") and hasattr(it, "py_func")), None)
 
 
 def _functions_in(value: object) -> list[object]:

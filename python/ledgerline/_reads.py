@@ -15,6 +15,7 @@ from ._source import nested
 from ._variables import Outer, Variable
 
 _Part = tuple[types.FrameType, list[dis.Instruction]]
+_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")
 
 
 class Reads:
@@ -70,12 +71,13 @@ class Reads:
     def _named(
         self, outers: list[Outer], parts: list[_Part], skipped: Container[types.CodeType], more: Iterable[str] = ()
     ) -> tuple[list[Outer], Reach]:
-        reach, places, cells = Reach({}, skipped), dict[str, Place](), set[object]()
+        reach, places, cells = Reach({}, skipped, reads_only=True), dict[str, Place](), set[object]()
         reach.attributes.update(more)
         for depth, (frame, steps) in enumerate(parts):
             code, own = frame.f_code, dict(frame.f_locals)
+            steps, listed = _without_plain_vars(steps, frame.f_globals | own)
             names = names_of(self._uses(steps, code))
-            reach.attributes |= names.attributes
+            reach.attributes |= names.attributes | listed
             places |= dict(global_place(frame.f_globals, name) for name in names.globals & frame.f_globals.keys())
             for name in names.locals & own.keys():
                 places[f"{name} (local {depth})"] = Place(own, (name,), own, own[name], name)
@@ -124,6 +126,19 @@ def _yet_to_run(frame: types.FrameType) -> list[dis.Instruction]:
         if "JUMP_BACKWARD" in step.opname and step.offset >= first:
             first = min(first, step.argval)
     return [step for step in steps if step.offset >= first]
+
+
+def _without_plain_vars(
+    steps: list[dis.Instruction], scope: dict[str, object]
+) -> tuple[list[dis.Instruction], set[str]]:
+    """`vars(args)` reads one object's attributes, and not all objects'. Returns the other steps, and those attributes."""
+    real, listed, dropped = [step for step in steps if step.opname not in ("PUSH_NULL", "PRECALL")], set[str](), set()
+    for function, argument, call in zip(real, real[1:], real[2:], strict=False):
+        is_named = function.argval == "vars" and argument.opname.startswith(_LOADS) and call.opname == "CALL"
+        if is_named and type(value := scope.get(argument.argval)).__name__ in ("Namespace", "SimpleNamespace"):
+            listed |= vars(value).keys()
+            dropped.add(function.offset)
+    return [step for step in steps if step.offset not in dropped], listed
 
 
 def _is_layout(step: dis.Instruction) -> bool:

@@ -249,7 +249,7 @@ class Watcher:
         self._caches = [cache for cache in caches if _process.ON_NODE and hasattr(cache, "cache_parameters")]
         state.caches.meet(self._caches, outers)
         found = reach.dispatchers.items() if _process.ON_NODE and not self._pure else ()
-        self._frozen = [state.frozen.setdefault(key, Frozen(dispatcher, state.session)) for key, dispatcher in found]
+        self._frozen = [state.frozen.setdefault(key, Frozen(it, n, state.session)) for n, (key, it) in enumerate(found)]
         for name in _processor.functions_used(reach.attributes, reach.libraries) if compare else ():
             if name not in state.samples:
                 state.samples.add(name)
@@ -282,7 +282,7 @@ class Watcher:
                 function.witnesses[1:] = [Witness(self._subject, args)]
             if function.doubtful_runs:
                 if _is_power(function.doubtful_runs):
-                    _try_changes(self._subject, args, self._state.gate)
+                    _try_changes(self._subject, args, self._state.gate, is_kept=False)
                 function.doubtful_runs += 1
             if not run and _process.ON_NODE:
                 _trials.try_identities(self._subject, args, self._state.gate)
@@ -398,8 +398,8 @@ class Watcher:
                 self._changed_meanwhile(self._outers[slot])
 
 
-def _try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
-    _trials.try_changes(subject, args, gate)
+def _try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bool = True) -> None:
+    _trials.try_changes(subject, args, gate, is_kept)
     if _process.ON_NODE and subject.changed():
         with gate.closed():
             _work_arrays.compare_data(subject, args)

@@ -117,7 +117,7 @@ def may_be_address(value: object) -> bool:
     return isinstance(value, int) and value >= _LEAST_ADDRESS and not value % 8
 
 
-def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bool) -> None:
     """Runs a task on copies, with what tasks have left in its variables and without."""
     changed = subject.changed()
     if not changed:
@@ -139,10 +139,17 @@ def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
                     f"{OWN_SHARE}. Pass the value in a tile, or keep work space in an array"
                 )
             without = _tasks.outcome(subject.body, args)
+    if is_kept and _may_miss_a_file(without):
+        return
     if with_changes != without:
         raise Finding(f"{subject.name} depends on {_listed(changed)}. {OWN_SHARE}. Pass the value in a tile")
     for outer in changed:
         outer.variable.note_cleared(subject.name)
+
+
+def _may_miss_a_file(outcome: object) -> bool:
+    """A kept task can't fill its cache again from what the script has closed since. A missing item is not that."""
+    return isinstance(outcome, type) and not issubclass(outcome, LookupError)
 
 
 def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
@@ -162,7 +169,7 @@ def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> Non
         for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
             remembered = outcome_of(subject, args)
             cache.cache_clear()
-            if outcome_of(subject, args) != remembered:
+            if (fresh := outcome_of(subject, args)) != remembered and not _may_miss_a_file(fresh):
                 raise for_a_cache(subject, cache)
 
 

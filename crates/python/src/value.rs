@@ -86,8 +86,8 @@ impl Value {
             return Ok(Self { hash, number, kept: Kept::Itself(object.clone().unbind()) });
         }
         let pickled = PICKLE.import(object.py(), "ledgerline._arguments", "pickle_argument")?.call1((object,))?;
-        let (pickled, generators): (Bound<PyAny>, Option<Py<PyAny>>) = pickled.extract()?;
-        let bytes = pickled.cast::<PyBytes>()?.as_bytes();
+        let (pickled, hashed, generators): (Bound<PyAny>, Bound<PyAny>, Option<Py<PyAny>>) = pickled.extract()?;
+        let bytes = hashed.cast::<PyBytes>()?.as_bytes();
         let submitted: Option<Vec<u8>> = match own::may_hold_mirror(bytes) {
             true => object
                 .py()

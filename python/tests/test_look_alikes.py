@@ -1,0 +1,132 @@
+"""Ordinary scripts that resemble what the checks refuse, each beside the mistake that must still be refused."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+from test_program_order import both_ways, kernel, program
+
+STEPS = "for t in range(5):\n    step.map(y)"
+
+
+@pytest.mark.parametrize(
+    "laws",
+    [
+        "def law(k): return lambda: k\nu, v = law(1), law(2)",
+        "class Soil:\n    def __init__(self, k): self.k = k\n    def get(self): return self.k\n"
+        "u, v = Soil(1).get, Soil(2).get",
+        "u, v = [lambda k=k: k for k in (1, 2)]",
+        "import numba\ndef law(k): return numba.njit(lambda: k)\nu, v = law(1), law(2)",
+    ],
+    ids=["closures", "methods", "defaults", "numba"],
+)
+def test_a_kernel_may_reach_two_variables_of_one_name(scene, laws):
+    assert (scene.run("--nodes", 2, program(scene, laws + kernel("h += u() + v()"), STEPS))["y"] == 15).all()
+
+
+EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
+
+
+@pytest.mark.parametrize(
+    ("before", "body", "name"),
+    [
+        ("import settings\n@numba.njit\ndef f(h): h += settings.rain", "f(h)", "settings.rain"),
+        ("@numba.vectorize\ndef f(x): return x + rain", "h[:] = f(h)", "rain"),
+        ("@numba.guvectorize('(n)->(n)')\ndef f(x, to): to[:] = x + rain", "f(h.copy(), h)", "rain"),
+        ("@numba.extending.register_jitable\ndef g(): return rain\nf = numba.njit(lambda: g())", "h += f()", "rain"),
+    ],
+    ids=["a module's", "vectorize", "guvectorize", "jitable"],
+)
+def test_nodes_may_not_freeze_different_values(scene, before, body, name):
+    Path("settings.py").write_text("rain = 0.0")
+    script = program(scene, f"import numba.extending\n{before}" + kernel(body), EACH_ONCE.format(name))
+    assert f"the variable `{name}`, as Numba has compiled it" in scene.fail("--nodes", 2, script)
+
+
+def test_an_attribute_is_not_taken_for_a_global_that_numba_freezes(scene):
+    before = "import numba\nf = numba.njit(lambda h: h.mean() + 1)" + kernel("h += f(h)")
+    assert scene.run("--nodes", 2, program(scene, before, EACH_ONCE.format("mean")))["y"].tolist() == [1, 0, 0, 0, 0, 1]
+
+
+@both_ways
+@pytest.mark.parametrize(
+    "before",
+    [
+        "@functools.cache\ndef rate(): return os.pread(file.fileno(), 1, 0)[0]",
+        "known = {}\ndef rate(): return known.get(0) or known.setdefault(0, os.pread(file.fileno(), 1, 0)[0])",
+    ],
+    ids=["functools", "dict"],
+)
+def test_a_cache_may_outlast_the_file_that_filled_it(scene, before, way):
+    Path("rate").write_bytes(b"\2")
+    before += "\nfile = open('rate', 'rb')" + kernel("h += rate()")
+    assert (scene.run(*way.split(), program(scene, before, f"{STEPS}\nfile.close()"))["y"] == 10).all()
+
+
+MODEL = """
+class Model:
+    def __init__(self): self.work, self.steps = np.zeros(1), 5
+    def step(self, h: ll.Update): h[:] = np.add(h, 1, out=self.work)
+args = types.SimpleNamespace(rate=1)
+"""
+RUN_MODEL = "step = ll.kernel(model.step)\nfor t in range(model.steps):\n    step.map(y)\n"
+
+
+@both_ways
+@pytest.mark.parametrize(
+    ("before", "block"),
+    [("", f"model = Model()\n{RUN_MODEL}"), ("model = Model()", RUN_MODEL + "flow.report('args', vars(args))")],
+    ids=["made in the block", "another object's attributes"],
+)
+def test_the_script_does_not_read_a_work_array_by_these(scene, before, block, way):
+    assert (scene.run(*way.split(), program(scene, MODEL + before, block))["y"] == 5).all()
+
+
+@pytest.mark.parametrize("read", ["model.work[0]", "vars(model)['work'][0]"])
+def test_it_does_by_these(scene, read):
+    script = program(scene, MODEL, f"model = Model()\n{RUN_MODEL}flow.report('args', [vars(args), {read}])")
+    assert "which the script reads" in scene.fail("--sequential", script)
+
+
+ARGUMENTS = {
+    "a file's slice": ("import xarray\ngiven = xarray.open_dataset('rain.nc').rain.isel(t=1)", "float(x)"),
+    "a distribution": ("from scipy import stats\ngiven = stats.uniform(0, 2 * size)", "x.mean()"),
+    "a tree": ("from scipy import spatial\ngiven = spatial.KDTree(np.arange(size, 99)[:, None])", "x.query([0])[0]"),
+    "a spline": (
+        "from scipy import interpolate\n[np.random.rand(n) for n in range(200)]\n"
+        "given = interpolate.UnivariateSpline(np.arange(16), np.full(16, size))",
+        "x(1)",
+    ),
+}
+
+
+def with_argument(scene, case, size):
+    before, value = ARGUMENTS[case]
+    xarray.Dataset({"rain": ("t", np.arange(3.0) * 3)}).to_netcdf("rain.nc", engine="scipy")
+    before = f"size = {size}\n{before}" + kernel(f"h += {value}", parameters="h: ll.Update, x")
+    return program(scene, before, "step.map(y, given)")
+
+
+@pytest.mark.parametrize("case", ARGUMENTS)
+def test_a_librarys_object_may_be_an_argument(scene, case):
+    assert scene.run("--nodes", 2, with_argument(scene, case, 3))["y"] == pytest.approx(3)
+    scene.command("verify", "out", "model.py")
+
+
+@pytest.mark.parametrize("case", list(ARGUMENTS)[1:])
+def test_its_data_is_still_compared(scene, case):
+    assert "different lists" in scene.fail("--nodes", 2, with_argument(scene, case, "np.random.rand()"))
+
+
+def test_one_task_may_draw_from_a_distribution_only_if_it_is_seeded(scene):
+    before = "from scipy import stats" + kernel("h += x.rvs()", parameters="h: ll.Update, x")
+    assert "has no seed" in scene.fail("--nodes", 2, program(scene, before, "step(y[0], stats.uniform())"))
+    script = program(scene, before, "np.random.seed(1)\nstep(y[0], stats.uniform())")
+    assert scene.run("--nodes", 2, "--fresh", script)["y"][0] == np.random.RandomState(1).rand()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are followed by their names alone")
+def test_known_issue_an_unused_attribute_is_compared_if_a_kernel_reads_another_objects_of_that_name(scene):
+    before = "timer = types.SimpleNamespace(start=time.time(), rate=1)" + kernel("h += slice(2, 3).start * timer.rate")
+    assert (scene.run("--nodes", 2, program(scene, before, "step.map(y)"))["y"] == 2).all()
