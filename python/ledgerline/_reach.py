@@ -5,14 +5,16 @@ import contextlib
 import dis
 import enum
 import functools
+import gc
 import importlib
 import inspect
+import itertools
 import operator
 import os
 import re
 import types
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -94,6 +96,8 @@ def names_of(steps: Iterable[dis.Instruction]) -> Names:
     if (loaded | attributes) & _GLOBALS_IN_TEXT:
         words = {word for text in texts for word in re.findall(r"[^\W\d]\w*", text)}
         loaded, attributes = loaded | words, attributes | words
+    if "query" in attributes:
+        loaded |= {word for text in texts for word in re.findall(r"@([^\W\d]\w*)", text)}
     if (loaded | attributes) & _ATTRIBUTES_IN_TEXT:
         attributes |= {word for text in texts for word in _attributes_in(text)}
     attributes |= loaded & _ALL_ATTRIBUTES
@@ -111,6 +115,13 @@ def _attributes_in(text: str) -> list[str]:
 @functools.lru_cache(maxsize=4096)
 def _names_in_code(code: types.CodeType) -> Names:
     return names_of(step for part in nested(code) for step in dis.get_instructions(part))
+
+
+@functools.lru_cache(maxsize=4096)
+def _assigned_on_globals(code: types.CodeType) -> list[tuple[str, str]]:
+    """Each global of which a function assigns an attribute, and that attribute."""
+    pairs = (pair for part in nested(code) for pair in itertools.pairwise(dis.get_instructions(part)))
+    return sorted({(a.argval, b.argval) for a, b in pairs if (a.opname, b.opname) == ("LOAD_GLOBAL", "STORE_ATTR")})
 
 
 @functools.lru_cache(maxsize=4096)
@@ -145,10 +156,16 @@ class Reach:
 
     `inside` has the functions that each variable held when it was first met. A cache may hold others later, on some
     nodes only. Code in `skipped` is not followed. With `reads_only`, an attribute that code only assigns is left out.
+    `made` has, by a variable's label, the object that tasks have given it and the one that it had before. The earlier
+    is followed, as on the nodes whose tasks have not needed the later.
     """
 
     def __init__(
-        self, inside: dict[str, list[object]], skipped: Container[types.CodeType] = (), reads_only: bool = False
+        self,
+        inside: dict[str, list[object]],
+        skipped: Container[types.CodeType] = (),
+        reads_only: bool = False,
+        made: Mapping[str, tuple[object, object]] = {},
     ) -> None:
         # By what to call them, and where they start. Two closures or objects may have variables of one name.
         self.places: dict[tuple[str, int], Place] = {}
@@ -161,6 +178,7 @@ class Reach:
         self.dispatchers: dict[int, Any] = {}
         self._assigned: set[str] = set()
         self._inside, self._skipped, self._reads_only = inside, skipped, reads_only
+        self._made = made
         self._seen: dict[int, object] = {}
 
     def explore(self, places: dict[str, Place], values: Iterable[tuple[str, object]] = ()) -> "Reach":
@@ -199,6 +217,8 @@ class Reach:
 
     def _variable(self, label: str, place: Place) -> None:
         value = place.value
+        if label in self._made and self._made[label][0] is value:
+            value = self._made[label][1]
         if label not in self._inside and (is_record(value) or isinstance(value, Kernel | types.FunctionType)):
             self._attributes(label, place)
             if not isinstance(value, types.FunctionType):
@@ -310,6 +330,13 @@ class Reach:
             self._assigned |= names.assigned_attributes
         for name in sorted(names.globals & scope.keys() | names.assigned_globals):
             self._variable(*global_place(scope, name))
+        for name, attribute in _assigned_on_globals(code) if not self._reads_only else ():
+            label, place = global_place(scope, name)
+            # A function has yet to get the attribute in which it keeps something.
+            if isinstance(place.value, Kernel | types.FunctionType) and not hasattr(place.value, attribute):
+                self._variable(
+                    f"{label}.{attribute}", _below(place, attribute, None)._replace(is_compared_at_once=False)
+                )
         for name in sorted(names.imports) if not self._skipped else ():
             self._follow(name, _imported(name))
         for name in sorted(names.environment):
@@ -424,6 +451,7 @@ def _dispatcher_of(value: object) -> object:
 def _functions_in(value: object) -> list[object]:
     """The script's functions that a library's object or wrapper holds, as `np.vectorize` and `singledispatch` do."""
     held = [*getattr(value, "__dict__", {}).values(), value.default_factory if isinstance(value, defaultdict) else None]
+    held += gc.get_referents(value) if isinstance(value, np.ufunc) else []
     for cell in (value.__closure__ or ()) if isinstance(value, types.FunctionType) else ():
         with contextlib.suppress(ValueError):
             held.append(cell.cell_contents)

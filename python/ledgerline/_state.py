@@ -91,11 +91,11 @@ class State:
             self._by_code[code] = self.functions[name] = _Function(name)
         return self._by_code[code]
 
-    def outer(self, label: str, place: Place, compare: bool) -> Outer:
+    def outer(self, label: str, place: Place, compare: bool, is_library: bool) -> Outer:
         """The record of a place. A new variable's numbers and text are compared at once if `compare` is set."""
         is_new = label not in self.variables
         if is_new:
-            self.variables[label] = Variable(label, self.session)
+            self.variables[label] = Variable(label, self.session, Watch.now() if is_library else None)
         variable, key = self.variables[label], (label, id(place.root), place.keys)
         outer = self._outers.get(key) or self._outers.setdefault(key, Outer(variable, place))
         if is_new:
@@ -114,6 +114,15 @@ class State:
                 if not isinstance(place.value, np.ndarray):
                     variable.note_first_arrays(outer.slot.digests_of_arrays())
         return outer
+
+    def made_by_tasks(self) -> dict[str, tuple[object, object]]:
+        """For each variable that tasks have given another object: that, and the script's."""
+        made = {}
+        for label, variable in list(self.variables.items()):
+            for outer in (named.changed for named in variable.names()):
+                if outer and outer.scripts and outer.scripts.value is not outer.held:
+                    made[label] = outer.held, outer.scripts.value
+        return made
 
     def is_read_by_script(self, outer: Outer) -> bool:
         """As far as can be told yet. A function that names an array may still turn out to be a task's."""
@@ -185,12 +194,14 @@ class Watcher:
                 self._look_around(calls)
             except Finding as finding:
                 self._state.refuse(finding)
+        # A call's own glance is too short for a library's object or a large array.
         # Once a task changes a variable, the nodes compare its values only as far as the last mark before that.
         count = calls if self._function.calls == 1 else self._function.calls * (not calls)
         if _process.ON_NODE and count and count == _next_mark(count - 1):
-            for variable in (outer.variable for outer in self._subject.read):
-                if variable.trail.varies() and not variable.changer:
-                    variable.trail.mark(Watch.now())
+            for outer in (outer for outer in self._subject.read if not outer.variable.changer):
+                outer.slot.glance_closely()
+                if outer.variable.trail.varies():
+                    outer.variable.trail.mark(Watch.now())
         return _next_mark(calls)
 
     def _look_around(self, calls: int) -> None:
@@ -227,13 +238,13 @@ class Watcher:
 
     def _discover(self, compare: bool) -> None:
         state, function = self._state, self._function
-        reach = Reach(state.inside).explore({}, [(name_of(self._source), self._source)])
+        reach = Reach(state.inside, made=state.made_by_tasks()).explore({}, [(name_of(self._source), self._source)])
         state.reads.task_code |= reach.codes
         outers, read = [], []
         for (label, _), place in reach.places.items():
             reads = reach.reads(place.name)
             is_library = type(place.root) is dict and not is_own(place.root.get("__name__"))
-            outers.append(outer := state.outer(label, place, compare and reads and not is_library))
+            outers.append(outer := state.outer(label, place, compare and reads and not is_library, is_library))
             outer.met = outer.met or (Watch.now(), len(outers))
             if reads:
                 read.append(outer)

@@ -19,13 +19,16 @@ ANY_READER = "a task"
 
 
 class Variable:
-    """All that goes by one name in messages. A closure's variable has a place for each time that it is made."""
+    """All that goes by one name in messages. A closure's variable has a place for each time that it is made.
 
-    def __init__(self, label: str, session: Session) -> None:
+    A library's variable is compared only with those that were `met` at the same call: a task may have loaded its module.
+    """
+
+    def __init__(self, label: str, session: Session, met: int | None) -> None:
         name, bracket, scope = label.partition(" (")
         scope, closing, path = scope.partition(")")
         self.shown = f"`{name}{path}`{bracket}{scope}{closing}"
-        self.what = f"the variable {self.shown}"
+        self.what = f"the variable {self.shown}" + (f" (from call {met} on)" if met else "")
         self.trail = session.trail(self.what)
         # The names of the first function that changed it, and of the first that broke rule 2 if any task reads it.
         self.changer: str | None = None

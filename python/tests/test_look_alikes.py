@@ -130,3 +130,52 @@ def test_one_task_may_draw_from_a_distribution_only_if_it_is_seeded(scene):
 def test_known_issue_an_unused_attribute_is_compared_if_a_kernel_reads_another_objects_of_that_name(scene):
     before = "timer = types.SimpleNamespace(start=time.time(), rate=1)" + kernel("h += slice(2, 3).start * timer.rate")
     assert (scene.run("--nodes", 2, program(scene, before, "step.map(y)"))["y"] == 2).all()
+
+
+TABLE = "import pandas as pd\nlimit = np.random.rand()\ntable = pd.DataFrame({'v': np.zeros(6)})\n"
+# What is set up, the kernel, what the block does before each call, and the name in the error.
+HIDDEN = {
+    "a query": (TABLE, "h += len(table.query('v > @limit'))", "", "limit"),
+    "a ufunc": (TABLE + "f = np.frompyfunc(lambda x: x + limit, 1, 1)", "h[:] = f(h)", "", "limit"),
+    "a table that is put back": (TABLE, "h += table['v'][0]", "table['v'] = limit * (10 < t < 20)", "table"),
+    "an array that is put back": (TABLE + "v = np.zeros(9999)", "h += v[77]", "v[77] = limit * (10 < t < 20)", "v"),
+    "a function's late attribute": (
+        "def top(h):\n    top.most = max(getattr(top, 'most', 0), h[0])\n    return top.most",
+        "h += 1 + (t > 10 and top(h))",
+        "",
+        "top.most",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", HIDDEN)
+def test_a_variable_is_followed_into(scene, case):
+    before, body, each, name = HIDDEN[case]
+    script = program(scene, before + kernel(body), f"for t in range(30):\n    {each}\n    step.map(y)")
+    assert f"`{name}`" in scene.fail("--nodes", 2, "--audit", 0, script)
+
+
+# What is set up, and what gives 1 in a kernel.
+LAZY = {
+    "a factorization": (
+        "from scipy.sparse import csc_array, linalg\nsolve = None\ndef get():\n    global solve\n"
+        "    solve = solve or linalg.factorized(csc_array(np.eye(1)))\n    return solve",
+        "get()(np.ones(1))",
+    ),
+    "a closure": (
+        "law = None\ndef make(k): return lambda: k\ndef get():\n    global law\n    law = law or make(1)\n    return law",
+        "get()()",
+    ),
+    "an attribute": ("def get():\n    if not hasattr(get, 'one'): get.one = np.ones(1)\n    return get.one", "get()"),
+    "a library's module": ("import scipy", "scipy.constants.g > 9"),
+}
+
+
+@pytest.mark.parametrize("case", LAZY)
+def test_nodes_may_first_need_a_lazy_value_at_different_calls(scene, case):
+    before, one = LAZY[case]
+    before += kernel(f"h += {one} if t >= since else 1", parameters="h: ll.Update, since") + kernel(
+        f"h += {one}", "last"
+    )
+    block = "for t in range(70):\n    step.map(y, ll.each([0, 0, 20, 20, 99, 99]))\nlast.map(y)"
+    assert (scene.run("--nodes", 3, program(scene, before, block))["y"] == 71).all()

@@ -44,7 +44,7 @@ impl Trail {
         Self::default()
     }
 
-    fn add(&self, digest: u64) {
+    pub fn add(&self, digest: u64) {
         self.digest.store(digest.fold(self.digest()), Relaxed);
     }
 

@@ -15,6 +15,8 @@ use crate::trail::Trail;
 const AT_A_CALL: u64 = 128;
 /// The same, when the variable has been given another object.
 const AT_A_NEW_VALUE: u64 = 16384;
+/// The same, at 8 calls for each doubling of their number.
+const AT_A_MARK: u64 = 1 << 20;
 /// What it spends on a variable before a task of its own, and again after, on average.
 const AT_A_TASK: u64 = 4096;
 
@@ -99,6 +101,12 @@ impl Slot {
     fn is_as_called(&self, py: Python) -> bool {
         let value = self.value(py);
         self.at_call.lock().as_ref().is_some_and(|last| last.is(&value))
+    }
+
+    /// Adds more of the value to the trail than every call can afford.
+    fn glance_closely(&self, py: Python) -> PyResult<()> {
+        self.trail.get().add(digest(&self.value(py), Purpose::Glance(AT_A_MARK))?);
+        Ok(())
     }
 
     fn since(&self) -> u64 {
