@@ -289,6 +289,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
 - [Surplus copies of results stay until `rm`](bug-surplus-copies-of-results.md)
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
+- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
+- [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
+- [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
+- [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
+- [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
+- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
+- [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)

@@ -102,8 +102,9 @@ class Generators:
         def check() -> None:
             if any(_state(generator) != state for generator, state in before):
                 raise RuntimeError(
-                    "the kernel draws from a generator that other tasks are given too, or that has no seed. Each gets a "
-                    "copy, so all on a node would draw the same values. Pass a seed, as in `np.random.default_rng([member, step])`"
+                    "the kernel draws from a generator that other tasks are given too, or that has no seed. Each gets "
+                    "a copy, so all on a node would draw the same values. Pass a seed, as in "
+                    "`np.random.default_rng([member, step])`"
                 )
 
         return check

@@ -48,7 +48,8 @@ def _outer_values(function: types.FunctionType, seen: set[object]) -> Iterator[t
     seen.add(function)
     cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
     for code in nested(function.__code__):
-        name, value = "", None
+        name = ""
+        value: object = None
         for step in (step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"):
             owner, value = value, None
             if step.opname == "LOAD_GLOBAL":

@@ -131,7 +131,7 @@ def _yet_to_run(frame: types.FrameType) -> list[dis.Instruction]:
 def _without_plain_vars(
     steps: list[dis.Instruction], scope: dict[str, object]
 ) -> tuple[list[dis.Instruction], set[str]]:
-    """`vars(args)` reads one object's attributes, and not all objects'. Returns the other steps, and those attributes."""
+    """`vars(args)` reads one object's attributes, not all objects'. Returns the other steps, and those names."""
     real, listed, dropped = [step for step in steps if step.opname not in ("PUSH_NULL", "PRECALL")], set[str](), set()
     for function, argument, call in zip(real, real[1:], real[2:], strict=False):
         is_named = function.argval == "vars" and argument.opname.startswith(_LOADS) and call.opname == "CALL"

@@ -21,7 +21,7 @@ ANY_READER = "a task"
 class Variable:
     """All that goes by one name in messages. A closure's variable has a place for each time that it is made.
 
-    A library's variable is compared only with those that were `met` at the same call: a task may have loaded its module.
+    A library's variable is compared only with those `met` at the same call: a task may have loaded its module.
     """
 
     def __init__(self, label: str, session: Session, met: int | None) -> None:

@@ -163,7 +163,8 @@ LAZY = {
         "get()(np.ones(1))",
     ),
     "a closure": (
-        "law = None\ndef make(k): return lambda: k\ndef get():\n    global law\n    law = law or make(1)\n    return law",
+        "law = None\ndef make(k): return lambda: k\ndef get():\n    global law\n"
+        "    law = law or make(1)\n    return law",
         "get()()",
     ),
     "an attribute": ("def get():\n    if not hasattr(get, 'one'): get.one = np.ones(1)\n    return get.one", "get()"),
