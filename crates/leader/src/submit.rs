@@ -129,6 +129,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
         last_view: None,
+        doubted_parts: Vec::new(),
     };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)

@@ -154,7 +154,7 @@ pub enum Edit {
     RemoveUnknown(RunId),
     /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
     Swept(BTreeSet<Blob>),
-    /// Removes the early parts since a run's last save, which may have been computed from a damaged input.
+    /// A run's early parts so far may hold what was computed from a damaged input.
     Spoilt(RunId),
 }
 
@@ -263,16 +263,16 @@ impl Registry {
             Edit::Swept(parts) => self.removed_parts.retain(|part| !parts.contains(part)),
             Edit::FoundParts(id, parts) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
-                (&(&parts - &run.early_parts) - &self.removed_parts)
-                    .into_iter()
-                    .for_each(|part| early::EarlyParts::of(run).add(part));
+                (&parts - &run.early_parts).into_iter().for_each(|part| early::EarlyParts::of(run).add(part));
             }
             Edit::Superfluous(id, parts) => {
-                let run = self.runs.get_mut(&id)?;
+                // A part in doubt can't stand in for another.
+                let run = self.runs.get_mut(&id).filter(|run| run.doubted_parts.is_empty())?;
                 (run.early_parts, run.unsaved_parts) = (&run.early_parts - &parts, &run.unsaved_parts - &parts);
             }
             Edit::EarlyPart(id, part) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
+                run.doubted_parts.iter_mut().for_each(|parts| _ = parts.remove(&part));
                 early::EarlyParts::of(run).add(part);
             }
             Edit::Redone(id, parts) => {
@@ -281,8 +281,7 @@ impl Registry {
             }
             Edit::Spoilt(id) => {
                 let run = self.runs.get_mut(&id)?;
-                run.early_parts = &run.early_parts - &run.unsaved_parts;
-                self.removed_parts.append(&mut run.unsaved_parts);
+                run.doubted_parts.push(run.sound_parts());
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

@@ -83,6 +83,10 @@ pub struct Run {
     /// How it was shown when it last ended, from when it is resumed until it starts again.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
+    /// For each time that it has failed for a damaged input, the parts that had come since the last. They are needed for
+    /// its saved tasks, and a later part has each of their other pieces again.
+    #[serde(default)]
+    pub doubted_parts: Vec<BTreeSet<Blob>>,
 }
 
 /// How far a run has got.
@@ -151,6 +155,11 @@ impl Ending {
 }
 
 impl Run {
+    /// The early parts that are not in doubt.
+    pub fn sound_parts(&self) -> BTreeSet<Blob> {
+        self.doubted_parts.iter().fold(self.early_parts.clone(), |parts, doubted| &parts - doubted)
+    }
+
     /// Whether it has left the queue, and has not ended.
     pub fn is_under_way(&self) -> bool {
         matches!(self.stage, Stage::Started(..))

@@ -198,8 +198,12 @@ fn rot_stays_in_no_early_export_of_another_machine() {
     fs::remove_dir(scene.path("signs/brake-3")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
     assert!(!is_shown());
-    assert_eq!(sum_of(&scene, &cluster, "resume 1"), 1 + 2 + 3 + 4);
-    assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
+    // A save that no record names may have their tasks.
+    assert_ne!(cluster.json("ana", "ps 1 --json")["early_parts"], 0);
+    for command in ["resume 1", "fetch 1"] {
+        assert_eq!(sum_of(&scene, &cluster, command), 1 + 2 + 3 + 4);
+        assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
+    }
 }
 
 fn sum_after_rot_and_loss(recovery: &str) -> u64 {
