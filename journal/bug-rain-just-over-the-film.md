@@ -35,8 +35,8 @@ cell goes from 27.01 to 26.99 m.
 
 ## Still open
 
-200 mm/h on slopes of 20% with n = 0.013, in 30 m cells, peaks 3% high. It did before. The whole hydrograph rises in some twenty basic steps, so I take it for their
-first-order error, which no rule for waits can mend. I did not try a limit on the basic step. The test is `known_issue_a_cloudburst_on_steep_paving_in_coarse_cells_peaks_too_high`.
+200 mm/h on slopes of 20% with n = 0.013, in 30 m cells, peaks 3% high. It did before. With `max_dt_s` at 3 s it is 1.7%, and at 2 s 0.6%, so I take it for the basic step's
+own error. I did not try a rule that limits that step. The test is `known_issue_a_cloudburst_on_steep_paving_in_coarse_cells_peaks_too_high`.
 
 ## Two older doubts
 
