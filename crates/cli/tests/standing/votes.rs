@@ -5,8 +5,9 @@ use ledgerline_api::{Reply, Request, Standing};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
 
+use crate::resume::start;
 use crate::stand_in::StandIn;
-use crate::support::{Scene, wait_for};
+use crate::support::{Node, Scene, signal, wait_for};
 
 #[test]
 fn a_drain_while_two_of_five_voters_are_dead_leaves_a_majority_that_is_up() {
@@ -55,4 +56,21 @@ async fn of_two_drains_at_once_that_would_leave_one_machine_only_one_is_accepted
             client.call(&stand(step, Standing::Active)).await.unwrap();
         }
     }
+}
+
+#[test]
+fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are_back() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 3, "--cores 2");
+    let (list, before) = start(&scene, &cluster, "--nodes 3");
+    let silent = [1, 2].map(|further| cluster.machines[(cluster.leader() + further) % 3].pid);
+    silent.iter().for_each(|&agent| signal(agent, libc::SIGSTOP));
+    cluster.ask("ana", "ps 1 --patience 1").says(1, &[]);
+    scene.release();
+    let has_part = |node: &Node| node.dir.as_ref().unwrap().join("part").exists();
+    wait_for("every node's results", || before.nodes.iter().all(has_part).then_some(()));
+    cluster.ask("ana", "wait 1 --patience 1").says(1, &[]);
+    assert!(before.nodes.iter().all(has_part), "a completed run's folders are deleted");
+    silent.iter().for_each(|&agent| signal(agent, libc::SIGCONT));
+    cluster.ask("ana", "wait 1 --out out").right(&list);
 }
