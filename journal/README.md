@@ -292,6 +292,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
 - [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
+- [Code in an argument, or behind a library's base class, was not checked](bug-code-in-arguments-and-subclasses.md)
+- [Loaded results gave a later run's arrays](bug-load-gave-a-later-runs-arrays.md)
 - [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)

@@ -1,10 +1,12 @@
 """Pickles a task's arguments, and refuses a random generator or an iterator from which several tasks draw."""
 
+import functools
 import io
 import os
 import pickle
 import random
 import sys
+import types
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from typing import Any
@@ -12,7 +14,10 @@ from typing import Any
 import numpy as np
 
 from . import _libraries
+from ._contents import is_own
 from ._native import without_mirror
+
+_BY_NAME: Any = (type, types.FunctionType, type(functools.cache(int)))
 
 
 class _Pickler(pickle.Pickler):
@@ -26,11 +31,18 @@ class _Pickler(pickle.Pickler):
         super().__init__(file, protocol=5)
         self.fast = True
         self.generators: list[object] = []
+        # The script's functions and classes, which are pickled by name, and whether it holds each or its objects.
+        self.code: dict[object, bool] = {}
         self.has_noise, self._for_hash = False, for_hash
         self.dump(value)
         self.data = file.getvalue()
 
     def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, _BY_NAME):
+            if is_own(value.__module__):
+                self.code.setdefault(value, True)
+        elif is_own(type(value).__module__):
+            self.code.setdefault(type(value), False)
         is_numpy = type(value).__module__.startswith("numpy.random")
         if isinstance(value, random.Random | Iterator) or (
             is_numpy and isinstance(value, np.random.RandomState | np.random.BitGenerator)
@@ -110,11 +122,11 @@ class Generators:
         return check
 
 
-def pickle_argument(value: object) -> tuple[bytes, bytes, Generators | None]:
-    """The bytes from which the kernel gets its copy of an argument, and those that stand for it in the walk's hash."""
+def pickle_argument(value: object) -> tuple[bytes, bytes, Generators | None, dict[object, bool] | None]:
+    """The bytes of the kernel's copy of an argument, those for the walk's hash, and its generators and code."""
     pickler = _Pickler(value)
     hashed = _Pickler(value, for_hash=True).data if pickler.has_noise else pickler.data
-    return pickler.data, hashed, Generators(pickler.generators) if pickler.generators else None
+    return pickler.data, hashed, Generators(pickler.generators) if pickler.generators else None, pickler.code or None
 
 
 def pickle_as_submitted(value: object) -> bytes | None:

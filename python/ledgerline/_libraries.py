@@ -109,6 +109,14 @@ def without_caches(value: object, state: object) -> object:
     return others, [(key, part) for key, part in attributes if not _is_filled_later(key, part)]
 
 
+def is_data_of_a_base(kind: type, name: str, value: object) -> bool:
+    """For an attribute that a library's class keeps in an object of the script's. Other libraries' may hold ids."""
+    packages = {base.__module__.partition(".")[0] for base in kind.__mro__}
+    if packages.isdisjoint({"collections", "numpy", "pandas", "scipy", "xarray"}):
+        return isinstance(value, np.ndarray)
+    return not (isinstance(value, int | str | None) or callable(value) or _is_filled_later(name, value))
+
+
 def _is_filled_later(key: object, part: object) -> bool:
     is_empty = part is None or (type(part) is dict and not part)
     return isinstance(key, str) and key.startswith("_") and (is_empty or key.endswith("_cache") or key in _FILLED_LATER)

@@ -1,6 +1,5 @@
 """Finds the outer variables that some code names, also through the script's functions, objects and modules."""
 
-import ast
 import contextlib
 import dis
 import enum
@@ -8,7 +7,6 @@ import functools
 import gc
 import importlib
 import inspect
-import itertools
 import operator
 import os
 import re
@@ -20,15 +18,21 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ._contents import CONTAINERS, fields, is_generator, is_own, is_record, items_of
+from ._libraries import is_data_of_a_base
+from ._names import (
+    ALL_ATTRIBUTES,
+    HOUSEKEEPING,
+    Names,
+    assigned_on_globals,
+    attributes_in,
+    names_in_code,
+    names_of,
+    only_written,
+    used_by_bases,
+)
 from ._native import Kernel
-from ._source import first_line, inner, names_in, nested, nodes_around
+from ._source import inner, nested
 
-# Code with these reaches attributes, or globals, without naming them as such.
-_ALL_ATTRIBUTES = frozenset({"vars", "asdict", "astuple", "__dict__", "getattr"})
-_GLOBALS_IN_TEXT = frozenset({"eval", "exec", "evaluate", "globals"})
-_ATTRIBUTES_IN_TEXT = frozenset({"format", "attrgetter", "methodcaller"})
-# What an object's own methods for these name is no use of it by a kernel.
-_HOUSEKEEPING = re.compile(r"__(init|post_init|new|repr|eq|hash|[gs]etstate|setattr|delattr|replace)__")
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
 
 
@@ -56,99 +60,6 @@ class Place(NamedTuple):
     def is_cached_property(self) -> bool:
         """Whether it is where an object keeps the value of a `functools.cached_property`."""
         return self.keys[-2:-1] == ("__dict__",)
-
-
-class Names(NamedTuple):
-    """What some instructions name."""
-
-    globals: frozenset[str]
-    assigned_globals: frozenset[str]
-    locals: frozenset[str]
-    # With the words in its text if it may look those up, and the operators `@` and `**`.
-    attributes: frozenset[str]
-    assigned_attributes: frozenset[str]
-    imports: frozenset[str]
-    environment: frozenset[str]
-
-
-def names_of(steps: Iterable[dis.Instruction]) -> Names:
-    """Sorts the names in some instructions."""
-    loaded, assigned, own, attributes, stored, imports, texts = (set[str]() for _ in range(7))
-    last = None
-    for step in steps:
-        if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
-            loaded.add(step.argval)
-        elif step.opname == "STORE_GLOBAL":
-            assigned.add(step.argval)
-        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "IMPORT_FROM"):
-            attributes.add(step.argval)
-        elif step.opname == "IMPORT_NAME":
-            imports.add(step.argval)
-        elif step.opname == "STORE_ATTR":
-            stored.add(step.argval)
-        elif "LOAD_FAST" in step.opname or step.opname == "LOAD_DEREF":
-            own.update(step.argval if isinstance(step.argval, tuple) else [step.argval])
-        elif step.opname == "LOAD_CONST" and isinstance(step.argval, str):
-            texts.add(step.argval)
-        elif step.opname == "BINARY_OP" and step.argrepr[:2] in ("@", "@=", "**") and last != 2:
-            attributes.add(step.argrepr.rstrip("="))
-        last = step.argval if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT") else None
-    if (loaded | attributes) & _GLOBALS_IN_TEXT:
-        words = {word for text in texts for word in re.findall(r"[^\W\d]\w*", text)}
-        loaded, attributes = loaded | words, attributes | words
-    if "query" in attributes:
-        loaded |= {word for text in texts for word in re.findall(r"@([^\W\d]\w*)", text)}
-    if (loaded | attributes) & _ATTRIBUTES_IN_TEXT:
-        attributes |= {word for text in texts for word in _attributes_in(text)}
-    attributes |= loaded & _ALL_ATTRIBUTES
-    words = set(filter(str.isidentifier, texts))
-    stored |= words if "setattr" in loaded else set()
-    environment = words if (loaded | attributes) & {"environ", "getenv"} else set()
-    return Names(*map(frozenset, (loaded, assigned, own, attributes, stored, imports, environment)))
-
-
-def _attributes_in(text: str) -> list[str]:
-    """Those in a path such as `a.b`, or in a format such as `{0.a}`."""
-    return re.findall(r"(?:^|\.)([^\W\d]\w*)(?=$|[.!:}[])", text)
-
-
-@functools.lru_cache(maxsize=4096)
-def _names_in_code(code: types.CodeType) -> Names:
-    return names_of(step for part in nested(code) for step in dis.get_instructions(part))
-
-
-@functools.lru_cache(maxsize=4096)
-def _assigned_on_globals(code: types.CodeType) -> list[tuple[str, str]]:
-    """Each global of which a function assigns an attribute, and that attribute."""
-    pairs = (pair for part in nested(code) for pair in itertools.pairwise(dis.get_instructions(part)))
-    return sorted({(a.argval, b.argval) for a, b in pairs if (a.opname, b.opname) == ("LOAD_GLOBAL", "STORE_ATTR")})
-
-
-@functools.lru_cache(maxsize=4096)
-def _only_written(code: types.CodeType, file: str) -> frozenset[str]:
-    """The variables and attributes that a function only assigns, adds to or appends to, and so learns nothing from."""
-    around = nodes_around(code, code.co_firstlineno)
-    defined = [node for node in around if isinstance(node, ast.FunctionDef) and first_line(node) == code.co_firstlineno]
-    if not defined or defined[-1].name != code.co_name:
-        return frozenset()
-    targets: list[ast.expr] = []
-    for node in ast.walk(defined[-1]):
-        match node:
-            case ast.Assign(targets=some):
-                targets += some
-            case ast.AugAssign(target=target):
-                targets.append(target)
-            case ast.Expr(value=ast.Call(func=ast.Attribute(attr="append" | "extend" | "add", value=target))):
-                targets.append(target)
-    for target in targets:
-        targets += [target.value] if isinstance(target, ast.Subscript) else []
-    written = [target for target in targets if isinstance(target, ast.Name | ast.Attribute)]
-    read = [name for name, _ in names_in(defined[-1])]
-    names = [node.id if isinstance(node, ast.Name) else node.attr for node in written]
-    for name, node in zip(names, written, strict=True):
-        if isinstance(node.ctx, ast.Load):
-            read.remove(name)
-    return frozenset(names) - set(read)
 
 
 class Reach:
@@ -179,28 +90,40 @@ class Reach:
         self._assigned: set[str] = set()
         self._inside, self._skipped, self._reads_only = inside, skipped, reads_only
         self._made = made
+        # Whether it follows what a library's base classes use, and whether it has met an object with such a base.
+        self._into_bases = self.has_met_a_base = False
         self._seen: dict[int, object] = {}
 
-    def explore(self, places: dict[str, Place], values: Iterable[tuple[str, object]] = ()) -> "Reach":
-        """Follows variables and other values, until the code that it meets has no new names."""
-        known = -1
+    def explore(
+        self,
+        places: dict[str, Place],
+        values: Iterable[tuple[str, object]] = (),
+        given: Mapping[Any, bool] | None = None,
+    ) -> "Reach":
+        """Follows variables and other values, until the code that it meets has no new names.
+
+        With `given` it also follows what libraries' base classes use, and that code: each itself, or a class's objects.
+        """
+        known, self._into_bases = -1, given is not None
         while known != len(self.attributes) + len(self._assigned):
             known, self._seen, self.places = len(self.attributes) + len(self._assigned), {}, {}
             for label, place in places.items():
                 self._variable(label, place)
             for label, value in values:
                 self._follow(label, value)
+            for code, is_itself in (given or {}).items():
+                self._follow(code.__name__, code) if is_itself else self._class(code, is_named=False)
         return self
 
     def reads(self, name: str) -> bool:
         """Whether any of the code may use the value of a variable or an attribute with this name."""
         naming = self.naming(name)
-        return not naming or any(name not in _only_written(code, code.co_filename) for code in naming)
+        return not naming or any(name not in only_written(code, code.co_filename) for code in naming)
 
     def naming(self, name: str) -> list[types.CodeType]:
         """The code that names such a variable or attribute."""
         return [
-            code for code in self.codes if name in code.co_freevars or any(name in it for it in _names_in_code(code))
+            code for code in self.codes if name in code.co_freevars or any(name in it for it in names_in_code(code))
         ]
 
     def names_attribute(self, owner: object, name: str) -> bool:
@@ -253,7 +176,7 @@ class Reach:
                 return
             self._class(kind, is_named=False)
         own = fields(value)
-        names = own.keys() if self.attributes & _ALL_ATTRIBUTES else own.keys() & self.attributes
+        names = own.keys() if self.attributes & ALL_ATTRIBUTES else own.keys() & self.attributes
         for name in sorted(
             names | self._cached_properties(kind) | (own.keys() & self._assigned if is_function else self._assigned)
         ):
@@ -264,6 +187,11 @@ class Reach:
                 self.places[f"{label}.{name}", id(place.root)] = kept._replace(is_compared_at_once=False)
             elif not is_computed and not name.startswith("__"):
                 self._variable(f"{label}.{name}", _below(place, name, own.get(name, shared)))
+        if self._into_bases and (used := used_by_bases(kind)):  # type: ignore[arg-type]
+            # Only what it held at first, and no flag, count or cache of the library's.
+            data = (name for name in sorted(own.keys() & used) if is_data_of_a_base(kind, name, own[name]))
+            for name in map(str, self._inside.setdefault(f"{label} (its base's data)", list(data))):
+                self._variable(f"{label}.{name}", _below(place, name, own.get(name)))
 
     def _cached_properties(self, kind: type) -> set[str]:
         members = (member for base in kind.__mro__ for member in vars(base).items())
@@ -302,9 +230,7 @@ class Reach:
         for function in _functions_in(value):
             self._follow(label, function)
         if isinstance(value, operator.attrgetter | operator.methodcaller):
-            self.attributes.update(
-                word for text in re.findall(r"'(.*?)'", repr(value)) for word in _attributes_in(text)
-            )
+            self.attributes.update(word for text in re.findall(r"'(.*?)'", repr(value)) for word in attributes_in(text))
         if not callable(value):
             return
         self.libraries.add(f".{getattr(value, '__name__', '')}")
@@ -330,7 +256,7 @@ class Reach:
             self._assigned |= names.assigned_attributes
         for name in sorted(names.globals & scope.keys() | names.assigned_globals):
             self._variable(*global_place(scope, name))
-        for name, attribute in _assigned_on_globals(code) if not self._reads_only else ():
+        for name, attribute in assigned_on_globals(code) if not self._reads_only else ():
             label, place = global_place(scope, name)
             # A function has yet to get the attribute in which it keeps something.
             if isinstance(place.value, Kernel | types.FunctionType) and not hasattr(place.value, attribute):
@@ -357,10 +283,12 @@ class Reach:
         """What a function names, less what only the skipped functions inside it do."""
         skipped = {inside for part in nested(code) if part in self._skipped for inside in nested(part)}
         if not skipped:
-            return _names_in_code(code)
+            return names_in_code(code)
         return names_of(step for part in nested(code) if part not in skipped for step in dis.get_instructions(part))
 
     def _class(self, kind: type, is_named: bool) -> None:
+        by_bases = used_by_bases(kind)
+        self.has_met_a_base |= bool(by_bases)
         for base in kind.__mro__:
             if not is_own(base.__module__):
                 self.libraries.add(base.__module__)
@@ -370,8 +298,9 @@ class Reach:
                 self.places[base.__name__, id(base)] = members
             for name, value in list(vars(base).items()):
                 is_special, is_used = name.startswith("__"), name in self.attributes or name in self._assigned
+                is_used |= self._into_bases and name in by_bases and not is_special
                 if hasattr(type(value), "__get__"):
-                    if is_used or (is_special and (is_named or not _HOUSEKEEPING.fullmatch(name))):
+                    if is_used or (is_special and (is_named or not HOUSEKEEPING.fullmatch(name))):
                         self._follow(name, value)
                         if id(value) in self.caches:
                             place = Place(base, (name,), base, value, name, is_compared_at_once=False)

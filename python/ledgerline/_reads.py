@@ -10,7 +10,8 @@ import numpy as np
 
 from . import _script
 from ._contents import CONTAINERS, is_own, is_record
-from ._reach import Place, Reach, global_place, names_of
+from ._names import names_of
+from ._reach import Place, Reach, global_place
 from ._source import nested
 from ._variables import Outer, Variable
 

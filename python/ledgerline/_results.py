@@ -26,11 +26,14 @@ class Results(Mapping[str, NDArray[Any]]):
         # The folder may hold the user's files too. Only the reports of release 0.1.0 don't list the run's.
         listed = self.report.get("checksums") or [str(path.relative_to(folder)) for path in folder.rglob("*.npy")]
         self._files = {name.removesuffix(".npy"): folder / name for name in sorted(listed) if name.endswith(".npy")}
+        self._versions = {file: _version(file) for file in self._files.values()}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         file = self._files.get(name.removesuffix(".npy"))
         if file is None:
             raise KeyError(f"{name} was not exported; {self.folder} has: {', '.join(self) or 'no arrays'}")
+        if _version(file) != self._versions[file]:
+            raise Error(f"{file} has changed since these results were loaded, as a later run does. Load them again")
         return np.asarray(np.load(file, mmap_mode="r"))
 
     def __iter__(self) -> Iterator[str]:
@@ -41,6 +44,14 @@ class Results(Mapping[str, NDArray[Any]]):
 
     def __repr__(self) -> str:
         return f"<results in {self.folder}: {', '.join(self)}>"
+
+
+def _version(file: Path) -> tuple[int, int] | None:
+    try:
+        status = file.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_mtime_ns
 
 
 def load(folder: str | os.PathLike[str] | None = None) -> Results:

@@ -91,8 +91,8 @@ class State:
             self._by_code[code] = self.functions[name] = _Function(name)
         return self._by_code[code]
 
-    def outer(self, label: str, place: Place, compare: bool, is_library: bool) -> Outer:
-        """The record of a place. A new variable's numbers and text are compared at once if `compare` is set."""
+    def outer(self, label: str, place: Place, is_library: bool) -> Outer:
+        """The record of a place."""
         is_new = label not in self.variables
         if is_new:
             self.variables[label] = Variable(label, self.session, Watch.now() if is_library else None)
@@ -109,11 +109,16 @@ class State:
                 variable.twins.append(twin)
                 for other in twin.names():
                     other.twins.append(variable)
-            if compare and not variable.twins and place.is_compared_at_once:
-                self.session.compare_value(variable.what, *outer.slot.digests_for_saves())
-                if not isinstance(place.value, np.ndarray):
-                    variable.note_first_arrays(outer.slot.digests_of_arrays())
         return outer
+
+    def note_named(self, outer: Outer, compare: bool) -> None:
+        """A function names the place. The first time, its numbers and text are compared if `compare` is set."""
+        variable, was_named = outer.variable, outer.variable.is_named
+        variable.is_named = True
+        if compare and not was_named and not variable.twins and outer.place.is_compared_at_once:
+            self.session.compare_value(variable.what, *outer.slot.digests_for_saves())
+            if not isinstance(outer.place.value, np.ndarray):
+                variable.note_first_arrays(outer.slot.digests_of_arrays())
 
     def made_by_tasks(self) -> dict[str, tuple[object, object]]:
         """For each variable that tasks have given another object: that, and the script's."""
@@ -181,7 +186,15 @@ class Watcher:
     def __init__(self, body: Callable[..., Any], function: Callable[..., Any], pure: bool = False) -> None:
         self._source, self._pure = function, pure
         at_call = weakref.WeakMethod(self._at_call)
-        self.native = Watch(lambda calls: (at_call() or int)(calls))
+        # The script's code in its calls' arguments, and that which has yet to be followed.
+        given = self._given = dict[object, bool]()
+        new = self._newly_given = dict[object, bool]()
+
+        def at_code(code: dict[object, bool]) -> bool:
+            new.update((it, is_itself) for it, is_itself in code.items() if it not in given or is_itself > given[it])
+            return bool(new)
+
+        self.native = Watch(lambda calls: (at_call() or int)(calls), at_code)
         self._outers: dict[Slot, Outer] = {}
         self._frozen: list[Frozen] = []
         self._caches: list[Any] = []
@@ -189,7 +202,7 @@ class Watcher:
 
     def _at_call(self, calls: int) -> int:
         """Gets the number of calls so far, and returns the number at which it is next due."""
-        if not calls or (calls > 1 and _is_power(calls, bits=3)):
+        if not calls or self._newly_given or (calls > 1 and _is_power(calls, bits=3)):
             try:
                 self._look_around(calls)
             except Finding as finding:
@@ -219,6 +232,8 @@ class Watcher:
             self._function.calls += 1
             self._function.is_pure |= self._pure
             self._function.latest = self
+        self._given.update(self._newly_given)
+        self._newly_given.clear()
         is_first = not calls and self._function.calls == 1
         self._discover(compare=is_first and _process.ON_NODE)
         for outer in self._outers.values():
@@ -238,13 +253,19 @@ class Watcher:
 
     def _discover(self, compare: bool) -> None:
         state, function = self._state, self._function
-        reach = Reach(state.inside, made=state.made_by_tasks()).explore({}, [(name_of(self._source), self._source)])
+        roots, made = [(name_of(self._source), self._source)], state.made_by_tasks()
+        # Saves' hashes cover what the function itself names. The rest is compared at the end.
+        named = reach = Reach(state.inside, made=made).explore({}, roots)
+        if self._given or named.has_met_a_base:
+            reach = Reach(state.inside, made=made).explore({}, roots, self._given)
         state.reads.task_code |= reach.codes
         outers, read = [], []
-        for (label, _), place in reach.places.items():
+        for key, place in (named.places | reach.places).items():
             reads = reach.reads(place.name)
             is_library = type(place.root) is dict and not is_own(place.root.get("__name__"))
-            outers.append(outer := state.outer(label, place, compare and reads and not is_library, is_library))
+            outers.append(outer := state.outer(key[0], place, is_library))
+            if key in named.places:
+                state.note_named(outer, compare and named.reads(place.name) and not is_library)
             outer.met = outer.met or (Watch.now(), len(outers))
             if reads:
                 read.append(outer)
@@ -261,7 +282,7 @@ class Watcher:
         state.caches.meet(self._caches, outers)
         found = reach.dispatchers.items() if _process.ON_NODE and not self._pure else ()
         self._frozen = [state.frozen.setdefault(key, Frozen(it, n, state.session)) for n, (key, it) in enumerate(found)]
-        for name in _processor.functions_used(reach.attributes, reach.libraries) if compare else ():
+        for name in _processor.functions_used(named.attributes, named.libraries) if compare else ():
             if name not in state.samples:
                 state.samples.add(name)
                 what = f"what `{name}` computes (by the machine's processor and packages)"

@@ -34,6 +34,7 @@ class Variable:
         self.changer: str | None = None
         self.overwriter: str | None = None
         self.changes = 0
+        self.is_named = False
         self.is_read_by_script: bool | None = None
         self.readers: list[str] = []
         # Other names for the same container.

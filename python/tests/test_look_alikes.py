@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import ledgerline as ll
 import numpy as np
 import pytest
 import xarray
@@ -180,3 +181,71 @@ def test_nodes_may_first_need_a_lazy_value_at_different_calls(scene, case):
     )
     block = "for t in range(70):\n    step.map(y, ll.each([0, 0, 20, 20, 99, 99]))\nlast.map(y)"
     assert (scene.run("--nodes", 3, program(scene, before, block))["y"] == 71).all()
+
+
+DRAW = "k = np.random.rand()\n"
+SOIL = "class Soil:\n    def __init__(self): self.age = began * 0\n    def __call__(self, h): return h + k\n"
+GIVEN = kernel("h[:] = law(h)", parameters="h: ll.Update, law")
+
+
+@pytest.mark.parametrize(
+    ("before", "block", "name"),
+    [
+        (DRAW + "def law(h): return h + k", "step.map(y, law)", "k"),
+        (DRAW + "began = 0\n" + SOIL, "step.map(y, ll.each([Soil()] * 6))", "k"),
+        (DRAW + "def law(h): return h + k", "for f in (abs, abs, law, abs):\n    step.map(y, f)", "k"),
+        (
+            "top = np.zeros(1)\ndef law(h): return np.maximum(top, h, out=top)",
+            "add(y[0])\nstep.map(y, functools.partial(law))",
+            "top",
+        ),
+    ],
+    ids=["a function", "an object", "at one call", "a maximum"],
+)
+def test_code_that_is_an_argument_is_checked(scene, before, block, name):
+    assert f"`{name}`" in scene.fail("--nodes", 2, "--audit", 0, program(scene, before + GIVEN, block))
+
+
+@both_ways
+def test_what_only_its_constructor_reads_may_differ(scene, way):
+    script = program(
+        scene, "k, began = 2, time.time()\n" + SOIL + GIVEN, "for t in range(20):\n    step.map(y, Soil())"
+    )
+    assert (scene.run(*way.split(), script)["y"] == 40).all()
+
+
+# What is set up, and what gives `k` in a kernel.
+SUBCLASSES = {
+    "an operator": (
+        "from scipy.sparse import linalg\nclass Own(linalg.LinearOperator):\n"
+        "    def _matvec(self, v): return k * v\nown = Own(float, (1, 1))",
+        "own @ np.ones(1)",
+    ),
+    "a distribution": (
+        "from scipy import stats\nclass Own(stats.rv_continuous):\n    def _pdf(self, x): return k\nown = Own(a=0)",
+        "own.cdf(1)",
+    ),
+    "a dict": ("import collections\nclass Own(collections.UserDict): pass\nown = Own(a=k)", "own['a']"),
+    "a spline": (
+        "from scipy import interpolate\nclass Own(interpolate.CubicSpline): pass\nown = Own(range(5), [k] * 5)",
+        "own(1.5)",
+    ),
+    "a series": ("import pandas as pd\nclass Own(pd.Series): pass\nown = Own([k, k], ['a', 'b'])", "own.loc['b']"),
+}
+
+
+@pytest.mark.parametrize("case", SUBCLASSES)
+def test_what_a_librarys_base_class_reads_is_compared(scene, case):
+    before, value = SUBCLASSES[case]
+    assert "differs between" in scene.fail("--nodes", 2, program(scene, DRAW + before + kernel(f"h += {value}"), STEPS))
+    script = program(scene, f"k = 0.5\n{before}\nown.began = time.time()" + kernel(f"h += {value}"), STEPS + "\nown")
+    assert scene.run("--nodes", 2, "--fresh", script)["y"] == pytest.approx(2.5)
+
+
+def test_loaded_results_refuse_a_later_runs_arrays(scene):
+    before = scene.run("--sequential", program(scene, "", "add.map(y)"))
+    kept = before["y"]
+    assert (scene.run("--sequential", program(scene, "", "add.map(y, 2)"))["y"] == 2).all()
+    with pytest.raises(ll.Error, match="has changed since"):
+        before["y"]
+    assert (kept == 1).all()

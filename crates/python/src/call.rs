@@ -16,6 +16,7 @@ use crate::tiles::{Family, Tile, Tiles};
 use crate::value::{Each, Value};
 use crate::views::{Axes, Loan, invoke, lend};
 use crate::walker::Walker;
+use crate::watch::Watch;
 
 /// What stands for one of a kernel's parameters.
 pub enum Operand {
@@ -77,14 +78,18 @@ impl Operand {
     }
 }
 
-/// Notes that `count` tasks get these operands, unless one may not be used.
+/// Notes that `count` tasks get these operands, unless one may not be used. `watch` is told of the code in them.
 #[inline]
-pub fn give(py: Python, operands: &[Operand], count: usize) -> PyResult<()> {
+pub fn give(py: Python, operands: &[Operand], count: usize, watch: Option<&Watch>) -> PyResult<()> {
+    let give = |value: &Value, count| {
+        value.give(py, count)?;
+        watch.zip(value.code.as_ref()).map_or(Ok(()), |(watch, code)| watch.pass_code(py, code))
+    };
     operands.iter().try_for_each(|operand| match operand {
         Operand::Tile(_, tile) => tile.family.note_use(),
         Operand::List(_, tiles) => tiles.iter().try_for_each(|tile| tile.family.note_use()),
-        Operand::Value(value) => value.give(py, count),
-        Operand::Each(values) => values.give(py),
+        Operand::Value(value) => give(value, count),
+        Operand::Each(values) => values.values().iter().try_for_each(|value| give(value, 1)),
         _ => Ok(()),
     })
 }

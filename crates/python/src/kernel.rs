@@ -137,8 +137,9 @@ impl Kernel {
     /// Takes note of a call that adds `count` tasks, whichever nodes run them.
     #[inline]
     pub fn pass_call(&self, py: Python, operands: &[Operand], count: usize) -> PyResult<()> {
-        give(py, operands, count)?;
-        self.watch.as_ref().map_or(Ok(()), |watch| watch.get().pass_call(py))
+        let watch = self.watch.as_ref().map(Py::get);
+        give(py, operands, count, watch)?;
+        watch.map_or(Ok(()), |watch| watch.pass_call(py))
     }
 
     /// Adds task `at` of a call.

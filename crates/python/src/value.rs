@@ -51,6 +51,8 @@ pub struct Value {
     pub hash: u64,
     pub number: Option<Number>,
     kept: Kept,
+    /// The script's functions and classes in it, if there are any.
+    pub code: Option<Py<PyAny>>,
 }
 
 enum Kept {
@@ -83,10 +85,10 @@ impl Value {
         static PICKLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let number = Number::of(object);
         if let Some(hash) = number.map(Number::hash).or_else(|| plain_hash(object)) {
-            return Ok(Self { hash, number, kept: Kept::Itself(object.clone().unbind()) });
+            return Ok(Self { hash, number, kept: Kept::Itself(object.clone().unbind()), code: None });
         }
         let pickled = PICKLE.import(object.py(), "ledgerline._arguments", "pickle_argument")?.call1((object,))?;
-        let (pickled, hashed, generators): (Bound<PyAny>, Bound<PyAny>, Option<Py<PyAny>>) = pickled.extract()?;
+        let (pickled, hashed, generators, code): (Bound<PyAny>, Bound<PyAny>, _, _) = pickled.extract()?;
         let bytes = hashed.cast::<PyBytes>()?.as_bytes();
         let submitted: Option<Vec<u8>> = match own::may_hold_mirror(bytes) {
             true => object
@@ -100,7 +102,7 @@ impl Value {
         // NumPy's narrower floats are no `float`s, yet compiled kernels take them.
         let is_float = object.get_type().name()?.to_str()?.starts_with("float");
         let number = if is_float { object.extract().ok().map(Number::Float) } else { None };
-        Ok(Self { hash, number, kept: Kept::Pickled(pickled.unbind(), generators) })
+        Ok(Self { hash, number, kept: Kept::Pickled(pickled.unbind(), generators), code })
     }
 
     /// Notes that more tasks get it.
@@ -178,10 +180,9 @@ impl Each {
         }
     }
 
-    /// Notes that one more task gets each value.
-    pub fn give(&self, py: Python) -> PyResult<()> {
-        let Column::Values(values) = &*self.0 else { return Ok(()) };
-        values.iter().try_for_each(|value| value.give(py, 1))
+    /// Its values, unless they are an array's numbers.
+    pub fn values(&self) -> &[Value] {
+        if let Column::Values(values) = &*self.0 { values } else { &[] }
     }
 
     pub fn object<'py>(&self, loan: &mut Loan<'py>, at: usize) -> PyResult<Bound<'py, PyAny>> {

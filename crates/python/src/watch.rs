@@ -188,6 +188,8 @@ pub struct Watch {
     slots: Mutex<Vec<Py<Slot>>>,
     /// Gets the number of calls so far, at some of them. It returns the number at which it is due again.
     at_call: Py<PyAny>,
+    /// Gets the code in an argument of the next call, and says whether any is new.
+    at_code: Py<PyAny>,
     calls: AtomicU64,
     due: AtomicU64,
     /// The time of the last call, by [`CALLS`].
@@ -197,8 +199,8 @@ pub struct Watch {
 #[pymethods]
 impl Watch {
     #[new]
-    fn new(at_call: Py<PyAny>) -> Self {
-        Self { slots: Mutex::default(), at_call, calls: 0.into(), due: 0.into(), last_call: 0.into() }
+    fn new(at_call: Py<PyAny>, at_code: Py<PyAny>) -> Self {
+        Self { slots: Mutex::default(), at_call, at_code, calls: 0.into(), due: 0.into(), last_call: 0.into() }
     }
 
     /// The time of the script's latest call of any function.
@@ -258,6 +260,14 @@ impl Watch {
 }
 
 impl Watch {
+    /// The next call has an argument with functions or classes of the script's.
+    pub fn pass_code(&self, py: Python, code: &Py<PyAny>) -> PyResult<()> {
+        if self.at_code.call1(py, (code,))?.is_truthy(py)? {
+            self.due.store(self.calls.load(Relaxed), Relaxed);
+        }
+        Ok(())
+    }
+
     /// The lock is never held while Python code runs, which may let another thread have the GIL.
     #[inline]
     fn slot(&self, py: Python, index: usize) -> Option<Py<Slot>> {
