@@ -257,6 +257,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
+- [Many small inputs refused a resume](bug-many-small-inputs-refused-a-resume.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)

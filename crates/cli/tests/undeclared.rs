@@ -111,6 +111,22 @@ fn a_file_counts_though_it_is_only_opened_dated_ahead_or_behind_many_others() {
 }
 
 #[test]
+fn more_reads_than_the_kernel_queues_stop_no_resume_and_all_count() {
+    let scene = scene("for day in $(seq 0 9); do head -qc1 rain/$day-* >/dev/null; sleep 0.2; done", &["rain/9-last"]);
+    fs::write(scene.path("chunk"), vec![0; 1 << 20]).unwrap();
+    for number in 0..8000 {
+        fs::hard_link(scene.path("chunk"), scene.path(&format!("rain/{}-{number}", number % 10))).unwrap();
+    }
+    for _ in 0..2 {
+        let run = start(&scene, "./model");
+        signal(run.pid(), libc::SIGTERM);
+        run.wait().failed(1, &["stopped by"]);
+    }
+    fs::write(scene.path("rain/9-last"), "22\n").unwrap();
+    scene.run(OPTIONS, "./model").says(2, &["9-last has changed"]);
+}
+
+#[test]
 fn a_modules_source_counts_when_only_its_compiled_form_is_read() {
     let cached = "lib/__pycache__/physics.cpython-311.pyc";
     let scene = scene(&format!("cat {cached}"), &[cached, "lib/physics.py"]);

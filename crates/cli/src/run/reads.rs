@@ -10,7 +10,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fs, io};
@@ -27,6 +28,10 @@ use super::watched::Watched;
 use crate::job::Job;
 
 const IDLE: Duration = Duration::from_millis(5);
+/// With more events waiting than this, no file is hashed, so that the notes keep up with the saves.
+const WAITING_FEW: usize = 1 << 10;
+/// Bounds their memory.
+const WAITING_MAX: usize = 1 << 19;
 
 /// A watch, which takes in the last events when it is dropped.
 pub(super) struct Watch {
@@ -113,42 +118,70 @@ struct Files {
     out: PathBuf,
 }
 
-impl Files {
-    fn follow(&mut self, watched: &Watched, is_over: &AtomicBool) {
-        let mut buffer = [MaybeUninit::uninit(); 64 << 10];
-        let (mut events, mut last_events) = (Reader::new(&watched.inotify, &mut buffer), None);
-        loop {
-            if last_events.is_none() && is_over.load(Ordering::Acquire) {
-                // More than a queue holds, so that another program's events can't keep the command from ending.
-                last_events = Some(0..1 << 17);
+/// An event, or why some are missed.
+type Seen = Result<(PathBuf, ReadFlags), String>;
+
+/// Empties the kernel's queue, which is short, and does nothing that takes time.
+fn drain(watched: &Watched, is_over: &AtomicBool, to: &Sender<Seen>, waiting: &AtomicUsize) {
+    let mut buffer = [MaybeUninit::uninit(); 64 << 10];
+    let (mut events, mut last_events) = (Reader::new(&watched.inotify, &mut buffer), None);
+    let send = |seen| {
+        waiting.fetch_add(1, Ordering::Relaxed);
+        _ = to.send(seen);
+    };
+    loop {
+        if last_events.is_none() && is_over.load(Ordering::Acquire) {
+            // More than a queue holds, so that another program's events can't keep the command from ending.
+            last_events = Some(0..1 << 17);
+        }
+        if last_events.as_mut().is_some_and(|left| left.next().is_none()) {
+            return;
+        }
+        while waiting.load(Ordering::Relaxed) > WAITING_MAX {
+            std::thread::sleep(IDLE);
+        }
+        match events.next() {
+            Ok(event) if event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
+                send(Err("files were opened faster than they could be noted".into()));
             }
-            if last_events.as_mut().is_some_and(|left| left.next().is_none()) {
-                return;
+            Ok(event) if event.events().intersects(ReadFlags::ISDIR | ReadFlags::IGNORED) => {}
+            Ok(event) => {
+                let Some(path) = watched.paths.get(&event.wd()) else { continue };
+                let name = event.file_name().map(|name| OsStr::from_bytes(name.to_bytes()));
+                send(Ok((name.map_or_else(|| path.clone(), |name| path.join(name)), event.events())));
             }
-            match events.next() {
-                Ok(event) if event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
-                    self.note(Note::Doubt("files were opened faster than they could be noted".into()));
-                }
-                Ok(event) if event.events().intersects(ReadFlags::ISDIR | ReadFlags::IGNORED) => {}
-                Ok(event) => {
-                    let Some(path) = watched.paths.get(&event.wd()) else { continue };
-                    let name = event.file_name().map(|name| OsStr::from_bytes(name.to_bytes()));
-                    self.take(name.map_or_else(|| path.clone(), |name| path.join(name)), event.events());
-                }
-                Err(Errno::AGAIN) if last_events.is_some() => return,
-                Err(Errno::AGAIN | Errno::INTR) => std::thread::sleep(IDLE),
-                Err(error) => return self.note(Note::Doubt(format!("the watch failed ({error})"))),
-            }
+            Err(Errno::AGAIN) if last_events.is_some() => return,
+            Err(Errno::AGAIN | Errno::INTR) => std::thread::sleep(IDLE),
+            Err(error) => return send(Err(format!("the watch failed ({error})"))),
         }
     }
+}
 
-    fn take(&mut self, path: PathBuf, event: ReadFlags) {
+impl Files {
+    fn follow(&mut self, watched: &Watched, is_over: &AtomicBool) {
+        let ((to, events), waiting) = (channel(), &AtomicUsize::new(0));
+        std::thread::scope(|scope| {
+            scope.spawn(move || drain(watched, is_over, &to, waiting));
+            for seen in events {
+                let is_behind = waiting.fetch_sub(1, Ordering::Relaxed) > WAITING_FEW;
+                match seen {
+                    Ok((path, event)) => self.take(path, event, is_behind),
+                    Err(why) => self.note(Note::Doubt(why)),
+                }
+            }
+        });
+    }
+
+    fn take(&mut self, path: PathBuf, event: ReadFlags, is_behind: bool) {
         let is_read = event.intersects(ReadFlags::ACCESS | ReadFlags::CLOSE_NOWRITE);
         if path.file_name().is_some_and(|name| name.as_bytes().starts_with(b".ledgerline-")) {
             return;
         }
         if path.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
-            return source_of(&path).filter(|_| is_read).into_iter().for_each(|source| self.take(source, event));
+            return source_of(&path)
+                .filter(|_| is_read)
+                .into_iter()
+                .for_each(|source| self.take(source, event, is_behind));
         }
         let is_gone = event.intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM);
         let is_written = !is_read && !event.contains(ReadFlags::OPEN);
@@ -160,7 +193,7 @@ impl Files {
             Some(Use::Opened) if !is_written && !is_read => return,
             None if !is_written && self.is_known(&path) => (Use::Settled, None),
             None | Some(Use::Opened) if is_read => {
-                (Use::Read, Some(Note::Read(name(), stat(), small_files_hash(&path))))
+                (Use::Read, Some(Note::Read(name(), stat(), (!is_behind).then(|| small_files_hash(&path)).flatten())))
             }
             None if !is_written => (Use::Opened, Some(Note::Opened(name(), stat()))),
             Some(Use::Read) => (Use::Settled, Some(Note::Changed(name()))),
