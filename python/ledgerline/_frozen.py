@@ -33,6 +33,9 @@ class Frozen:
     def note_since(self, versions: int) -> None:
         """A task has run since it had that many."""
         for kinds in list(self._dispatcher.overloads)[versions:] if self.versions() > versions else ():
+            # The name of a method's own class has an address in it.
+            if isinstance(kinds, tuple) and kinds and self._dispatcher in getattr(kinds[0], "jit_methods", {}).values():
+                kinds = kinds[1:]
             values: dict[str, list[object]] = {}
             for name, value in _outer_values(self._dispatcher.py_func, set()):
                 if isinstance(value, (*SCALARS, tuple, np.ndarray)) and not may_be_address(value):

@@ -287,8 +287,11 @@ class Reach:
         return names_of(step for part in nested(code) if part not in skipped for step in dis.get_instructions(part))
 
     def _class(self, kind: type, is_named: bool) -> None:
-        by_bases = used_by_bases(kind)
-        self.has_met_a_base |= bool(by_bases)
+        by_bases, compiled = used_by_bases(kind), _compiled_methods(kind)
+        self.has_met_a_base |= bool(by_bases or compiled)
+        for name, method in compiled.items() if self._into_bases else ():
+            if name in self.attributes or name.startswith("__"):
+                self._follow(name, method)
         for base in kind.__mro__:
             if not is_own(base.__module__):
                 self.libraries.add(base.__module__)
@@ -368,6 +371,12 @@ def _held(label: str, value: object) -> Place:
 
 def _below(place: Place, key: str, value: object) -> Place:
     return Place(place.root, (*place.keys, key), place.value, value, key)
+
+
+def _compiled_methods(kind: type) -> dict[str, object]:
+    """Those of a `jitclass`, or of the class of its objects."""
+    compiled = vars(kind).get("class_type", vars(kind).get("_numba_type_"))
+    return dict(getattr(compiled, "jit_methods", {}))
 
 
 def _dispatcher_of(value: object) -> object:

@@ -26,6 +26,8 @@ def test_a_kernel_may_reach_two_variables_of_one_name(scene, laws):
     assert (scene.run("--nodes", 2, program(scene, laws + kernel("h += u() + v()"), STEPS))["y"] == 15).all()
 
 
+JITCLASS = "import numba.experimental\n@numba.experimental.jitclass([])\nclass Soil:\n"
+JITCLASS += "    def __init__(self): pass\n    def get(self): return rain\n"
 EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
 
 
@@ -36,13 +38,20 @@ EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
         ("@numba.vectorize\ndef f(x): return x + rain", "h[:] = f(h)", "rain"),
         ("@numba.guvectorize('(n)->(n)')\ndef f(x, to): to[:] = x + rain", "f(h.copy(), h)", "rain"),
         ("@numba.extending.register_jitable\ndef g(): return rain\nf = numba.njit(lambda: g())", "h += f()", "rain"),
+        (JITCLASS, "h += Soil().get()", "rain"),
+        (JITCLASS + "soil = Soil()", "h += soil.get()", "rain"),
     ],
-    ids=["a module's", "vectorize", "guvectorize", "jitable"],
+    ids=["a module's", "vectorize", "guvectorize", "jitable", "a class", "an object"],
 )
 def test_nodes_may_not_freeze_different_values(scene, before, body, name):
     Path("settings.py").write_text("rain = 0.0")
     script = program(scene, f"import numba.extending\n{before}" + kernel(body), EACH_ONCE.format(name))
     assert f"the variable `{name}`, as Numba has compiled it" in scene.fail("--nodes", 2, script)
+
+
+def test_a_compiled_class_may_read_a_constant(scene):
+    before = f"rain = 2.0\n{JITCLASS}soil = Soil()" + kernel("h += soil.get() + Soil().get()")
+    assert (scene.run("--nodes", 2, program(scene, before, STEPS))["y"] == 20).all()
 
 
 def test_an_attribute_is_not_taken_for_a_global_that_numba_freezes(scene):
