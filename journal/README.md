@@ -186,6 +186,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`--rates=FILE` was no input](bug-file-after-an-equals-sign-was-no-input.md)
 - [The results folder deleted files by their names alone](bug-files-deleted-by-name-alone.md)
 - [First values that did not fit their type were changed](bug-first-values-that-do-not-fit.md)
+- [Zeros that were flagged as missing passed again](bug-flags-among-codes.md)
 - [Flags, stations in turn, stages and datums were passed over](bug-flags-stations-and-stages.md)
 - [A program's floating-point traps killed its nodes at saves](bug-floating-point-traps-kill-nodes.md)
 - [A kernel's forked child saw the parent's later writes](bug-forked-child-saw-later-writes.md)
@@ -210,11 +211,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
 - [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
 - [Markers of missing values passed in other units](bug-markers-in-other-units.md)
+- [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
 - [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
 - [New checks on series misfired](bug-new-checks-on-series-misfired.md)
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
 - [Keepers and repairs ran out of ports](bug-nobody-counted-ports.md)
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
+- [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
 - [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
 - [A state of 0.2.0 took a moved `start` or a mistimed forecast](bug-oldest-states-took-any-clock.md)
@@ -227,13 +230,10 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
-- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
-- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
-- [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
-- [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
 - [Printed lines repeat or go missing after a resume](bug-printed-lines-after-a-resume.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
+- [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
 - [A raster's factor, feet, projection or spheroid was passed over](bug-raster-labels-passed-over.md)
 - [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)
@@ -315,6 +315,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)
 - [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
+- [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
+- [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
 - [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)

@@ -14,7 +14,10 @@ const NOTES: &str = "note notes comment comments remark remarks bemerkung source
 const VOID: &str = "missing miss nodata novalue gap void bad invalid notvalid faulty fault error fail failed failure \
                     rejected outage offline eqp ausfall fehlt fehlwert lücke manquant";
 /// What a flag says of a true 0.
-const IDLE: &str = "off closed shut stopped idle standby dry zero noflow zeroflow zfl aus zu trocken";
+const DRY: &str = "dry zero noflow zeroflow zfl trocken";
+/// The same of a pump or a gate. An instrument that is off measures nothing.
+const IDLE: &str = "off closed shut stopped idle standby aus zu";
+const INSTRUMENTS: &str = "sensor logger gauge gage station meter flowmeter instrument probe device telemetry";
 /// The rows of a table of tides take turns too.
 const TIDES: &str = "h l hh ll hw lw high low hightide lowtide highwater lowwater";
 
@@ -67,8 +70,11 @@ pub(super) fn blank(
     points: &mut [Point],
 ) -> HashMap<usize, usize> {
     let mut flagged = HashMap::new();
-    let (others, rest): (Vec<_>, Vec<_>) = sheet.columns_but(taken).partition(|&column| has_readings(sheet, column));
-    for column in rest {
+    let readings = Vec::from_iter(sheet.columns_but(taken).filter(|&column| has_readings(sheet, column)));
+    // Whole numbers may as well be the codes of good rows.
+    let may_be_codes = |column| sheet.cells(column).all(|cell| !numbers::is_number(cell) || !cell.contains(['.', ',']));
+    for column in sheet.columns_but(taken).filter(|&column| !readings.contains(&column) || may_be_codes(column)) {
+        let others = Vec::from_iter(readings.iter().copied().filter(|&other| other != column));
         let heading = &sheet.headings[column];
         let label = Label::read(heading);
         let is_flags = is_about_values(heading) && label.has(FLAGS);
@@ -90,9 +96,10 @@ pub(super) fn blank(
         let of_readings: HashSet<&str> =
             sheet.cells(column).zip(&*points).filter(|(_, point)| is_read(point)).map(|(cell, _)| cell).collect();
         let midst = points.iter().position(is_read).unwrap_or(0)..points.iter().rposition(is_read).unwrap_or(0);
+        let says_zero = |text: &str| is_among(text, DRY) || is_among(text, IDLE) && !label.has(INSTRUMENTS);
         for (row, (cell, point)) in sheet.cells(column).zip(&mut *points).enumerate() {
             let is_filler = is_flags && !quantity.is_rain() && midst.contains(&row) && !of_readings.contains(cell);
-            if void.contains(cell) || (is_filler && !is_among(&words(cell).concat(), IDLE)) {
+            if void.contains(cell) || (is_filler && !says_zero(&words(cell).concat())) {
                 flagged.insert(point.line, column);
             }
         }

@@ -455,6 +455,24 @@ fn a_flag_counts_only_against_its_own_column() {
 }
 
 #[test]
+fn flags_among_codes_and_those_of_a_sensor_that_is_off_disown_a_zero() {
+    let csv = |heading: &str, good: &str, odd: &str| {
+        format!("time_s,m3_s,{heading}\n0,1,{good}\n900,0,{odd}\n1800,2,{good}\n")
+    };
+    for (heading, good, odd) in [
+        ("QF", "0", "missing"),
+        ("state", "1", "error"),
+        ("sensor_status", "OK", "OFF"),
+        ("Logger status", "on", "aus"),
+    ] {
+        assert_refused(read(FLOW, csv(heading, good, odd), ""), "has the flag");
+    }
+    for (heading, good, odd) in [("QF", "0", "1"), ("Gauge status", "OK", "dry"), ("Level (m)", "3", "missing")] {
+        assert_reads(FLOW, &csv(heading, good, odd), "", &[0.0, 1.0, 900.0, 0.0, 1800.0, 2.0]);
+    }
+}
+
+#[test]
 fn a_designed_series_may_pause_between_two_storms() {
     let storm = |from: u32, rest: u32| {
         let value = move |row: u32| rest + row * (10 - row);
