@@ -114,6 +114,7 @@ struct Live {
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
     queue: Queue,
+    kept_ports: ports::KeptPorts,
     load: Load,
 }
 

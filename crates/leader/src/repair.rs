@@ -157,10 +157,15 @@ impl Leader {
         // Each leader takes another order, so that leaders who don't last still come round to every save.
         due.sort_by_cached_key(|&(need, id, _)| (need, scramble(scramble(self.fencing_token) ^ id)));
         let has_machines = live.working(registry).count() >= COPIES;
-        let mut ports = live.ports(registry, true);
+        live.kept_ports.for_repair = None;
         for (need, id, record) in due.into_iter().filter(|_| has_machines) {
             let most_stalled = if need < Need::Doubtful { MOST_STALLED } else { MOST_STALLED / 2 };
-            if busy < need.waits_from() && stalled < most_stalled && ports.take(&registry.runs[&id]) {
+            if busy >= need.waits_from() || stalled >= most_stalled {
+                continue;
+            } else if live.kept_ports.for_repair.is_some() || !live.has_ports_for_repair(registry, id) {
+                // A hopeless repair, or a mere check, holds up no run.
+                live.kept_ports.for_repair = live.kept_ports.for_repair.or((need < Need::Doubtful).then_some(id));
+            } else {
                 busy += 1;
                 log(format_args!("copying the saves of run {id}, which is not under way"));
                 live.repairs.tries.entry(id).or_default().wait(TIME_LIMIT);

@@ -100,7 +100,7 @@ impl Live {
     pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
         if let Some(why) = self.why_too_large(registry, id, run) {
             return why;
-        } else if !self.ports(registry, false).fit(run) {
+        } else if !self.has_ports_for_start(registry, id, &[]) {
             return "too few of the machines' --node-ports are free".into();
         }
         match self.queue.kept_for() {
@@ -143,8 +143,8 @@ impl Leader {
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };
-                let (mut starts, mut ports) = (live.queue.decide(&situation), live.ports(registry, false));
-                starts.retain(|(id, _)| ports.take(&registry.runs[id]));
+                let mut starts = live.queue.decide(&situation);
+                live.fit_to_ports(registry, &mut starts);
                 if situation.waiting.is_empty() || !starts.is_empty() {
                     last_change = Instant::now();
                 }

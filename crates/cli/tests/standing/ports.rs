@@ -1,5 +1,7 @@
 //! Machines with only a few ports for nodes.
 
+use std::ops::RangeInclusive;
+
 use ledgerline_wire::Reserved;
 
 use crate::repair::until_logged;
@@ -48,4 +50,38 @@ fn repairs_that_do_not_fit_the_ports_together_take_turns() {
     cluster.kill(&[(cluster.leader() + 1) % 3]);
     (1..=4).for_each(|run| until_logged(&mut cluster, &format!("the saves of run {run} are copied")));
     wait_for("all copies", || (cluster.json("ana", "cluster status --json")["short_of_copies"] == 0).then_some(()));
+}
+
+/// Submits runs that each hold two ports for many minutes.
+fn hold_ports(scene: &Scene, cluster: &StandIn, runs: RangeInclusive<u64>) {
+    for run in runs {
+        scene.model(&format!("held{run}"), &List::ring(1, 64, 1000), 0, "");
+        assert_eq!(cluster.json("ana", &format!("submit --nodes 1 --save-every 0.2 ./held{run}")), run);
+    }
+}
+
+#[test]
+fn ports_that_come_free_are_kept_for_the_run_that_has_waited_for_them() {
+    let (scene, list) = (Scene::new(), List::ring(1, 64, 5));
+    let (cluster, _ports) = with_few_ports(&scene);
+    hold_ports(&scene, &cluster, 1..=3);
+    (1..=3).for_each(|run| _ = until(&cluster, run, |now| now.state == "running"));
+    scene.model("model", &list, u64::MAX, "");
+    cluster.json("ana", "submit --nodes 1 --copies 3 ./model");
+    hold_ports(&scene, &cluster, 5..=6);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "wait 4 --out out").right(&list);
+}
+
+#[test]
+fn a_repair_takes_the_ports_that_runs_have_left_free() {
+    let scene = Scene::new();
+    let (mut cluster, _ports) = with_few_ports(&scene);
+    hold_ports(&scene, &cluster, 1..=1);
+    let saved = until(&cluster, 1, |now| now.tasks_saved > 0 && now.short_of_copies == 0);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    hold_ports(&scene, &cluster, 2..=3);
+    (2..=3).for_each(|run| _ = until(&cluster, run, |now| now.state == "running"));
+    cluster.kill(&[cluster.machines.iter().position(|it| saved.nodes[0].machine.as_ref() == Some(&it.name)).unwrap()]);
+    until_logged(&mut cluster, "the saves of run 1 are copied");
 }
