@@ -23,6 +23,14 @@ the C library, and tells AddressSanitizer to accept its place.
 **Tests.** In crates/cli/tests/undeclared.rs, from `a_file_counts_wherever_it_lies` to `a_new_shell_stops_no_resume`, and
 `test_a_resume_does_not_mix_two_values_of_a_variable_that_a_package_reads`.
 
+**Bugs in the fix**, found by a model that tried it:
+
+| what happened | cause | fix |
+| --- | --- | --- |
+| A kernel that reads `dict(os.environ)` could never resume | `LD_PRELOAD` held the launcher's process id | It names a link in the state folder, or in the home folder if that path has a space |
+| A new folder beside the script, or a new raster beside one that was read, refused a resume | The importer and GDAL list folders too | Without a call such as `glob(`, kinds of file that were opened before the listing don't count, and folders beside a script never do |
+| A rebuilt library or tool elsewhere was mixed in | The kernel and the loader open those | Each process names its code as it starts, and a node again as it seals a save |
+
 **Cost.** Four system calls for each new path. More resumes need `--resume`, such as those of a script that hands `os.environ` on, from a terminal with variables of its own.
 
 **What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. An empty

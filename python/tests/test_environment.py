@@ -155,6 +155,29 @@ def test_a_resume_does_not_mix_two_versions_of_what_a_library_imports(scene, scr
     assert "has drag 1.1" in scene.command(*RUN, script, code=1)
 
 
+def test_a_resume_does_not_mix_two_builds_of_a_loaded_library(scene, script, tmp_path_factory, monkeypatch):
+    library = tmp_path_factory.mktemp("build") / "librate.so"
+    monkeypatch.setenv("LIBRARY", str(library))
+    script.write_text("import ctypes, os\nctypes.CDLL(os.environ['LIBRARY'])\n" + script.read_text())
+    build = ["cc", "-shared", "-xc", "-", "-o", library]
+    subprocess.run(build, input=b"int rate = 1;", check=True)
+    interrupt_locally(scene, script)
+    subprocess.run(build, input=b"int rate = 2;", check=True)
+    assert "librate.so has changed" in scene.command(*RUN, script, code=2)
+
+
+@pytest.mark.parametrize("state", ["state", "my state"])
+def test_a_kernel_may_read_a_copy_of_the_environment(scene, script, state, monkeypatch):
+    monkeypatch.setenv("HOME", str(scene.folder))
+    source = script.read_text().replace("@ll.kernel", "ENV = dict(os.environ)\n\n@ll.kernel")
+    script.write_text(source.replace("x += rate", "x += 'PATH' in ENV"))
+    run = [*RUN[:4], state, *RUN[5:], script]
+    interrupt(scene, run, ["status", "--state", state])
+    (scene.folder / "brake").rmdir()
+    assert "going on from the saves" in scene.command(*run)
+    assert ll.load("out")["y"].tolist() == [2000] * 2
+
+
 def test_a_resume_without_its_record_does_not_mix_two_versions_of_a_package(scene, script):
     site = Path(os.environ["PYTHONPATH"])
     install(site, 1, "1.0")

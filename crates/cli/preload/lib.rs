@@ -1,8 +1,8 @@
 //! A library that `ledgerline run` preloads into a user's program, to hear which files and variables it asks for.
 //!
 //! It stands in front of the C library's functions, tells the launcher of each new path or name, and passes the call on
-//! unchanged. It may be called in a signal handler, in a forked child or by an allocator, so it neither locks nor
-//! allocates. If it can't reach the launcher it says nothing. `build.rs` compiles it.
+//! unchanged. It may be called in a signal handler, in a forked child or by an allocator, so it neither
+//! allocates nor, in those places, locks. If it can't reach the launcher it says nothing. `build.rs` compiles it.
 
 #![no_std]
 
@@ -36,11 +36,19 @@ unsafe extern "C" {
     fn __errno_location() -> *mut c_int;
     fn abort() -> !;
     fn close(file: c_int) -> c_int;
+    fn dl_iterate_phdr(visit: unsafe extern "C" fn(&Object) -> c_int, data: usize) -> c_int;
     fn dlerror() -> *const c_char;
     fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
     fn getcwd(to: *mut u8, bytes: usize) -> *mut u8;
     fn readlink(link: *const u8, to: *mut u8, bytes: usize) -> isize;
     fn write(file: c_int, from: *const u8, bytes: usize) -> isize;
+}
+
+/// The start of `dl_phdr_info`.
+#[repr(C)]
+struct Object {
+    address: usize,
+    path: usize,
 }
 
 /// Not a constant, so that the launcher's text is read.
@@ -89,6 +97,7 @@ macro_rules! stand_in {
             // No C library has them all.
             dlerror();
             IS_READY.store(true, Relaxed);
+            tell_loaded();
         }
     };
     (@each [$($name:ident)+] $args:ident $before:block $after:block) => {$(
@@ -180,8 +189,24 @@ unsafe fn tell(kind: u8, folder: usize, path: usize) {
     if IS_READY.load(Relaxed) && !text(path).is_empty() {
         let errno = *__errno_location();
         send(kind, folder as c_int, path);
+        // Standing in for `dlopen` would change where it searches, so a node is asked again as it seals a save.
+        if kind == MAKES && text(path).ends_with(b".manifest") {
+            tell_loaded();
+        }
         *__errno_location() = errno;
     }
+}
+
+/// The kernel and the loader open code without the C library's functions.
+unsafe fn tell_loaded() {
+    unsafe extern "C" fn visit(object: &Object) -> c_int {
+        tell(LOADS, HERE, object.path);
+        0
+    }
+    let mut executable = [0; PIPE_BUF];
+    readlink(c"/proc/self/exe".as_ptr().cast(), executable.as_mut_ptr(), PIPE_BUF - 1);
+    tell(LOADS, HERE, executable.as_ptr() as usize);
+    dl_iterate_phdr(visit, 0);
 }
 
 unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {

@@ -15,5 +15,7 @@ pub const FINDS: u8 = b'f';
 pub const MISSES: u8 = b'x';
 /// It lists a folder.
 pub const LISTS: u8 = b'l';
+/// It has loaded an executable or a library.
+pub const LOADS: u8 = b'e';
 /// It asks for an environment variable.
 pub const ASKS: u8 = b'v';

@@ -113,9 +113,9 @@ fn a_file_counts_though_it_is_only_opened_dated_ahead_or_behind_many_others() {
 #[test]
 fn more_reads_than_the_kernel_queues_stop_no_resume_and_all_count() {
     let scene = scene("for day in $(seq 0 9); do head -qc1 rain/$day-* >/dev/null; sleep 0.2; done", &["rain/9-last"]);
-    fs::write(scene.path("chunk"), vec![0; 1 << 20]).unwrap();
     for number in 0..8000 {
-        fs::hard_link(scene.path("chunk"), scene.path(&format!("rain/{}-{number}", number % 10))).unwrap();
+        let file = fs::File::create(scene.path(&format!("rain/{}-{number}", number % 10))).unwrap();
+        file.set_len(1 << 20).unwrap();
     }
     for _ in 0..2 {
         let run = start(&scene, "./model");
@@ -279,6 +279,45 @@ fn a_file_that_was_looked_for_or_listed_counts_when_it_appears() {
         fs::write(scene.path("rain/2.csv"), "2").unwrap();
         is_refused(&scene, "./model", "2.csv has");
     }
+}
+
+#[test]
+fn a_listing_for_imports_or_sidecars_stops_no_resume() {
+    let scene =
+        scene("ls . >/dev/null; cat data/dem.tif; ls data; cat data/soil.tif", &["data/dem.tif", "data/soil.tif"]);
+    for (source, new) in [("# a random walk", "data/shade.tif"), ("glob('data/*.csv')", "figures/depth.png")] {
+        fs::write(scene.path("case.py"), source).unwrap();
+        fs::create_dir_all(scene.path("model.d/brake")).unwrap();
+        kill(&scene, "./model case.py");
+        fs::create_dir_all(scene.path(new).parent().unwrap()).and_then(|()| fs::write(scene.path(new), "1")).unwrap();
+        release(&scene);
+        went_on(scene.run(OPTIONS, "./model case.py"));
+    }
+}
+
+#[test]
+fn a_tool_elsewhere_counts_by_its_bytes() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let tool = elsewhere.path().join("tool");
+    // A process of its own writes the copy, so that no other test's child can inherit it while it is open.
+    let build = |from: &str| {
+        assert!(
+            std::process::Command::new("cp")
+                .args(["--remove-destination", from])
+                .arg(&tool)
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    let scene = scene(&format!("{} -c :", tool.display()), &[]);
+    build("/bin/bash");
+    kill(&scene, "./model");
+    release(&scene);
+    build("/bin/true");
+    scene.run(OPTIONS, "./model").says(2, &["tool has changed"]);
+    build("/bin/bash");
+    went_on(scene.run(OPTIONS, "./model"));
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::{env, fs};
 use ledgerline_host::is_python;
 use ledgerline_results::{EARLIER_FOLDER, Folder, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
 
-use super::notes::{Note, Notes, Stat, has_contents, names_in, small_files_hash, value_hash};
-use super::preload::protocol::{ASKS, FINDS, LISTS, MAKES, MISSES, READS, UPDATES};
+use super::notes::{CODE_BYTES, Note, Notes, SMALL_BYTES, Stat, has_contents, hash_up_to, names_in, value_hash};
+use super::preload::protocol::{ASKS, FINDS, LISTS, LOADS, MAKES, MISSES, READS, UPDATES};
 use super::reads::{Known, source_of};
 use crate::environment;
 use crate::job::Job;
@@ -33,7 +33,7 @@ const SYSTEMS: [&str; 13] = [
     "/var/cache",
 ];
 
-/// Without one of these words, a script lists a folder only to import from it.
+/// Unless it calls one of these, a script lists a folder only to import from it, or to find a file's sidecars.
 const WORDS_OF_LISTING: [&str; 8] =
     ["glob", "iglob", "iterdir", "listdir", "open_mfdataset", "rglob", "scandir", "walk"];
 
@@ -52,6 +52,7 @@ pub(super) struct Asked {
     folder: Arc<Folder>,
     /// The words of the program's Python files.
     words: HashSet<String>,
+    may_list: bool,
     python_path: Vec<PathBuf>,
     seen: HashMap<PathBuf, Use>,
 }
@@ -59,14 +60,17 @@ pub(super) struct Asked {
 impl Asked {
     pub fn new(job: &Job, notes: Notes, watched: HashSet<PathBuf>, known: Known, folder: Arc<Folder>) -> Self {
         let sources = [&job.program].into_iter().chain(&job.inputs).filter(|file| is_python(file)).flat_map(fs::read);
-        let mut words = HashSet::new();
+        let (mut words, mut may_list) = (HashSet::new(), false);
         for source in sources {
             let is_apart = |it: char| !it.is_alphanumeric() && it != '_';
-            words.extend(String::from_utf8_lossy(&source).split(is_apart).map(String::from));
+            let source = String::from_utf8_lossy(&source);
+            words.extend(source.split(is_apart).map(String::from));
+            let mut called = source.split('(').rev().skip(1).filter_map(|before| before.rsplit(is_apart).next());
+            may_list |= called.any(|name| WORDS_OF_LISTING.contains(&name));
         }
         let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
         let python_path = env::split_paths(&python_path).flat_map(fs::canonicalize).collect();
-        Self { notes, watched, known, folder, words, python_path, seen: HashMap::new() }
+        Self { notes, watched, known, folder, words, may_list, python_path, seen: HashMap::new() }
     }
 
     pub fn hear(&mut self, kind: u8, name: &OsStr) {
@@ -102,13 +106,18 @@ impl Asked {
                 self.notes.add(&Note::Made(path.clone().into()));
                 self.seen.insert(path, Use::Made);
             }
-            (READS | UPDATES, before) if !path.exists() || path.is_file() => {
+            (LOADS, _) if !path.is_file() || is_of_an_environment(&path) => {}
+            (READS | UPDATES | LOADS, before) if !path.exists() || path.is_file() => {
                 if path != named {
                     self.notes.add(&Note::Link(named.into(), path.clone().into()));
                 }
                 if before != Some(Use::Read) && !path.ancestors().take(2).any(|it| self.watched.contains(it)) {
                     let stat = Stat::of(&path, self.folder.out());
-                    self.notes.add(&Note::Read(path.clone().into(), stat, small_files_hash(&path)));
+                    self.notes.add(&Note::Read(
+                        path.clone().into(),
+                        stat,
+                        hash_up_to(if kind == LOADS { CODE_BYTES } else { SMALL_BYTES }, &path),
+                    ));
                     if kind == UPDATES && path.parent().is_some_and(is_hidden) {
                         self.notes.add(&Note::Cache(path.clone().into()));
                     }
@@ -126,11 +135,16 @@ impl Asked {
 
     fn note_listing(&mut self, folder: &Path) {
         let names = names_in(folder);
-        let may_list = WORDS_OF_LISTING.iter().any(|word| self.words.contains(*word));
-        let is_for_imports = !may_list && names.iter().any(|name| is_python(name.as_ref()));
-        if !is_for_imports && !self.python_path.iter().any(|it| it == folder) {
-            self.notes.add(&Note::Listed(folder.into(), names));
+        let is_for_imports = names.iter().any(|name| is_python(name.as_ref()));
+        if is_for_imports && !self.may_list || self.python_path.iter().any(|it| it == folder) {
+            return;
         }
+        // GDAL lists a folder once it has opened a file there.
+        let opened =
+            names.iter().filter(|name| !self.may_list && self.seen.get(&folder.join(name)) == Some(&Use::Read));
+        let unsought = opened.map(|name| Path::new(name).extension().map(Into::into));
+        let unsought = unsought.chain(is_for_imports.then_some(None)).collect();
+        self.notes.add(&Note::Listed(folder.into(), names, unsought));
     }
 
     /// The system's files, Ledgerline's own, and Python's packages, which the coordinator compares.
@@ -159,6 +173,14 @@ impl Asked {
             || self.python_path.iter().any(is_imported)
             || [REPORT_FILE, TILES_FILE].iter().any(|name| path == self.folder.out().join(name))
     }
+}
+
+/// Whether it is a Python's own code or a conda package's, which count by their versions.
+fn is_of_an_environment(code: &Path) -> bool {
+    let name = code.file_name().unwrap_or_default().as_bytes();
+    name.starts_with(b"python3")
+        || name.starts_with(b"libpython3")
+        || code.ancestors().any(|it| it.join("conda-meta").exists())
 }
 
 fn is_hidden(folder: &Path) -> bool {

@@ -134,7 +134,7 @@ impl Launch {
         if job.built_in.is_some() || saves.is_none() && job.option_files.is_empty() {
             return None;
         }
-        let watch = Watch::start(job, pins, saves.map(Saves::reads).as_deref(), &self.folder);
+        let watch = Watch::start(job, pins, saves.map(Saves::reads).as_deref(), &self.folder, &self.state.scratch());
         watch
             .inspect_err(|error| Progress::default().log(&format!("can't watch what the program reads: {error:#}")))
             .ok()

@@ -38,8 +38,8 @@ pub(super) enum Note {
     Cache(OsString),
     /// The program has looked for it, and whether it [`has_contents`].
     Looked(OsString, bool),
-    /// The program has listed a folder with these names.
-    Listed(OsString, BTreeSet<OsString>),
+    /// The program has listed a folder with these names. It was not looking for those with these extensions, or none.
+    Listed(OsString, BTreeSet<OsString>, BTreeSet<Option<OsString>>),
     /// The program has asked for a variable, whose value has this hash.
     Asked(String, Option<String>),
     /// Python has loaded it. It keeps a copy of the environment, so only the source shows what this asks for.
@@ -143,7 +143,9 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     }));
     let is_as_it_was = |path: &OsString, then: &Stat| {
         Stat::of(path.as_ref(), out).as_ref() == Some(then)
-            || hashes.get(&(path, then)).is_some_and(|then| small_files_hash(path.as_ref()).as_ref() == Some(then))
+            || hashes
+                .get(&(path, then))
+                .is_some_and(|hash| hash_up_to(then.bytes, path.as_ref()).as_ref() == Some(hash))
     };
     let made = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Made(path) => Some(Path::new(path)),
@@ -179,12 +181,13 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             (has_contents(path.as_ref()) != *then && !is_own(path.as_ref()))
                 .then(|| format!("{} {how} since the program looked for it", path.display()))
         }
-        Note::Listed(folder, then) => {
+        Note::Listed(folder, then, unsought) => {
             // The program has shown which kinds of file it wants from the folder, unless that had none.
             let folder = Path::new(folder);
             let used = within(&inputs, folder).filter(|input| !is_python(input));
             let entries = used.filter_map(|input| input.strip_prefix(folder).ok()?.iter().next());
-            let kinds = BTreeSet::from_iter(entries.map(|name| Path::new(name).extension()));
+            let kinds = entries.map(|name| Path::new(name).extension());
+            let kinds = BTreeSet::from_iter(kinds.filter(|kind| !unsought.contains(&kind.map(Into::into))));
             let is_wanted = |path: &PathBuf| (then.is_empty() || kinds.contains(&path.extension())) && !is_own(path);
             let path = names_in(folder).symmetric_difference(then).map(|name| folder.join(name)).find(is_wanted)?;
             Some(format!("{} has come or gone since the program listed its folder", path.display()))
@@ -228,10 +231,14 @@ fn short_hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..16].into()
 }
 
-/// Reading a large file would hold the watch up.
-pub(super) fn small_files_hash(path: &Path) -> Option<String> {
-    fs::metadata(path).ok().filter(|file| file.is_file() && file.len() <= 1 << 20)?;
-    Some(blake3::hash(&fs::read(path).ok()?).to_string())
+/// Reading a larger file would hold the watch up.
+pub(super) const SMALL_BYTES: u64 = 1 << 20;
+/// Code is read up to this length, since another machine or container has the same with other times.
+pub(super) const CODE_BYTES: u64 = 256 << 20;
+
+pub(super) fn hash_up_to(bytes: u64, path: &Path) -> Option<String> {
+    fs::metadata(path).ok().filter(|file| file.is_file() && file.len() <= bytes)?;
+    Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize().to_string())
 }
 
 fn has_changed(what: impl std::fmt::Display) -> String {

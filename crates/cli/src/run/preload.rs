@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use ledgerline_host::Exec;
@@ -24,15 +25,15 @@ const REMEMBERED_MAX: usize = 1 << 18;
 /// The library and its pipe. Both are in memory, as a folder may forbid code or have a space in its name. Dropping this
 /// takes in the last records.
 pub(super) struct Preload {
-    path: String,
+    path: PathBuf,
     _library: File,
     pipe: PipeWriter,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Preload {
-    /// `hear` gets each record's kind, and its path or name.
-    pub fn start(hear: impl FnMut(u8, &OsStr) + Send + 'static) -> io::Result<Self> {
+    /// `scratch` is a private folder, the same for each command of a run. `hear` gets each record's kind, and its path or name.
+    pub fn start(scratch: &Path, hear: impl FnMut(u8, &OsStr) + Send + 'static) -> io::Result<Self> {
         let process = fs::read_link("/proc/self")?;
         let path_of = |file: RawFd| format!("/proc/{}/fd/{file}", process.display());
         let (records, pipe) = io::pipe()?;
@@ -42,8 +43,10 @@ impl Preload {
         bytes[at..][..pipe_path.len()].copy_from_slice(pipe_path.as_bytes());
         let mut library = File::from(memfd_create("ledgerline-preload", MemfdFlags::CLOEXEC)?);
         library.write_all(&bytes)?;
+        let path = PathBuf::from(path_of(library.as_raw_fd()));
+        let path = lasting_name(&path, scratch).unwrap_or(path);
         let thread = Some(std::thread::spawn(move || follow(records, hear)));
-        Ok(Self { path: path_of(library.as_raw_fd()), _library: library, pipe, thread })
+        Ok(Self { path, _library: library, pipe, thread })
     }
 
     /// Has `exec` load the library, after any that the user preloads.
@@ -55,10 +58,26 @@ impl Preload {
 
 impl Drop for Preload {
     fn drop(&mut self) {
+        if !self.path.starts_with("/proc") {
+            let _ = fs::remove_file(&self.path);
+        }
         if self.pipe.write_all(&[0]).is_ok() {
             let _ = self.thread.take().map(JoinHandle::join);
         }
     }
+}
+
+/// Makes a link with the same name at each command, since a program's copy of its environment may be compared with a save's.
+fn lasting_name(library: &Path, scratch: &Path) -> Option<PathBuf> {
+    let scratch = scratch.canonicalize().ok()?;
+    let name = format!(".ledgerline-preload-{}", &blake3::hash(scratch.as_os_str().as_bytes()).to_hex()[..16]);
+    // The loader splits the variable at these.
+    let can_be_named = |folder: &PathBuf| !folder.as_os_str().as_bytes().iter().any(|byte| b" :$".contains(byte));
+    let links = [scratch].into_iter().chain(std::env::home_dir()).filter(can_be_named).map(|folder| folder.join(&name));
+    links.into_iter().find(|link| {
+        let _ = fs::remove_file(link);
+        std::os::unix::fs::symlink(library, link).is_ok()
+    })
 }
 
 /// An empty record is the last.

@@ -22,7 +22,7 @@ use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
 use super::asked::Asked;
-use super::notes::{Note, Notes, Setting, Stat, small_files_hash};
+use super::notes::{Note, Notes, SMALL_BYTES, Setting, Stat, hash_up_to};
 use super::preload::Preload;
 use super::watched::Watched;
 use crate::job::Job;
@@ -42,7 +42,13 @@ pub(super) struct Watch {
 
 impl Watch {
     /// Settles the pins of the job's options, and adds to the notes at `notes`, if the run has saves.
-    pub fn start(job: &Job, pins: &[Pin], notes: Option<&Path>, folder: &Arc<Folder>) -> anyhow::Result<Self> {
+    pub fn start(
+        job: &Job,
+        pins: &[Pin],
+        notes: Option<&Path>,
+        folder: &Arc<Folder>,
+        scratch: &Path,
+    ) -> anyhow::Result<Self> {
         let mut notes = notes.map(Notes::open).transpose()?;
         let options = pins.iter().filter(|pin| pin.may_be_output());
         let options = Vec::from_iter(options.filter_map(|pin| Some((pin.path().canonicalize().ok()?, pin.clone()))));
@@ -63,7 +69,7 @@ impl Watch {
                 known.clone(),
                 folder.clone(),
             );
-            preload = Preload::start(move |kind, name| asked.hear(kind, name))
+            preload = Preload::start(scratch, move |kind, name| asked.hear(kind, name))
                 .inspect_err(|error| notes.add(&Note::Doubt(format!("what it asked for could not be heard ({error})"))))
                 .ok();
         }
@@ -192,9 +198,10 @@ impl Files {
             Some(Use::Read) if !is_written || is_gone => return,
             Some(Use::Opened) if !is_written && !is_read => return,
             None if !is_written && self.is_known(&path) => (Use::Settled, None),
-            None | Some(Use::Opened) if is_read => {
-                (Use::Read, Some(Note::Read(name(), stat(), (!is_behind).then(|| small_files_hash(&path)).flatten())))
-            }
+            None | Some(Use::Opened) if is_read => (
+                Use::Read,
+                Some(Note::Read(name(), stat(), (!is_behind).then(|| hash_up_to(SMALL_BYTES, &path)).flatten())),
+            ),
             None if !is_written => (Use::Opened, Some(Note::Opened(name(), stat()))),
             Some(Use::Read) => (Use::Settled, Some(Note::Changed(name()))),
             // Reading a mapping raises no event.
