@@ -68,11 +68,8 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
 }
 
 /// The second machine joins the old cluster before that is emptied. Nothing tells it that those voters are gone for good.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+fn emptied_one_after_the_other(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founded(scene, 2, "--voters 1");
     wipe(&cluster, &[1]);
     cluster.restart(1);
     // Only once it knows the voters can it send a client on to them.
@@ -80,6 +77,25 @@ fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
     wipe(&cluster, &[0]);
     cluster.restart(0);
     cluster.until_said(0, "knows of one");
+    cluster
+}
+
+#[test]
+fn the_logs_advice_leads_out_of_emptying_one_agent_after_the_other() {
+    let scene = Scene::new();
+    let mut cluster = emptied_one_after_the_other(&scene);
+    let advice = "stop all agents, empty every agent's --dir, and only then start them again";
+    (0..2).for_each(|machine| cluster.until_said(machine, advice));
+    wipe(&cluster, &[0, 1]);
+    [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
+    let scene = Scene::new();
+    let cluster = emptied_one_after_the_other(&scene);
     assert_eq!(cluster.ask("admin", "cluster status --patience 1").code, Some(0), "known issue: no cluster is founded");
 }
 
