@@ -6,6 +6,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ledgerline_api::options::RunOptions;
 use ledgerline_coordinator::{self as coordinator, Instance, MachineId, SaveEvery};
@@ -18,6 +19,9 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::saves;
 
+/// About how many bytes of the parts are read through again at each save.
+const REREAD_BYTES: u64 = 256 << 20;
+
 pub(super) struct EarlyParts {
     disks: PathBuf,
     /// Where the copies go.
@@ -27,6 +31,8 @@ pub(super) struct EarlyParts {
     answers: JoinSet<(u64, MachineId, Command)>,
     /// The last search for lost copies, and the save that set it off.
     mending: Option<(Option<SaveId>, JoinHandle<()>)>,
+    /// The number of the part, among all of them, that is the next to be read through.
+    turn: Arc<AtomicUsize>,
 }
 
 impl EarlyParts {
@@ -34,7 +40,8 @@ impl EarlyParts {
         let copies = if options.save_every == SaveEvery::Never { 1 } else { options.nodes.min(options.copies.into()) };
         let further = (2..=copies).map(|copy| format!("{EARLY_FOLDER}-{copy}"));
         let folders = [EARLY_FOLDER.into()].into_iter().chain(further).map(|name| disks.join(name)).collect();
-        Self { disks: disks.into(), folders, numbers: HashSet::new(), answers: JoinSet::new(), mending: None }
+        let (numbers, answers, mending, turn) = Default::default();
+        Self { disks: disks.into(), folders, numbers, answers, mending, turn }
     }
 
     /// If the event is a node's request to keep a part, sets about that.
@@ -62,9 +69,9 @@ impl EarlyParts {
     /// Sets about making the copies that are gone or damaged, once for each save. What fails is tried again with the next.
     pub fn mend(&mut self, save: Option<SaveId>) {
         if self.mending.as_ref().is_none_or(|(last, task)| *last != save && task.is_finished()) {
-            let (disks, folders) = (self.disks.clone(), self.folders.clone());
-            let mend_all = move || all(&disks).iter().for_each(|copies| _ = mend(copies, &folders));
-            self.mending = Some((save, tokio::task::spawn_blocking(mend_all)));
+            let (disks, folders, turn) = (self.disks.clone(), self.folders.clone(), self.turn.clone());
+            let mend = move || mend_some(&all(&disks), &folders, &turn, REREAD_BYTES);
+            self.mending = Some((save, tokio::task::spawn_blocking(mend)));
         }
     }
 
@@ -101,6 +108,23 @@ fn keep(from: &Path, to: &Path, folders: &[PathBuf]) -> io::Result<()> {
     create_durably(&folders[0])?;
     sync(from).and_then(|()| fs::rename(from, to)).map_err(about(from))?;
     sync(&folders[0])
+}
+
+/// Mends the parts that lack a copy or whose copies differ in length, and about `bytes` of the others in `turn`.
+/// Reading all of them at each save would grow with the square of a run's length.
+fn mend_some(parts: &[Vec<PathBuf>], folders: &[PathBuf], turn: &AtomicUsize, mut bytes: u64) {
+    let numbered = parts.iter().enumerate().cycle();
+    for (number, copies) in numbered.skip(turn.load(Ordering::Relaxed)).take(parts.len()) {
+        let lengths = Vec::from_iter(copies.iter().filter_map(|copy| Some(copy.metadata().ok()?.len())));
+        let has_turn = bytes > 0;
+        if has_turn {
+            bytes = bytes.saturating_sub(lengths.iter().sum());
+            turn.store(number + 1, Ordering::Relaxed);
+        }
+        if has_turn || lengths.len() < folders.len() || lengths.iter().any(|&length| length != lengths[0]) {
+            _ = mend(copies, folders);
+        }
+    }
 }
 
 /// Replaces the copies that are gone or can't be read through, from one that can.
@@ -153,5 +177,28 @@ mod tests {
         fs::write(&damaged, wrong).unwrap();
         mend(&[damaged, sound], &folders).unwrap();
         assert!(folders.iter().all(|folder| fs::read(folder.join("1")).unwrap() == right));
+    }
+
+    #[test]
+    fn lost_copies_are_made_at_once_and_the_others_are_reread_in_turn() {
+        let disks = tempfile::tempdir().unwrap();
+        let folders = ["early", "early-2"].map(|name| disks.path().join(name));
+        folders.iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        let names = ["1", "2", "3", "4", "5"];
+        for name in names {
+            let writer = results::PartWriter::create(&folders[0].join(name), 0, None).unwrap();
+            writer.piece("frame", 0, &[7; 1000]).and_then(|()| writer.finish()).unwrap();
+            let mut wrong = fs::read(folders[0].join(name)).unwrap();
+            wrong[500] ^= 1;
+            fs::write(folders[1].join(name), wrong).unwrap();
+        }
+        fs::remove_file(folders[1].join("4")).unwrap();
+        fs::write(folders[1].join("5"), "short").unwrap();
+        let turn = AtomicUsize::new(0);
+        let sound_after_a_save = || {
+            mend_some(&all(disks.path()), &folders, &turn, 1);
+            names.into_iter().filter(|name| results::check_part(&folders[1].join(name), drop).is_ok()).collect()
+        };
+        assert_eq!([(); 3].map(|()| -> String { sound_after_a_save() }), ["145", "1245", "12345"]);
     }
 }
