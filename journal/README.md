@@ -231,7 +231,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
-- [Printed lines repeat or go missing after a resume](bug-printed-lines-after-a-resume.md)
+- [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
+- [Four things grew without a bound](bug-what-grew-without-a-bound.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
 - [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)

@@ -1,14 +1,40 @@
-# Printed lines repeat or go missing after a resume
+# Printed lines repeated or went missing after a resume
 
-Found by a model testing what the cluster records. Both are open, and neither changes a result.
+Found by a model testing what the cluster records. Neither changed a result. A restarted node 0 prints its walk's lines again but skips those of
+saved kernels, so `Once` matches lines by their text.
 
-A restarted node 0 prints its walk's lines again but skips those of saved kernels, so `Once` matches lines by their text.
+## Old lines came again
 
-- The leader fills `Once` from the run's log, which has only the last 256 KiB. Older lines pass for new, and are shown again out of order.
-- If kernels print equal lines, those of later tasks pass for those of the saved ones, and are dropped.
+The leader filled `Once` from the run's log, which has only the last 256 KiB. After step 2,502 of a resumed script came steps 0 to 979.
 
-**What a fix needs.** Lines reach the host through one pipe, with nothing to say who printed them. They would have to carry their place in the list,
-and the registry would have to keep the last place shown. That changes a wire format and a disk format.
+The log now keeps a 64-bit fingerprint of each of the first 65,536 printed lines that it drops. That is at most 576 KiB, and goes when the run is complete.
+A count and a running hash would have had no bound. But lines would have had to be held back until the hash could be checked, and one timestamp or one
+kernel's line would have spoilt it.
 
-**Tests.** `known_issue_a_long_log_stays_in_order_through_a_resume` and `known_issue_equal_lines_of_kernels_are_all_shown_after_a_resume`, in
-crates/cli/tests/standing/printed.rs.
+## Kernels' equal lines were dropped
+
+The lines of later tasks passed for those of the saved ones: about half of 300 warnings were shown.
+
+A node that has restored tasks now writes a mark into its output before it runs another, and the host takes it out. What comes before the mark is the
+walk's, and is matched as before. A line that first comes after it, and has been shown more than once, is always shown. So a redone task's line may show twice.
+
+| instead | why not |
+| --- | --- |
+| a report to the host | It travels apart from the output, and can overtake it or fall behind |
+| a mark where the walk passes the saved position | Workers run unsaved tasks before that |
+| a mark wherever standard output leads | It would end up in the file of a wrapper's `tee`. The node compares the pipe's inode first |
+
+A new leader had the same fault with a process that lives on, since a machine keeps fewer lines than the log. Such a process now counts as past its mark.
+
+## Full disks
+
+While most voters' disks were full, a run got 1 KiB of output a second, to spare the registry's reserve of at least 4 MiB. Now the runs share 256 KiB first.
+
+## What stays
+
+A line that was shown just once looks like that of a redone task. A text that both the walk and kernels print counts as the walk's. Behind a pipe there is no mark.
+To tell these apart each line would need its place in the list, and a program's own buffers hide that. Output on full disks can't be unbounded, since
+`cancel` and `rm` need the same room. The README lists the tests that are expected to fail.
+
+**Tests.** `a_long_log_stays_in_order_through_a_resume`, `equal_lines_of_kernels_are_all_shown_after_a_resume` and
+`logs_has_every_line_that_was_printed_on_full_disks` were expected failures. `a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file` is new.

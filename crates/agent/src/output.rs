@@ -11,8 +11,6 @@ use ledgerline_registry::Log;
 /// How much may be sent at once, and how much a second after that.
 const BURST_BYTES: f64 = (16 << 20) as f64;
 const BYTES_A_SECOND: f64 = (32 << 10) as f64;
-/// What a line costs beyond its text.
-const LINE_BYTES: usize = 32;
 /// How often lines that are held back are offered again.
 pub const RETRY: Duration = Duration::from_millis(250);
 
@@ -26,11 +24,11 @@ struct Newest {
 impl Newest {
     /// Returns how many lines it has dropped. The newest always stays.
     fn push(&mut self, line: (Instance, Vec<u8>), bound: usize) -> u64 {
-        self.bytes += line.1.len() + LINE_BYTES;
+        self.bytes += Log::size_of(&line.1);
         self.lines.push_back(line);
         let mut dropped = 0;
         while self.bytes > bound && self.lines.len() > 1 {
-            self.bytes -= self.lines.pop_front().map_or(0, |(_, text)| text.len() + LINE_BYTES);
+            self.bytes -= self.lines.pop_front().map_or(0, |(_, text)| Log::size_of(text));
             dropped += 1;
         }
         dropped

@@ -289,6 +289,12 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
         let ones = vec![1; WORDS];
         match what {
             "argument" => flow.task_with("step", ones, tile.update(), move |ones, big| step(big, &ones)),
+            // As an allocator of the program's own would, this bypasses `malloc`.
+            "mapping" => {
+                let mut mapping = memmap2::MmapMut::map_anon(8 * WORDS)?;
+                mapping.fill(1);
+                flow.task("step", tile.update(), move |big| step(big, &[mapping[0].into()]));
+            }
             _ => flow.task("step", tile.update(), move |big| step(big, &ones)),
         }
         if what == "file" {

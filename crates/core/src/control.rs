@@ -75,9 +75,15 @@ pub struct Launch {
     pub cores: Cores,
     /// Extra workers, for a restarted node to use until the next save commits.
     pub borrowed_workers: u32,
+    /// The device and inode of the pipe whose lines are shown as the run's, if the node has been given that.
+    pub shown_pipe: Option<(u64, u64)>,
     /// How to work.
     pub settings: Settings,
 }
+
+/// What a node that has restored tasks writes to its [`Launch::shown_pipe`], with a line end, before it runs another.
+/// All that it has printed until then is its walk's.
+pub const TASKS_GO_ON: &str = "\0ledgerline: tasks go on\0";
 
 /// How a machine's cores compare with its nodes' threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

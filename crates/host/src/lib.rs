@@ -6,6 +6,7 @@ mod exec;
 pub mod log;
 mod mentions;
 mod node;
+pub mod once;
 mod process;
 mod questions;
 mod reread;

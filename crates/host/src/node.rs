@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use ledgerline_coordinator::{Instance, Process};
-use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE};
+use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE, TASKS_GO_ON};
 use ledgerline_files::about;
 use ledgerline_wire::frame;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -129,6 +129,8 @@ impl Node {
         let Started { mut process, mut control, output, shown, new_software } = started;
         let (reader, writer) = control.split();
         let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
+        let pipe = shown.as_ref().and_then(|pipe| rustix::fs::fstat(pipe).ok());
+        let launch = self.launch(pipe.map(|pipe| (pipe.st_dev, pipe.st_ino)));
         let (answer, answers) = mpsc::unbounded_channel();
         let (ask, questions) = mpsc::unbounded_channel();
         let reports = self.relay_reports(reader, ask, &liveness, new_software).shared();
@@ -140,7 +142,7 @@ impl Node {
         let verdict = tokio::select! {
             _ = process.wait() => None,
             _ = killed => None,
-            _ = self.relay_orders(writer, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
+            _ = self.relay_orders(writer, launch, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
             () = vouch(questions, || self.inputs_hold(), pass).then(|_| std::future::pending()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
             () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
@@ -174,11 +176,12 @@ impl Node {
     async fn relay_orders(
         &self,
         mut to: WriteHalf<'_>,
+        launch: Launch,
         mut orders: mpsc::UnboundedReceiver<Frame>,
         mut answers: mpsc::UnboundedReceiver<Order>,
         liveness: &Liveness,
     ) -> io::Result<()> {
-        frame::write_async(&mut to, &self.launch()).await?;
+        frame::write_async(&mut to, &launch).await?;
         loop {
             let mut batch = Vec::new();
             tokio::select! {
@@ -192,7 +195,7 @@ impl Node {
         }
     }
 
-    fn launch(&self) -> Launch {
+    fn launch(&self, shown_pipe: Option<(u64, u64)>) -> Launch {
         let (setup, Instance { epoch, node, incarnation }) = (&self.setup, self.instance);
         Launch {
             secret: setup.secret,
@@ -204,6 +207,7 @@ impl Node {
             staging: setup.staging.clone(),
             cores: setup.cores,
             borrowed_workers: self.borrowed_workers,
+            shown_pipe,
             settings: setup.settings.clone(),
         }
     }
@@ -286,7 +290,13 @@ impl Node {
     async fn relay_stdout(&self, shown: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
         let Some(mut shown) = shown.map(BufReader::new) else { return };
         let mut line = Vec::new();
-        while (&mut shown).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
+        while (&mut shown).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok() && !line.is_empty() {
+            // The mark may come in the middle of one of the program's lines.
+            if let Some(start) = line.strip_suffix(b"\n").and_then(|line| line.strip_suffix(TASKS_GO_ON.as_bytes())) {
+                line.truncate(start.len());
+                (self.sink)(Event::Output(self.instance, TASKS_GO_ON.into()));
+                continue;
+            }
             log.push(&line);
             (self.sink)(Event::Output(self.instance, std::mem::take(&mut line)));
             while self.setup.unshown.load(Ordering::Relaxed) > UNSHOWN_BYTES && !dead.load(Ordering::Relaxed) {

@@ -16,7 +16,8 @@ use ledgerline_coordinator::{
 use ledgerline_core::control::Report;
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use ledgerline_host::Command;
-use ledgerline_host::drive::{self, Once, Step};
+use ledgerline_host::drive::{self, Step};
+use ledgerline_host::once::Once;
 use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::session::{Down, Opening, Presence, hold_among};
 use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
@@ -33,7 +34,7 @@ use super::{Leader, Live, TICK, resume, schedule};
 
 /// New lines of a run's log are committed once a second.
 const TICKS_A_SECOND: u32 = 4;
-/// How many bytes of a run's output are committed at a time while the registry's disks are full.
+/// While the registry's disks are full, the runs share [`Log::BYTES`] of output. Then each commits this much at a time.
 const OUTPUT_ON_FULL_DISKS: usize = 1 << 10;
 /// Tiles of up to a node's memory divided by this fit in the memory that an agent doesn't offer to runs.
 const SLIGHT_MEMORY: u64 = 16;
@@ -108,7 +109,7 @@ pub fn launch(
     idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));
     let view = coordinator.view(now);
     let mut once = Once::default();
-    run.log.lines.iter().filter(|line| line.printed).for_each(|line| _ = once.is_new(None, line.text.as_bytes()));
+    run.log.fingerprints().for_each(|line| once.was_shown(line));
     let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
     let places_nodes = record.is_none() || changes_count || repairs;
     let collection = Arc::new(Collection::new(leader.clone(), id, run));
@@ -135,6 +136,7 @@ pub fn launch(
         parts: Vec::new(),
         superfluous: BTreeSet::new(),
         log: Log::default(),
+        logged_on_full_disks: 0,
         once,
     };
     leader.spawn(async move {
@@ -193,6 +195,8 @@ struct Runner {
     superfluous: BTreeSet<Blob>,
     /// The lines that have yet to be committed.
     log: Log,
+    /// The bytes of log that have been committed since the registry's disks last had room.
+    logged_on_full_disks: usize,
     once: Once,
 }
 
@@ -290,7 +294,8 @@ impl Runner {
             self.with_processes.insert(id);
         }
         if !output.is_empty() {
-            let missed = self.once.catch_up(output.iter().map(|(source, line)| (*source, text_of(line))));
+            let lacks_start = output.iter().map(|(_, line)| Log::size_of(line)).sum::<usize>() > Log::BYTES / 4;
+            let missed = self.once.catch_up(output.iter().map(|(source, line)| (*source, text_of(line))), lacks_start);
             missed.into_iter().for_each(|text| self.show(text));
         }
         // The run's other nodes here soon wait for one that replays, so it may borrow their cores.
@@ -319,7 +324,7 @@ impl Runner {
 
     fn printed(&mut self, source: Instance, line: &[u8]) {
         let text = text_of(line);
-        if self.once.is_new(Some(source), text.as_bytes()) {
+        if self.once.is_new(source, text.as_bytes()) {
             self.show(text);
         }
     }
@@ -468,9 +473,17 @@ impl Runner {
     /// The lines to commit. Output must not use up the registry's reserve, which `cancel` and `rm` depend on.
     fn take_log(&mut self) -> Log {
         let (log, voters) = (std::mem::take(&mut self.log), self.leader.voters());
+        let runs = self.leader.group.peek(|it| it.runs.values().filter(|run| run.is_under_way()).count());
         let files = &self.leader.live.lock().files;
         let with_room = voters.iter().filter(|voter| !files.disk(voter.id).is_some_and(Disk::is_full)).count();
-        if 2 * with_room > voters.len() { log } else { log.thinned(OUTPUT_ON_FULL_DISKS) }
+        if 2 * with_room > voters.len() {
+            self.logged_on_full_disks = 0;
+            return log;
+        }
+        let share = (Log::BYTES / runs.max(1)).saturating_sub(self.logged_on_full_disks);
+        let log = log.thinned(share.max(OUTPUT_ON_FULL_DISKS));
+        self.logged_on_full_disks += log.bytes();
+        log
     }
 
     async fn end(mut self, outcome: Outcome) {

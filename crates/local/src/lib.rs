@@ -33,7 +33,8 @@ pub use self::state::{State, status};
 use ledgerline_api::options::{RunOptions, Size, random};
 use ledgerline_files::Pin;
 use ledgerline_host::disk::{self, blocking};
-use ledgerline_host::drive::{self, Once, Step};
+use ledgerline_host::drive::{self, Step};
+use ledgerline_host::once::Once;
 use ledgerline_host::{Exec, HostedNodes, Machine, Setup};
 
 /// How often the caller is shown the run's state.
@@ -321,7 +322,7 @@ impl Launcher {
     }
 
     fn show(&mut self, source: Instance, line: Vec<u8>) {
-        if self.once.is_new(Some(source), &line) {
+        if self.once.is_new(source, &line) {
             (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
         }
     }

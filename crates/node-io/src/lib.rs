@@ -16,6 +16,7 @@ pub mod kernel;
 mod loss;
 mod pace;
 mod packing;
+mod printing;
 mod process;
 mod program;
 mod pump;

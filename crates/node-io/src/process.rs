@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::kernel::{FloatingPoint, Kernel, panic_message};
 use crate::program::Deliver;
-use crate::{WaitWrapper, control, courier, disk, pump, saves, trace};
+use crate::{WaitWrapper, control, courier, disk, printing, pump, saves, trace};
 
 /// How long a thread with a core of its own tries for the state's lock before it sleeps.
 const LOCK_SPIN: Duration = Duration::from_micros(100);
@@ -55,6 +55,7 @@ pub struct Process {
     pub walker_woken: AtomicBool,
     pub deliver: OnceLock<Deliver>,
     pub post: courier::Post,
+    pub mark: printing::Mark,
     pub trace: Option<trace::Trace>,
 }
 

@@ -19,7 +19,7 @@ use crate::control::{Agent, ORDER_LIMIT, exit};
 use crate::courier::Courier;
 use crate::process::{Process, SMALL_STACK, State};
 use crate::sharing::Arena;
-use crate::{Program, crash, disk, pump, trace, worker};
+use crate::{Program, crash, disk, printing, pump, trace, worker};
 
 /// Within a node's folder, the folder of saves.
 const SAVES_FOLDER: &str = "saves";
@@ -56,6 +56,9 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
     process.spawn("listen", SMALL_STACK, || process.listen(listener));
     process.take_turns(&mut None);
     let (walk, walker) = process.lock().node.begin_walk();
+    if let Some(pipe) = process.launch.shown_pipe.filter(|_| process.lock().node.engine().counters().tasks_done > 0) {
+        process.mark.pipe.get_or_init(|| pipe);
+    }
     process.spawn("pump", SMALL_STACK, || process.pump_for_ever());
     if process.launch.cores == Cores::Spare {
         process.spawn("touch-ahead", SMALL_STACK, ledgerline_core::pool::touch_ahead);
@@ -106,6 +109,7 @@ impl Process {
             walker_woken: AtomicBool::new(false),
             deliver: OnceLock::new(),
             post: Default::default(),
+            mark: printing::Mark::new(),
             trace: launch.settings.trace.then(|| trace::Trace::new(launch.nodes)),
             launch,
         })

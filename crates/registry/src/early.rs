@@ -96,6 +96,18 @@ mod tests {
     }
 
     #[test]
+    fn removed_parts_that_are_never_swept_stay_within_a_bound() {
+        let mut registry = Registry::default();
+        for id in 0..10 {
+            let parts = Vec::from_iter((0..10_000).map(|bytes| Blob { hash: [id as u8; 32], bytes }));
+            let ending = crate::Ending::new(ledgerline_coordinator::Outcome::Complete, Default::default(), parts);
+            registry.runs.insert(id, Run { stage: Stage::Ended(ending.into()), ..stopped_with(record_of_save(1)) });
+            registry.edit(Edit::Remove(id));
+        }
+        assert_eq!((registry.runs.len(), registry.removed_parts.len()), (0, crate::MOST_REMOVED_PARTS));
+    }
+
+    #[test]
     fn a_lost_part_that_is_computed_again_bit_for_bit_is_kept() {
         let [same, regrouped] = [1, 2].map(|bytes| Blob { hash: [0; 32], bytes });
         let (mut all, mut unsaved) = Default::default();

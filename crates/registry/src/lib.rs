@@ -29,6 +29,10 @@ pub use crate::log::Log;
 pub use crate::run::{Contents, Ending, Run, Spec, Stage};
 use crate::session::Keep;
 
+/// How far removals fill [`Registry::removed_parts`] while some machine is off. Its copies of further parts go once it is
+/// back, like any file that no run needs.
+const MOST_REMOVED_PARTS: usize = 1 << 16;
+
 /// The state that the voters replicate.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Registry {
@@ -240,6 +244,9 @@ impl Registry {
                 if let Stage::Started(_, record) = std::mem::replace(&mut run.stage, Stage::Ended(ending)) {
                     run.kept = record.filter(|_| resumable);
                 }
+                if !resumable {
+                    run.log.gone = Vec::new();
+                }
             }
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
@@ -253,7 +260,8 @@ impl Registry {
             }
             Edit::Remove(id) => {
                 let run = self.runs.get(&id)?;
-                self.removed_parts.extend(run.ending()?.parts.iter().chain(&run.early_parts));
+                let room = MOST_REMOVED_PARTS.saturating_sub(self.removed_parts.len());
+                self.removed_parts.extend(run.ending()?.parts.iter().chain(&run.early_parts).take(room));
                 self.runs.remove(&id);
             }
             Edit::RemoveUnknown(id) if id <= self.last_run && !self.runs.contains_key(&id) => {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_api::Line;
+use ledgerline_host::once::fingerprint;
 use serde::{Deserialize, Serialize};
 
 /// The newest lines of a log, within a bound on their size.
@@ -13,27 +14,57 @@ pub struct Log {
     /// Oldest first.
     pub lines: VecDeque<Line>,
     bytes: usize,
+    /// The fingerprints of the first printed lines that are gone, which a restarted node will print again.
+    #[serde(default)]
+    pub(crate) gone: Vec<u64>,
 }
 
 impl Log {
     /// The bound.
     pub const BYTES: usize = 256 << 10;
+    /// The most fingerprints that are kept.
+    const GONE_LINES: usize = 1 << 16;
+
+    /// What a line with this text counts for.
+    pub fn size_of(text: impl AsRef<[u8]>) -> usize {
+        text.as_ref().len() + size_of::<[u64; 4]>()
+    }
+
+    /// What its lines count for.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Those of all the printed lines that it has, or remembers.
+    pub fn fingerprints(&self) -> impl Iterator<Item = u64> {
+        let printed = self.lines.iter().filter(|line| line.printed);
+        self.gone.iter().copied().chain(printed.map(|line| fingerprint(line.text.as_bytes())))
+    }
 
     /// Adds a line, and drops the oldest that no longer fit.
     pub fn push(&mut self, line: Line) {
-        let size = |line: &Line| line.text.len() + size_of::<[u64; 4]>();
-        self.bytes += size(&line);
+        self.bytes += Self::size_of(&line.text);
         self.lines.push_back(line);
         while self.bytes > Self::BYTES && self.lines.len() > 1 {
-            self.bytes -= self.lines.pop_front().as_ref().map_or(0, size);
-            self.dropped += 1;
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let Some(line) = self.lines.pop_front() else { return };
+        self.bytes -= Self::size_of(&line.text);
+        self.dropped += 1;
+        if line.printed && self.gone.len() < Self::GONE_LINES {
+            self.gone.push(fingerprint(line.text.as_bytes()));
         }
     }
 
     /// Adds a later log. If that has dropped lines, these go too, so that there is no gap.
     pub(crate) fn append(&mut self, more: Log) {
         if more.dropped > 0 {
-            *self = Log { dropped: self.dropped + self.lines.len() as u64 + more.dropped, ..Log::default() };
+            (0..self.lines.len()).for_each(|_| self.drop_oldest());
+            self.dropped += more.dropped;
+            self.gone.extend(more.gone.iter().take(Self::GONE_LINES.saturating_sub(self.gone.len())));
         }
         more.lines.into_iter().for_each(|line| self.push(line));
     }
@@ -45,7 +76,7 @@ impl Log {
             if line.printed && bytes == 0 {
                 continue;
             } else if line.printed {
-                bytes = bytes.saturating_sub(line.text.len() + size_of::<Line>());
+                bytes = bytes.saturating_sub(Self::size_of(&line.text));
                 if bytes == 0 {
                     line.text = "[output is left out here, since the registry's disks are full]".into();
                 }
@@ -55,5 +86,34 @@ impl Log {
         let mut log = Self { dropped: self.dropped, ..Self::default() };
         kept.into_iter().for_each(|line| log.push(line));
         log
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a log knows all of so many lines, after they have come in batches of this size.
+    fn remembers(lines: u32, batch: usize) -> bool {
+        let (texts, mut log) = (Vec::from_iter((0..lines).map(|number| format!("step {number}"))), Log::default());
+        for texts in texts.chunks(batch) {
+            let mut more = Log::default();
+            more.push(Line { at: std::time::UNIX_EPOCH, printed: false, text: "a note".into() });
+            texts.iter().for_each(|it| more.push(Line { at: std::time::UNIX_EPOCH, printed: true, text: it.clone() }));
+            log.append(more);
+        }
+        assert!(log.bytes() <= Log::BYTES && log.gone.len() <= Log::GONE_LINES);
+        log.fingerprints().eq(texts.iter().map(|text| fingerprint(text.as_bytes())))
+    }
+
+    #[test]
+    fn dropped_lines_are_remembered_however_they_came() {
+        assert!([100, 20_000, 60_000].into_iter().all(|batch| remembers(60_000, batch)));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_very_long_log_remembers_every_line() {
+        assert!(remembers(100_000, 20_000), "known issue: a resume shows the forgotten ones again");
     }
 }

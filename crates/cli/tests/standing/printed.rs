@@ -12,10 +12,9 @@ fn printed(cluster: &StandIn, start: &str) -> Vec<String> {
     logs.lines().filter_map(|line| Some(line.split_once(start)?.1.to_owned())).collect()
 }
 
-/// The leader learns which lines have been shown from the log, which has only the last 256 KiB.
+/// The log has only the last 256 KiB.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_long_log_stays_in_order_through_a_resume() {
+fn a_long_log_stays_in_order_through_a_resume() {
     let (scene, list) = (Scene::new(), List::ring(2, 64, 1000));
     let cluster = StandIn::up(&scene, "--machines 3");
     scene.model("model", &list, 10, &format!("seq -f 'step %g {}' 3000", ".".repeat(130)));
@@ -31,13 +30,12 @@ fn known_issue_a_long_log_stays_in_order_through_a_resume() {
 
     fs::remove_dir(scene.path("model.d/brake")).unwrap();
     cluster.ask("ana", "resume 1 --out out").right(&list);
-    assert!(is_in_order(&steps()), "known issue: early lines are shown again");
+    assert!(is_in_order(&steps()), "early lines are shown again");
 }
 
-/// Lines are matched by their text, so those of later tasks pass for those of the saved ones.
+/// Those of later tasks must not pass for those of the saved ones.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_equal_lines_of_kernels_are_all_shown_after_a_resume() {
+fn equal_lines_of_kernels_are_all_shown_after_a_resume() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 3");
     fs::create_dir(scene.path("brake")).unwrap();
@@ -49,5 +47,25 @@ fn known_issue_equal_lines_of_kernels_are_all_shown_after_a_resume() {
 
     scene.release();
     assert_eq!(cluster.ask("ana", "resume 1 --out out").complete().count("tasks"), 1000);
-    assert!(printed(&cluster, "no convergence").len() >= 1000, "known issue: lines are dropped");
+    assert!(printed(&cluster, "no convergence").len() >= 1000, "lines are dropped");
+}
+
+/// The mark that a restarted node puts in its output is for the host alone.
+#[test]
+fn a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file() {
+    for (tail, copy) in [("", None), ("| tee copy", Some("copy"))] {
+        let scene = Scene::new();
+        fs::create_dir(scene.path("brake")).unwrap();
+        scene.script("model", &format!("cd '{}'\nprintf begun:\n./program warnings {tail}", scene.path("").display()));
+        let cluster = StandIn::up(&scene, "--machines 3");
+        cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+        until(&cluster, 1, |now| now.tasks_saved >= 500);
+        cluster.ask("ana", "cancel 1").says(0, &[]);
+        scene.release();
+        cluster.ask("ana", "resume 1 --out out").complete();
+        let mut texts = Vec::from_iter(copy.map(|copy| fs::read_to_string(scene.path(copy)).unwrap()));
+        texts.extend(["logs 1", "logs 1 --node 0"].map(|command| cluster.ask("ana", command).says(0, &[]).output));
+        assert!(texts.iter().all(|text| text.contains("no convergence") && !text.contains("tasks go on")));
+        assert_eq!(printed(&cluster, "begun:").len(), 1);
+    }
 }

@@ -60,6 +60,7 @@ fn launch(node: NodeId, incarnation: u32, dir: PathBuf, memory: u64) -> (Launch,
         staging: None,
         cores,
         borrowed_workers: 0,
+        shown_pipe: None,
         settings,
     };
     (launch, Peer { node, incarnation, address: listener.local_addr().unwrap() }, listener)

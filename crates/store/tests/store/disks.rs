@@ -348,3 +348,17 @@ fn bytes_that_a_save_reuses_are_checked_on_the_disk_and_not_in_the_page_cache() 
         assert!(number == 1 || read_from_disks() - before >= tiles.iter().map(Vec::len).sum(), "save {number}");
     }
 }
+
+/// Each resume or reshard is an epoch, and a disk can't tell whether an earlier one's save has committed.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_epochs_that_never_commit_leave_at_most_three_saves() {
+    let mut node = Pair::new().owner;
+    node.write(id(1), &three()).unwrap();
+    for epoch in EPOCH + 1..EPOCH + 8 {
+        node = Node::on(node.fs.clone(), Caller { epoch, ..node.me }, node.rules);
+        node.store.committed(id(1));
+        node.write(SaveId { epoch, number: 1 }, &[tile(epoch, 1000)]).unwrap();
+    }
+    assert!(node.saves().len() <= 3, "known issue: all stay until one commits");
+}

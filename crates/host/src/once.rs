@@ -1,0 +1,150 @@
+//! Shows each line of a program's output once, though a restarted node prints its walk's lines again.
+//!
+//! Lines are matched by content, since a restart skips the lines of the kernels that it doesn't rerun. Those must not
+//! hide the equal lines of later kernels. So a line that has been shown several times is taken for the walk's only if
+//! the restarted node prints it before [`TASKS_GO_ON`]. In doubt, a line is shown twice.
+
+use std::collections::{HashMap, HashSet};
+
+use ledgerline_coordinator::Instance;
+use ledgerline_core::Digest;
+use ledgerline_core::control::TASKS_GO_ON;
+
+/// What a line is known by. The registry stores these.
+pub fn fingerprint(line: &[u8]) -> u64 {
+    u128::from_le_bytes(Digest::of(line).0) as u64
+}
+
+/// What has been shown of one run's output.
+#[derive(Default)]
+pub struct Once {
+    /// How often each line has been shown.
+    shown: HashMap<u64, u64>,
+    /// How often each process has printed each line. A replaced process's lines can arrive among its successor's.
+    heard: HashMap<(Instance, u64), u64>,
+    /// The processes that have gone past lines which will never be heard from them.
+    ahead: HashSet<Instance>,
+}
+
+impl Once {
+    /// Past this many different lines a restart may repeat some, rather than memory growing with the output.
+    const LINES: usize = 1 << 20;
+
+    /// Notes the [`fingerprint`] of a line that an earlier driver of the run has shown.
+    pub fn was_shown(&mut self, line: u64) {
+        *self.shown.entry(line).or_default() += 1;
+    }
+
+    /// Of the output that a machine has kept, and may have sent before, the lines that are yet to be shown.
+    pub fn catch_up(&mut self, output: impl Iterator<Item = (Instance, String)>, lacks_start: bool) -> Vec<String> {
+        let before = std::mem::take(&mut self.heard);
+        let known = HashSet::<_>::from_iter(before.keys().map(|&(source, _)| source));
+        let (mut new, mut latest) = (Vec::new(), Vec::new());
+        for (source, line) in output {
+            if line == TASKS_GO_ON || lacks_start && !known.contains(&source) {
+                self.ahead.insert(source);
+            }
+            let key = (source, fingerprint(line.as_bytes()));
+            if self.ahead.contains(&source) && !before.contains_key(&key) {
+                latest.push(key);
+            }
+            if line != TASKS_GO_ON && self.count(key, false) {
+                new.push(line);
+            }
+        }
+        let latest = latest.into_iter().filter_map(|key| Some((key, *self.shown.get(&key.1)?)));
+        for (key, count) in before.into_iter().chain(latest) {
+            let heard = self.heard.entry(key).or_default();
+            *heard = count.max(*heard);
+        }
+        new
+    }
+
+    /// Whether `line`, which `source` has printed, is yet to be shown.
+    pub fn is_new(&mut self, source: Instance, line: &[u8]) -> bool {
+        if line == TASKS_GO_ON.as_bytes() {
+            self.ahead.insert(source);
+            return false;
+        }
+        self.count((source, fingerprint(line)), self.ahead.contains(&source))
+    }
+
+    fn count(&mut self, (source, line): (Instance, u64), is_ahead: bool) -> bool {
+        if self.shown.len() >= Self::LINES && !self.shown.contains_key(&line) {
+            return true;
+        }
+        if self.heard.len() >= 2 * Self::LINES {
+            self.heard.retain(|(other, _), _| *other == source);
+        }
+        let shown = self.shown.entry(line).or_default();
+        let heard = self.heard.entry((source, line)).or_insert(if is_ahead && *shown > 1 { *shown } else { 0 });
+        *heard += 1;
+        let is_new = heard > shown;
+        *shown += u64::from(is_new);
+        is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_shows_only_what_is_new() {
+        let mut once = Once::default();
+        let mut shown = |incarnation, lines: &[&'static str]| -> Vec<&str> {
+            let source = Instance { epoch: 1, node: 0, incarnation };
+            lines.iter().copied().filter(|line| once.is_new(source, line.as_bytes())).collect()
+        };
+        assert_eq!(shown(1, &["step", "in a kernel", "step"]), ["step", "in a kernel", "step"]);
+        assert_eq!(shown(2, &["step", "step", "step", "done"]), ["step", "done"]);
+    }
+
+    #[test]
+    fn a_machine_that_redials_neither_repeats_lines_nor_hides_later_ones() {
+        let mut once = Once::default();
+        let source = |incarnation| Instance { epoch: 1, node: 0, incarnation };
+        let kept = |incarnation, count| std::iter::repeat_n((source(incarnation), "step".to_owned()), count);
+        let shown = [1, 2, 2].map(|incarnation| once.is_new(source(incarnation), b"step"));
+        assert_eq!(shown, [true, false, true]);
+        // The replaced source's machine, then the live one's with only its latest line, then with a missed one.
+        for (incarnation, count, missed) in [(1, 1, 0), (2, 1, 0), (2, 5, 1)] {
+            assert_eq!(once.catch_up(kept(incarnation, count), false).len(), missed);
+            assert!(once.is_new(source(2), b"step"));
+        }
+    }
+
+    fn new_lines(once: &mut Once, incarnation: u32, lines: &[&'static str]) -> Vec<&'static str> {
+        let source = Instance { epoch: 1, node: 0, incarnation };
+        lines.iter().copied().filter(|line| once.is_new(source, line.as_bytes())).collect()
+    }
+
+    #[test]
+    fn after_a_save_equal_lines_of_kernels_are_shown_and_those_of_the_walk_are_not_repeated() {
+        let once = &mut Once::default();
+        new_lines(once, 1, &["step", "warning", "step", "warning", "step", "task 3"]);
+        let again = ["step", "step", TASKS_GO_ON, "step", "task 3", "step", "warning", "warning"];
+        assert_eq!(new_lines(once, 2, &again), ["step", "warning", "warning"]);
+        let kept = again.map(|line| (Instance { epoch: 1, node: 0, incarnation: 2 }, line.to_owned()));
+        assert!(once.catch_up(kept.into_iter(), false).is_empty());
+        assert_eq!(new_lines(once, 2, &["warning", "step"]), ["warning", "step"]);
+    }
+
+    #[test]
+    fn a_new_leader_shows_the_next_equal_lines_of_a_process_whose_first_ones_it_never_hears() {
+        let once = &mut Once::default();
+        ["step", "warning"].repeat(5).iter().for_each(|line| once.was_shown(fingerprint(line.as_bytes())));
+        let kept = (Instance { epoch: 1, node: 0, incarnation: 1 }, "step".to_owned());
+        assert!(once.catch_up(std::iter::repeat_n(kept, 2), true).is_empty());
+        assert_eq!(new_lines(once, 1, &["step", "warning"]), ["step", "warning"]);
+    }
+
+    /// It looks like the line of a task that is done again.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_line_that_one_saved_kernel_has_printed_is_shown_for_the_next_one() {
+        let once = &mut Once::default();
+        new_lines(once, 1, &["warning"]);
+        assert_eq!(new_lines(once, 2, &[TASKS_GO_ON, "warning"]), ["warning"], "known issue: it is dropped");
+    }
+}
