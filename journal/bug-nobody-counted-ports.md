@@ -5,12 +5,12 @@ ports and waited for the rest, so nothing was copied and a new run failed.
 
 **Cause.** The queue counts cores. Keepers and repairs take none, but a port each.
 
-**Fix.** Agents say how many ports they have, and a run or a repair starts only if its processes fit the sum. Keepers leave one machine's ports free. A repair that
+**Fix.** Agents say how many ports they have, and a run or a repair starts only if its processes fit the sum. Keepers leave the smallest machine's ports free. A repair that
 finds no port gives its own back after 5 s.
 
 Asking for three ports a core would have mended only the first case, and giving up at once only the second, by luck: four repairs fail together as easily as they start together.
 
 **My first fix starved others,** as a model testing it showed. Repairs too had to leave a machine's ports free, so on a busy cluster a save stayed short until a second loss took it. And a run that needed three ports
-watched 120 later ones take each two that came free. Repairs now may use all ports, and those that come free are kept for whoever waits.
+watched 120 later ones take each two that came free. On unequal machines, leaving the largest one's ports free kept every run of one node waiting. Repairs now may use all ports, and those that come free are kept for whoever waits.
 
-**Tests.** All four failed or hung without their fixes. They are in crates/cli/tests/standing/ports.rs.
+**Tests.** They are in crates/cli/tests/standing/ports.rs.

@@ -11,6 +11,9 @@
 False doubts had always been there: one tester saw them in 10 of 36 rounds. They cost only a restart until doubt could stall. Comparing how far two saves had walked would not do, since a task list's walk
 ends early. A keeper also kept the old layout's save, as only nodes with a part were told of the commit again.
 
+A model testing this fix found that I never widened the narrow doubt: with an unknown manifest in reach, the run started from zero once one named machine was back. Such a manifest now makes it a full doubt:
+`a_trace_of_a_save_that_the_record_does_not_know_makes_it_wait_for_any_two_machines`.
+
 With its seeds changed, the simulator showed the opposite: a run under `--save-every never` doubted no record, although it may have been resumed from saves. It does once it meets a manifest that it doesn't know.
 
 **Tests.** `a_manifest_from_before_a_reshard_puts_no_true_record_in_doubt`, `a_run_without_a_save_does_not_wait_for_drained_machines` and `a_run_without_a_save_waits_only_for_its_own_machines`. All failed before.

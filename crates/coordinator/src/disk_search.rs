@@ -369,7 +369,8 @@ impl DiskSearch {
         if run.grow_to(within_reach.map(|&(node, _)| node + 1).max().unwrap_or(0)) || self.visit_other_folders(run) {
             return false;
         }
-        if self.homes.is_none() && !run.record.is_in_doubt() && self.has_foreign_manifests(run) {
+        let lacks_evidence = self.homes.is_none() && !run.record.is_in_doubt() || run.record.first_save_on.is_some();
+        if lacks_evidence && self.has_foreign_manifests(run) {
             self.doubt_record(run);
         }
         let saves = self.candidates(run);

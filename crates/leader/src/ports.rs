@@ -32,13 +32,13 @@ impl Live {
         self.runs.is_empty() || ports_of(registry, self.runs.keys().copied().chain([id])) <= ports.sum()
     }
 
-    /// The same for a start, beside those of `starting`. Keepers must leave a machine's ports free, for the nodes of one
-    /// that is lost.
+    /// The same for a start, beside those of `starting`. Keepers must leave as many free as the smallest machine has,
+    /// for nodes that move.
     pub(super) fn has_ports_for_start(&self, registry: &Registry, id: RunId, starting: &[RunId]) -> bool {
         let machines = self.working(registry).filter(|it| it.profile.size.cores > 0);
         let ports = Vec::from_iter(machines.map(|it| it.profile.ports));
         let run = &registry.runs[&id];
-        let spare = ports.iter().flatten().max().filter(|_| run.copies() > run.spec.options.nodes.into());
+        let spare = ports.iter().flatten().min().filter(|_| run.copies() > run.spec.options.nodes.into());
         let KeptPorts { for_repair, for_start } = self.kept_ports;
         let busy = self.runs.keys().chain(starting).copied();
         let is_idle = busy.clone().all(|other| other == id);

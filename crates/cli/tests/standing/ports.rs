@@ -9,25 +9,27 @@ use crate::resume::until;
 use crate::stand_in::StandIn;
 use crate::support::{List, Scene, wait_for};
 
-/// Three machines with two cores and four ports each.
-fn with_few_ports(scene: &Scene) -> (StandIn<'_>, Vec<Reserved>) {
+/// Machines with these many ports, and half as many cores.
+fn with_ports<'a>(scene: &'a Scene, counts: &[u16]) -> (StandIn<'a>, Vec<Reserved>) {
+    let all: u16 = counts.iter().sum();
     let reserve =
-        |first: u16| (first..first + 12).map(|port| Reserved::new(([127, 0, 0, 1], port).into()).ok()).collect();
-    let ports: Vec<Reserved> = (7000..9000).step_by(12).find_map(reserve).unwrap();
-    let mut cluster = StandIn::founding(scene, 3, "--cores 2");
-    for (machine, ports) in ports.chunks(4).enumerate() {
-        let range = format!("--node-ports={}-{}", ports[0].address.port(), ports[3].address.port());
-        cluster.machines[machine].command.push(range);
+        |first: u16| (first..first + all).map(|port| Reserved::new(([127, 0, 0, 1], port).into()).ok()).collect();
+    let ports: Vec<Reserved> = (7000..9000).step_by(all.into()).find_map(reserve).unwrap();
+    let (mut cluster, mut first) = (StandIn::founding(scene, counts.len(), ""), ports[0].address.port());
+    for (machine, count) in counts.iter().enumerate() {
+        let words = [format!("--node-ports={first}-{}", first + count - 1), format!("--cores={}", count / 2)];
+        cluster.machines[machine].command.extend(words);
         cluster.restart(machine);
+        first += count;
     }
-    cluster.until_whole(3);
+    cluster.until_whole(counts.len());
     (cluster, ports)
 }
 
 #[test]
 fn a_run_whose_copies_would_find_no_port_waits_in_the_queue() {
     let (scene, list) = (Scene::new(), List::ring(1, 64, 1000));
-    let (cluster, _ports) = with_few_ports(&scene);
+    let (cluster, _ports) = with_ports(&scene, &[4; 3]);
     scene.model("model", &list, 10, "");
     (0..6).for_each(|_| _ = cluster.json("ana", "submit --nodes 1 --copies 3 --save-every 0.2 ./model"));
     (1..=2).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved >= 10));
@@ -40,7 +42,7 @@ fn a_run_whose_copies_would_find_no_port_waits_in_the_queue() {
 #[test]
 fn repairs_that_do_not_fit_the_ports_together_take_turns() {
     let (scene, list) = (Scene::new(), List::ring(6, 64, 1000));
-    let (mut cluster, _ports) = with_few_ports(&scene);
+    let (mut cluster, _ports) = with_ports(&scene, &[4; 3]);
     scene.model("model", &list, 0, "");
     for run in 1..=4 {
         cluster.json("ana", "submit --nodes 6 --save-every 0.2 --stall-timeout 3600 ./model");
@@ -63,7 +65,7 @@ fn hold_ports(scene: &Scene, cluster: &StandIn, runs: RangeInclusive<u64>) {
 #[test]
 fn ports_that_come_free_are_kept_for_the_run_that_has_waited_for_them() {
     let (scene, list) = (Scene::new(), List::ring(1, 64, 5));
-    let (cluster, _ports) = with_few_ports(&scene);
+    let (cluster, _ports) = with_ports(&scene, &[4; 3]);
     hold_ports(&scene, &cluster, 1..=3);
     (1..=3).for_each(|run| _ = until(&cluster, run, |now| now.state == "running"));
     scene.model("model", &list, u64::MAX, "");
@@ -76,7 +78,7 @@ fn ports_that_come_free_are_kept_for_the_run_that_has_waited_for_them() {
 #[test]
 fn a_repair_takes_the_ports_that_runs_have_left_free() {
     let scene = Scene::new();
-    let (mut cluster, _ports) = with_few_ports(&scene);
+    let (mut cluster, _ports) = with_ports(&scene, &[4; 3]);
     hold_ports(&scene, &cluster, 1..=1);
     let saved = until(&cluster, 1, |now| now.tasks_saved > 0 && now.short_of_copies == 0);
     cluster.ask("ana", "cancel 1").says(0, &[]);
@@ -84,4 +86,12 @@ fn a_repair_takes_the_ports_that_runs_have_left_free() {
     (2..=3).for_each(|run| _ = until(&cluster, run, |now| now.state == "running"));
     cluster.kill(&[cluster.machines.iter().position(|it| saved.nodes[0].machine.as_ref() == Some(&it.name)).unwrap()]);
     until_logged(&mut cluster, "the saves of run 1 are copied");
+}
+
+#[test]
+fn a_large_machines_ports_are_not_all_kept_free() {
+    let scene = Scene::new();
+    let (cluster, _ports) = with_ports(&scene, &[16, 4]);
+    hold_ports(&scene, &cluster, 1..=3);
+    (1..=3).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved > 0));
 }

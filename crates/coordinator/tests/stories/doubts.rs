@@ -232,3 +232,17 @@ fn a_run_without_a_save_does_not_wait_for_drained_machines() {
     stage.wait(20);
     assert_eq!((stage.view().state, starts(&stage)), (State::Running, vec![None]));
 }
+
+#[test]
+fn a_trace_of_a_save_that_the_record_does_not_know_makes_it_wait_for_any_two_machines() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    let old = stage.record.clone();
+    stage.save(5);
+    stage.own_parts = vec![part(stage.announced().unwrap(), 2, 0, 5)];
+    elect(&mut stage, old, 5, &[(2, &[0]), (3, &[])]);
+    stage.wait(20);
+    stage.happen(with_folders(0, &[0, 1]));
+    stage.wait(100);
+    assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+    assert!(stage.view().error.unwrap().contains("Bring back m1, m4"));
+}
