@@ -206,6 +206,23 @@ fn rot_stays_in_no_early_export_of_another_machine() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rot_that_nobody_finds_stays_in_an_early_export_through_a_roll_back() {
+    let scene = Scene::new();
+    fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
+    let (cluster, machine) = run_on_rotten_rain(&scene, "roll-back");
+    wait_for("the export", || {
+        cluster.ask("ana", "fetch 1 --out out");
+        scene.path("out/ledgerline-partial/sum-3.bin").exists().then_some(())
+    });
+    cluster.kill(&[machine]);
+    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+    let ended = cluster.ask("ana", "wait 1 --out out");
+    assert!(!ended.output.contains("twice"), "known issue: the run can't be fetched");
+    assert_eq!(sum_of(&scene, &cluster, "fetch 1"), 1 + 2 + 3 + 4);
+}
+
 fn sum_after_rot_and_loss(recovery: &str) -> u64 {
     let scene = Scene::new();
     let (cluster, machine) = run_on_rotten_rain(&scene, recovery);
