@@ -23,7 +23,7 @@ only by default it is refused, with a `[[level]]` for the one and a `[[boundary]
 | --- | --- |
 | no pool at all for a body that slopes | A wet river between free, flat sides lost all its water through them. Still water seeds a current at any open face, so a face across which the water is level keeps a pool that gives way |
 | comparing the surface's slope with the bed's (not built) | A river that ends in a scour hole would pass for a lake |
-| the rounding step read from the depths (not built) | Tenths of a foot have none in metres, and a uniform 1 m looks like whole metres |
+| a band of a tenth of the depth, and no rounding step | [Shallow lakes still drained](bug-first-rules-for-edges-misfired.md) |
 
 **The tests** are three in python/tests/test_flood_inputs.py, which failed before. `outlets` and `edges` in crates/flood/tests/solver add roundings up to 0.1 m,
 a rounded river that falls by 1 in 20,000, and both answers to the refusal.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, solve, write_grid
+from floods import CLOSED, attempt, known_issue, solve, write_grid
 from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, cells, column, notes
 
 LEVEE = "[[weir]]\nline = [[200, 0], [200, 300]]\ncrest_m = 14.2\n"
@@ -141,3 +141,62 @@ def test_a_state_whose_notch_was_cut_before_its_time_is_continued():
     third = solve("third", 2400, 'continue_from = "second"\n' + keys)
     assert cells(third / "depth.tif")[6, 17:] == pytest.approx(3.5, abs=0.1)
     assert_balanced(third)
+
+
+def test_a_sea_fills_the_polder_behind_its_breached_dike():
+    write_grid(60, 40, 10, lambda x, y: np.where(abs(y - 160) < 20, 4, np.where(y < 160, -2, 0.005 * (y - 160))))
+    keys = """terrain = "dem.asc"
+        level = [{ edge = "south", level_m = 1.5 }]
+        gauge = [{ name = "polder", x = 105, y = 225 }]
+        [[weir]]
+        line = [[0, 160], [400, 160]]
+        crest_m = 4
+        breach = { time_s = 600, x = 200, y = 160, width_m = 40, crest_m = 0.3 }"""
+    assert column(solve("out", 10800, keys) / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.02)
+
+
+def test_level_water_that_a_breach_will_let_a_river_into_is_in_doubt():
+    def ground(x, y):
+        return np.where(abs(x - 200) < 20, 16, 10 - 0.002 * x + 0.001 * abs(y - 50) - (x < 200) * 0.01 * (100 - y))
+
+    write_grid(10, 80, 10, ground)
+    write_grid(10, 80, 10, lambda x, y: np.maximum(9.5 - ground(x, y), 0) * (x > 200), "lake.asc")
+    keys = """terrain = "dem.asc"
+        initial_depth = "lake.asc"
+        inflow = [{ x = 5, y = 55, m3_s = 20 }]
+        boundary = [{ edge = "south", kind = "free", from = 100, to = 180 }]
+        [[weir]]
+        line = [[200, 0], [200, 100]]
+        crest_m = 16.1\n"""
+    whole = attempt("whole", 60, keys)
+    assert whole.returncode == 0, whole.stderr
+    breached = attempt("breached", 60, keys + "breach = { time_s = 30, x = 200, y = 50, width_m = 40, crest_m = 9.7 }")
+    assert "may be a lake or a river's outlet" in breached.stderr
+
+
+@known_issue
+def test_known_issue_a_drowned_bank_that_is_breached_at_once_splashes():
+    write_grid(60, 120, 5, bank)
+    out = solve("out", 400, f"{CLOSED}initial_level_m = 16\n{breach(10)}")
+    assert cells(out / "max_level.tif").max() < 16.1
+
+
+@pytest.mark.parametrize("dike_m", [0, 4])
+def test_a_polder_drains_until_its_dike_is_breached(dike_m):
+    def ground(x, y):
+        return np.where(y < 140, -2, np.maximum(1 - 0.002 * x + 0.003 * abs(y - 160), dike_m * (y < 180)))
+
+    write_grid(50, 40, 10, ground)
+    keys = """terrain = "dem.asc"
+        rain_mm_h = 60
+        snapshots_s = [3600]
+        level = [{ edge = "south", level_m = 1.5 }]
+        gauge = [{ name = "polder", x = 385, y = 205 }]
+        [[weir]]
+        line = [[0, 160], [400, 160]]
+        crest_m = 4.1\n"""
+    holds = column(solve("holds", 3600, keys) / "gauges.csv", "polder")
+    fails = solve("fails", 10800, keys + "breach = { time_s = 3600, x = 200, y = 160, width_m = 40, crest_m = 0.7 }")
+    assert max(holds) < 0.2
+    assert column(fails / "gauges.csv", "polder")[: len(holds)] == holds
+    assert column(fails / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.03)

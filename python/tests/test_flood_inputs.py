@@ -82,3 +82,29 @@ def test_a_lowland_river_that_starts_wet_is_not_held_as_a_lake():
     write_grid(30, 300, 1, lambda x, y: np.maximum(2 - 0.15 * abs(y - 15), 0), "h.asc")
     got = volume(solve("out", 3600, WET + "manning = 0.03\nrain_mm_h = 10"))
     assert got["outflow_m3"] > 0.5 * got["initial_m3"]
+
+
+def hollow(middle_m):
+    def bed(x, y):
+        return 10 + 2e-5 * ((x - 400) ** 2 + (y - middle_m) ** 2) + 0.03 * np.sin(x / 17) * np.cos(y / 23)
+
+    write_grid(60, 80, 10, bed)
+    return bed
+
+
+@pytest.mark.parametrize(("depth_m", "step_m"), [(0.6, 0.1), (2, 0.5), (0.2, 0.03048)])
+def test_a_shallow_lake_whose_depths_are_coarsely_rounded_stays(depth_m, step_m):
+    bed = hollow(40)
+    write_grid(60, 80, 10, lambda x, y: step_m * np.round(np.maximum(10 + depth_m - bed(x, y), 0) / step_m), "h.asc")
+    got = volume(solve("out", 7200, WET))
+    assert got["stored_m3"] > 0.97 * got["initial_m3"]
+
+
+def test_a_fed_lake_is_in_doubt_though_it_is_shallow_at_the_edge():
+    bed = hollow(190)
+    write_grid(60, 80, 10, lambda x, y: np.maximum(11.1 - bed(x, y), 0), "h.asc")
+    keys = WET + "[[inflow]]\nx = 405\ny = 595\nm3_s = 0.5\n"
+    why, lake = attempt("out", 7200, keys).stderr.split("\n\n")[:2]
+    assert "may be a lake or a river's outlet" in why
+    got = volume(solve("out", 7200, keys + lake))
+    assert got["stored_m3"] == pytest.approx(got["initial_m3"], rel=0.02)

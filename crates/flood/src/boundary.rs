@@ -11,6 +11,7 @@ use ledgerline_flood_io::Cell;
 
 use crate::Model;
 use crate::edges::faces::{Face, Judge, Law, Opening};
+use crate::edges::notes::Reason;
 use crate::edges::{self, Inlet};
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::{FILM_M, culverts, sections, weirs};
@@ -198,8 +199,11 @@ impl Boundary {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
                     let (at, along) = (row * block.stride + col, if edges::is_row(facing) { 1 } else { block.stride });
                     let has_flanks = [at - along, at + along].map(|at| ground.bed[at] < OUTSIDE);
-                    let pool = judge.pool(cell, facing)?;
-                    openings.push((row, Opening { col, facing, edge, manning, law, pool, has_flanks }));
+                    let (pool, until_s) = (judge.pool(cell, facing)?, judge.until_s(cell, edge)?);
+                    if until_s < model.scenario.duration_s && ground::owns(block, row, col) {
+                        closed.push((row, Closed { col, bit: Reason::Sea.bit(edge) }));
+                    }
+                    openings.push((row, Opening { col, facing, edge, manning, law, pool, until_s, has_flanks }));
                 }
                 Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));

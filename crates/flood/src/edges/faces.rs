@@ -95,6 +95,8 @@ pub struct Opening {
     pub law: Law,
     /// What stands outside it.
     pub pool: Option<Pool>,
+    /// When a breach makes it part of a sea's wall, or infinity.
+    pub until_s: f64,
     /// Whether the terrain has the cell before its own along the edge, and the one after.
     pub has_flanks: [bool; 2],
 }
@@ -204,13 +206,20 @@ pub struct Judge<'a> {
 impl<'a> Judge<'a> {
     /// Reads nothing yet.
     pub fn new(scenario: &'a Scenario, edges: &'a super::Edges, verdicts: &'a Verdicts) -> Self {
-        Self { scenario, edges, land: Land::new(scenario), search: Search::new(&scenario.terrain, verdicts) }
+        Self {
+            scenario,
+            edges,
+            land: Land::new(scenario, &scenario.terrain),
+            search: Search::new(&scenario.terrain, verdicts),
+        }
     }
 
     /// The pool at an open face, unless its first water slopes towards it or away.
     pub fn pool(&mut self, cell: Cell, facing: Edge) -> Result<Option<Pool>> {
         let (depth_m, level_m) = (self.land.depth_m(cell)?, self.land.surface_m(cell)?);
-        if let Some(body) = self.edges.pools.iter().find(|body| depth_m > 0.0 && body.has(cell, level_m)) {
+        if let Some(body) =
+            self.edges.pools.iter().find(|body| body.has(cell, level_m) && body.covers(depth_m, level_m))
+        {
             // A depth that was rounded down would be a notch in the lake outside.
             let depth_m = (depth_m + (body.level_m - level_m).max(0.0)) as f32;
             return Ok(Some(Pool { depth_m, gives_way: body.is_fed }));
@@ -224,6 +233,12 @@ impl<'a> Judge<'a> {
             is_level &= (self.land.surface_m(inner)? - level_m).abs() <= AT_REST_M;
         }
         Ok(is_level.then_some(Pool { depth_m: depth_m as f32, gives_way: true }))
+    }
+
+    /// That of an [`Opening`] on a side.
+    pub fn until_s(&mut self, cell: Cell, side: Edge) -> Result<f64> {
+        let cover_s = self.edges.seas.cover_s(side, cell, self.land.beds.bed(cell)?);
+        Ok(if cover_s > 0.0 && stated(self.scenario, side, cell).is_none() { cover_s } else { f64::INFINITY })
     }
 
     /// The side of the terrain that a face is on.
@@ -282,7 +297,7 @@ impl<'a> Judge<'a> {
     fn reason_to_close(&self, cell: Cell, bed_m: f64, side: Edge, slope: f64) -> Option<Reason> {
         if self.edges.walls.contains(&(cell.row, cell.col, side as usize)) {
             Some(Reason::River)
-        } else if self.edges.seas.cover(side, cell, bed_m) {
+        } else if self.edges.seas.cover_s(side, cell, bed_m) == 0.0 {
             Some(Reason::Sea)
         } else if matches!(self.scenario.initial, Initial::Level(level_m) if bed_m < level_m) {
             Some(Reason::Lake)

@@ -22,6 +22,9 @@ const VALLEY_M: [f64; 2] = [2.0, 5.0];
 const LEAST_CELLS: f64 = 32.0;
 /// Unless its floor rises by this much.
 const DEEP_M: f64 = 3.0;
+/// The pool behind a sill takes at most this share of the way to the head. A longer one lies in a valley that runs
+/// inward, and its head is a bank across that.
+const MOST_POOL: f64 = 2.0 / 3.0;
 /// A valley is followed until its floor has risen this much, or fallen twice as much.
 const RISE_M: f64 = 1.0;
 
@@ -115,11 +118,16 @@ fn head(
         within.contains(&place(edge, cell)) && abreast.is_some_and(|it| apart(it.cell, cell) < 0.5 * LEAST_CELLS)
     };
     let (mut walk, mut level_m, mut head) = (Walk::from(foot.cell, foot.bed_m), crest_m(foot) + FALL_M, None);
+    let mut pool_cells: f64 = 0.0;
     while let Some((cell, bed_m)) = walk.take().filter(|(_, bed_m)| *bed_m < bank_m - LEVEL_M) {
+        let cells = apart(cell, foot.cell);
+        if bed_m < crest_m(foot) {
+            pool_cells = pool_cells.max(cells);
+        }
         if bed_m > level_m {
             level_m = bed_m;
-            let is_far = apart(cell, foot.cell) >= LEAST_CELLS || bed_m > crest_m(foot) + DEEP_M;
-            head = Some((cell, bed_m)).filter(|_| is_far).or(head);
+            let is_far = cells >= LEAST_CELLS || bed_m > crest_m(foot) + DEEP_M;
+            head = Some((cell, bed_m)).filter(|_| is_far && pool_cells <= MOST_POOL * cells).or(head);
         }
         let is_elsewhere = !is_own(cell) && outline.may_leave(cell);
         if bed_m < foot.floor_m - if is_elsewhere { 0.0 } else { 2.0 * RISE_M } {

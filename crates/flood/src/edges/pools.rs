@@ -15,7 +15,7 @@ use super::nodata::Verdicts;
 use super::outline::Outline;
 use super::ring::Post;
 use super::walk::{Land, Walk, Works};
-use super::{ALL, Area, Edges, LEVEL_M, notes, place, stated};
+use super::{Area, Edges, LEVEL_M, notes, place, stated};
 use crate::kernel::FILM_M;
 
 /// One surface is followed as far as it stays within this share of its depth at the outline.
@@ -25,6 +25,12 @@ const LEAST_BAND_M: f64 = 0.02;
 /// And over no more cells than this.
 const MOST_CELLS: usize = 1 << 18;
 
+/// The step to which depths are rounded is sought in so many cells, and is no coarser than this.
+const STEP_CELLS: usize = 1024;
+const MOST_STEP_M: f64 = 0.51;
+/// A puddle is nowhere as deep as this, or else has fewer cells than that and is nowhere [`LEVEL_M`] deep.
+const PUDDLE: (f64, usize) = (0.1, 256);
+
 /// One body of it, or a part of a large one.
 #[derive(Serialize, Deserialize)]
 pub struct Body {
@@ -33,21 +39,29 @@ pub struct Body {
     band_m: [f64; 2],
     /// The median of their levels.
     pub level_m: f64,
+    /// The step to which its depths are rounded, or 0.
+    step_m: f64,
+    is_puddle: bool,
     /// Whether the water of an inflow or a level runs into it.
     pub is_fed: bool,
 }
 
 impl Body {
-    /// Whether a wet cell of the outline is its own, given that cell's level.
+    /// Whether a cell of the outline is within it, given that cell's level.
     pub fn has(&self, cell: Cell, level_m: f64) -> bool {
         self.area.has(cell) && (level_m - self.band_m[0]).abs() <= self.band_m[1]
+    }
+
+    /// Whether such a cell is under it, given its first depth too, which may have been rounded to 0.
+    pub fn covers(&self, depth_m: f64, level_m: f64) -> bool {
+        depth_m > 0.0 || (0.0..self.step_m).contains(&(self.level_m - level_m))
     }
 }
 
 /// Those of a scenario whose other `edges` are known, and its refusal if one of them is in doubt.
 pub fn of(scenario: &Scenario, edges: &Edges, outline: &Outline<'_>) -> Result<(Vec<Body>, Option<String>)> {
     let verdicts = Verdicts::default();
-    let (mut land, mut judge) = (Land::new(scenario), Judge::new(scenario, edges, &verdicts));
+    let (mut land, mut judge) = (Land::new(scenario, &scenario.terrain), Judge::new(scenario, edges, &verdicts));
     let sources: HashSet<_> = edges.source_cells().map(|cell| (cell.row, cell.col)).collect();
     let (mut shore, mut ways_out) = (Vec::new(), HashSet::new());
     for post in outline.posts(&mut land.beds)? {
@@ -64,7 +78,7 @@ pub fn of(scenario: &Scenario, edges: &Edges, outline: &Outline<'_>) -> Result<(
             bodies.extend(survey(&mut land, post.cell, &mut unseen)?);
         }
     }
-    feed(scenario, edges, &mut land, &ways_out, &mut bodies)?;
+    feed(scenario, edges, &ways_out, &mut bodies)?;
     let refusal = refusal(scenario, &bodies, &shore);
     Ok((bodies, refusal))
 }
@@ -78,26 +92,43 @@ struct Sounding {
 
 /// The body that a cell is in, if it is at rest. Its cells are no longer `unseen`.
 fn survey(land: &mut Land<'_>, first: Cell, unseen: &mut HashSet<(usize, usize)>) -> Result<Option<Body>> {
-    let (first_m, band_m) = (land.surface_m(first)?, LEAST_BAND_M.max(BAND * land.depth_m(first)?));
+    let (first_m, step_m) = (land.surface_m(first)?, step_m(land, first)?);
+    let band_m = LEAST_BAND_M.max(BAND * land.depth_m(first)?).max(1.25 * step_m);
     let (mut walk, mut area, mut soundings) = (Walk::from(first, 0.0), Area::of(first), Vec::new());
-    while let Some((cell, _)) = walk.take().filter(|_| soundings.len() < MOST_CELLS) {
+    for _ in 0..MOST_CELLS {
+        let Some((cell, _)) = walk.take() else { break };
         let (depth_m, rise_m) = (land.depth_m(cell)?, land.surface_m(cell)? - first_m);
-        if depth_m <= f64::from(FILM_M) {
-            continue;
-        }
+        let is_wet = depth_m > f64::from(FILM_M);
         // The first cells past the band count too, or one row across a steep river would be level.
         let at = [cell.row as f64 - first.row as f64, cell.col as f64 - first.col as f64];
-        soundings.push(Sounding { at, rise_m: rise_m.clamp(-2.0 * band_m, 2.0 * band_m), depth_m });
-        if rise_m.abs() <= band_m {
+        soundings.extend(is_wet.then_some(Sounding { at, rise_m: rise_m.clamp(-2.0 * band_m, 2.0 * band_m), depth_m }));
+        if rise_m.abs() < if is_wet { band_m } else { step_m } {
             area.add(cell);
             unseen.remove(&(cell.row, cell.col));
-            for facing in ALL {
-                land.beds.next(cell, facing)?.into_iter().for_each(|next| walk.offer(next, 0.0));
-            }
+            walk.offer_around(&mut land.beds, cell)?;
         }
     }
-    let body = |rise_m| Body { area, band_m: [first_m, band_m], level_m: first_m + rise_m, is_fed: false };
+    let deepest_m = soundings.iter().map(|it| it.depth_m).fold(0.0, f64::max);
+    let is_puddle = deepest_m < PUDDLE.0 || soundings.len() < PUDDLE.1 && deepest_m < LEVEL_M;
+    let body =
+        |rise_m| Body { area, band_m: [first_m, band_m], level_m: first_m + rise_m, step_m, is_puddle, is_fed: false };
     Ok(rest_m(&mut soundings, band_m).map(body))
+}
+
+/// The least gap between the depths around a cell, if they are all multiples of it, or else 0.
+fn step_m(land: &mut Land<'_>, first: Cell) -> Result<f64> {
+    let (mut walk, mut depths_m) = (Walk::from(first, 0.0), Vec::new());
+    while let Some((cell, _)) = walk.take().filter(|_| depths_m.len() < STEP_CELLS) {
+        let depth_m = land.depth_m(cell)?;
+        if depth_m > f64::from(FILM_M) {
+            depths_m.push(depth_m);
+            walk.offer_around(&mut land.beds, cell)?;
+        }
+    }
+    depths_m.sort_by(f64::total_cmp);
+    let gaps_m = depths_m.array_windows().map(|[lower, higher]| higher - lower).filter(|&gap_m| gap_m > 0.0);
+    let divides = |step_m: &f64| depths_m.iter().all(|m| (m / step_m - (m / step_m).round()).abs() < 0.01);
+    Ok(gaps_m.reduce(f64::min).filter(|&step_m| step_m <= MOST_STEP_M).filter(divides).unwrap_or(0.0))
 }
 
 /// The median rise of water that is at rest. Each cell counts by its volume, so that a film on the banks doesn't.
@@ -128,19 +159,15 @@ fn rest_m(soundings: &mut [Sounding], band_m: f64) -> Option<f64> {
 
 /// Finds the bodies that a source's water runs into. A level's goes wherever the ground is under its peak. An inflow's
 /// takes the lowest way out, and spreads there as high as a bank.
-fn feed(
-    scenario: &Scenario,
-    edges: &Edges,
-    land: &mut Land<'_>,
-    ways_out: &HashSet<(usize, usize)>,
-    bodies: &mut [Body],
-) -> Result<()> {
+fn feed(scenario: &Scenario, edges: &Edges, ways_out: &HashSet<(usize, usize)>, bodies: &mut [Body]) -> Result<()> {
     let inflows = edges.inflows.iter().map(|inlets| (Vec::from_iter(inlets.iter().map(|it| it.cell())), None));
     let levels = edges.levels.iter().zip(&scenario.levels).map(|(cells, level)| {
         let cells = Vec::from_iter(cells.iter().map(|&(row, col)| Cell { row, col }));
         (cells, Some(level.level_m.peak() + LEAST_BAND_M))
     });
-    let (works, held) = (Works::of(scenario), HashSet::<&(usize, usize)>::from_iter(edges.levels.iter().flatten()));
+    let (works, held) =
+        (Works::of(scenario, |_| true), HashSet::<&(usize, usize)>::from_iter(edges.levels.iter().flatten()));
+    let mut land = Land::new(scenario, &works.terrain);
     for (cells, mut top_m) in inflows.chain(levels) {
         let (mut walk, mut unfed) = (Walk::default(), bodies.iter().filter(|body| !body.is_fed).count());
         for cell in cells {
@@ -171,9 +198,8 @@ fn refusal(scenario: &Scenario, bodies: &[Body], shore: &[(Post, f64)]) -> Optio
     }
     let unsaid = || shore.iter().filter(|(post, _)| stated(scenario, post.side, post.cell).is_none());
     let is_in = |body: &Body, (post, depth_m): &(Post, f64)| body.is_fed && body.has(post.cell, post.bed_m + depth_m);
-    let (body, deepest) = unsaid()
-        .take_while(|(_, depth_m)| *depth_m >= LEVEL_M)
-        .find_map(|wet| Some((bodies.iter().find(|body| is_in(body, wet))?, wet.0)))?;
+    let (body, deepest) =
+        unsaid().find_map(|wet| Some((bodies.iter().find(|body| !body.is_puddle && is_in(body, wet))?, wet.0)))?;
     let is_alike = |other: &&Body| (other.level_m - body.level_m).abs() <= LEAST_BAND_M;
     let alike = Vec::from_iter(bodies.iter().filter(is_alike));
     let own = unsaid().filter(|wet| wet.0.side == deepest.side && alike.iter().any(|body| is_in(body, wet)));

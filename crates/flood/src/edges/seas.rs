@@ -19,8 +19,18 @@ use super::{ALL, Area, place};
 pub struct Seas {
     /// For each side, the height under which a level's water would run out by it.
     tops_m: [Option<f64>; 4],
-    /// The stretches under that which it can't get to: the side's number, the places, and the low ground behind them.
-    inland: Vec<(usize, Range<usize>, Area)>,
+    inland: Vec<Inland>,
+}
+
+/// A stretch under that which it can't get to.
+#[derive(Serialize, Deserialize)]
+struct Inland {
+    side: usize,
+    places: Range<usize>,
+    /// The low ground behind it.
+    area: Area,
+    /// When a breach lets it in, or infinity.
+    until_s: f64,
 }
 
 impl Seas {
@@ -34,11 +44,35 @@ impl Seas {
                 *sea_m = Some(sea_m.map_or(top_m, |other_m| other_m.max(top_m)));
             }
         }
-        let (mut beds, works) = (Tracer::new(&scenario.terrain), Works::of(scenario));
         let Some(&(row, col)) = held.iter().find_map(|cells| cells.get(cells.len() / 2)) else { return Ok(seas) };
-        let middle = Cell { row, col };
+        let mut times_s = Vec::from_iter(scenario.breaches().map(|breach| breach.during_s.start));
+        times_s.push(f64::INFINITY);
+        times_s.sort_by(f64::total_cmp);
+        times_s.dedup();
+        for until_s in times_s.into_iter().filter(|&time_s| time_s > 0.0) {
+            let works = Works::of(scenario, |breach| breach.during_s.start < until_s);
+            let found = seas.inland_of(outline, &works, held, Cell { row, col }, until_s)?;
+            if found.is_empty() {
+                break;
+            }
+            seas.inland.retain(|old| !found.iter().any(|new| (new.side, &new.places) == (old.side, &old.places)));
+            seas.inland.extend(found);
+        }
+        Ok(seas)
+    }
+
+    /// The stretches that some works keep them from. `middle` is one of the `held` cells.
+    fn inland_of(
+        &self,
+        outline: &Outline<'_>,
+        works: &Works,
+        held: &[Vec<(usize, usize)>],
+        middle: Cell,
+        until_s: f64,
+    ) -> Result<Vec<Inland>> {
+        let (mut beds, mut found) = (Tracer::new(&works.terrain), Vec::new());
         for side in ALL {
-            let Some(top_m) = seas.tops_m[side as usize] else { continue };
+            let Some(top_m) = self.tops_m[side as usize] else { continue };
             let mut sea: Cells = held.iter().flatten().copied().collect();
             let low = |at: usize| outline.feet(side).get(at).copied().flatten().filter(|foot| foot.bed_m < top_m);
             let mut at = 0;
@@ -46,22 +80,24 @@ impl Seas {
                 let first = at;
                 at += 1;
                 if let Some(foot) = low(first)
-                    && let Some((walk, area)) = inland(&works, &mut beds, &mut sea, (foot.cell, top_m), middle)?
+                    && let Some((walk, area)) = inland(works, &mut beds, &mut sea, (foot.cell, top_m), middle)?
                 {
                     at += (at..).map_while(low).take_while(|foot| walk.has_taken(foot.cell)).count();
-                    seas.inland.push((side as usize, first..at, area));
+                    found.push(Inland { side: side as usize, places: first..at, area, until_s });
                 }
             }
         }
-        Ok(seas)
+        Ok(found)
     }
 
-    /// Whether they cover a cell on a side, given its bed.
-    pub fn cover(&self, side: Edge, cell: Cell, bed_m: f64) -> bool {
-        let is_inland = |(own, places, area): &(usize, Range<usize>, Area)| {
-            *own == side as usize && places.contains(&place(side, cell)) && area.has(cell)
-        };
-        self.tops_m[side as usize].is_some_and(|top_m| bed_m < top_m) && !self.inland.iter().any(is_inland)
+    /// The time from which they cover a cell on a side, given its bed, or infinity.
+    pub fn cover_s(&self, side: Edge, cell: Cell, bed_m: f64) -> f64 {
+        if self.tops_m[side as usize].is_none_or(|top_m| bed_m >= top_m) {
+            return f64::INFINITY;
+        }
+        let has =
+            |it: &&Inland| it.side == side as usize && it.places.contains(&place(side, cell)) && it.area.has(cell);
+        self.inland.iter().filter(has).map(|it| it.until_s).fold(0.0, f64::max)
     }
 
     /// The outlets that only a high tide gets to. Other water may gather in them, and the sea may not be outside.

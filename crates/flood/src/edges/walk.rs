@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Initial, Scenario};
+use ledgerline_flood_io::{Breach, Cell, Initial, Raster, Scenario};
 
 use super::ALL;
 use super::ring::Tracer;
@@ -40,6 +40,14 @@ impl Walk {
             self.offers += 1;
             self.queue.push(Reverse((sorting(rank.to_bits().cast_signed()), self.offers, cell.row, cell.col)));
         }
+    }
+
+    /// Offers the cells beside one, all of one rank.
+    pub fn offer_around(&mut self, beds: &mut Tracer<'_>, cell: Cell) -> Result<()> {
+        for facing in ALL {
+            beds.next(cell, facing)?.into_iter().for_each(|next| self.offer(next, 0.0));
+        }
+        Ok(())
     }
 
     /// Offers the cells beside one, ranked by their beds.
@@ -88,10 +96,10 @@ pub struct Land<'a> {
 }
 
 impl<'a> Land<'a> {
-    /// Reads nothing yet.
-    pub fn new(scenario: &'a Scenario) -> Self {
+    /// On the ground of some time. It reads nothing yet.
+    pub fn new(scenario: &'a Scenario, terrain: &'a Raster) -> Self {
         let depths = if let Initial::Depth(raster) = &scenario.initial { Some(Tracer::new(raster)) } else { None };
-        Self { beds: Tracer::new(&scenario.terrain), depths, initial: &scenario.initial }
+        Self { beds: Tracer::new(terrain), depths, initial: &scenario.initial }
     }
 
     /// A cell's depth at time 0.
@@ -111,8 +119,10 @@ impl<'a> Land<'a> {
     }
 }
 
-/// The weirs and culverts, as they bar water's way or open it.
+/// The weirs and culverts, as they bar water's way or open it, and the ground that breaches have cut.
 pub struct Works {
+    /// That ground.
+    pub terrain: Raster,
     /// The highest crest on each face, by its [cells](ledgerline_flood_io::Face::between).
     crests_m: HashMap<[[isize; 2]; 2], f64>,
     /// The other ends of the culverts that end in a row and a column.
@@ -120,15 +130,20 @@ pub struct Works {
 }
 
 impl Works {
-    /// A weir that is ever breached bars nothing.
-    pub fn of(scenario: &Scenario) -> Self {
-        let breaches = scenario.weirs.iter().flat_map(|weir| &weir.breach);
-        let opened: HashSet<usize> = breaches.flat_map(|breach| &breach.stretches).map(|(weir, _)| *weir).collect();
-        let mut works = Self { crests_m: HashMap::new(), ends: HashMap::new() };
-        for (_, weir) in scenario.weirs.iter().enumerate().filter(|(index, _)| !opened.contains(index)) {
+    /// With the breaches that pass a test fully open.
+    pub fn of(scenario: &Scenario, is_open: impl Fn(&Breach) -> bool) -> Self {
+        let (mut crests_m, mut time_s) = (Vec::from_iter(scenario.weirs.iter().map(|weir| weir.crest_m)), 0.0_f64);
+        for breach in scenario.breaches().filter(|breach| is_open(breach)) {
+            time_s = time_s.max(breach.during_s.end.next_up());
+            for &(weir, _) in &breach.stretches {
+                crests_m[weir] = crests_m[weir].min(breach.crest_m.unwrap_or(f64::NEG_INFINITY));
+            }
+        }
+        let mut works = Self { terrain: scenario.terrain_at(time_s), crests_m: HashMap::new(), ends: HashMap::new() };
+        for (weir, own_m) in scenario.weirs.iter().zip(crests_m) {
             for face in &weir.faces {
-                let crest_m = works.crests_m.entry(face.between()).or_insert(weir.crest_m);
-                *crest_m = crest_m.max(weir.crest_m);
+                let crest_m = works.crests_m.entry(face.between()).or_insert(own_m);
+                *crest_m = crest_m.max(own_m);
             }
         }
         for [one, other] in scenario.culverts.iter().flat_map(|it| [it.ends, [it.ends[1], it.ends[0]]]) {

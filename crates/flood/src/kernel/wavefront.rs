@@ -291,7 +291,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         for row in rows {
             for opening in self.work.boundary.openings.row(row) {
                 let depth = sheet.depth(row, opening.col);
-                if depth <= FILM_M || !self.schedule.has(beat.level, row, opening.col) {
+                let is_shut = self.work.batch.start_s >= opening.until_s;
+                if is_shut || depth <= FILM_M || !self.schedule.has(beat.level, row, opening.col) {
                     continue;
                 }
                 let at = |(row, col)| sheet.at(opening.layer(), row, col);

@@ -143,6 +143,21 @@ fn a_gully_leaves_by_the_edge_though_there_is_lower_ground_behind_its_ridge() {
     }
 }
 
+#[test]
+fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
+    for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([450.0, 200.0, 600.0, 300.0]) {
+        let bed = move |x: f64, y: f64| {
+            let bank_m = if (bank_x..bank_x + 30.0).contains(&x) { 4.0 } else { f64::NEG_INFINITY };
+            (0.08 * (y - 105.0).abs() - 0.001 * x).max(bank_m)
+        };
+        let mut scenario = turned.scenario(3600.0, 0.035, bed);
+        scenario.rain = vec![rain(0.0, 200.0)];
+        let run = Run::of(&scenario);
+        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 0.5, "{}", run.notes());
+        assert_eq!(run.json("volume.json")["outflow_by_edge_m3"][format!("{:?}", turned.start).to_lowercase()], 0.0);
+    }
+}
+
 /// A coast, and behind a bank a valley under the highest tide that runs along it and out by the side.
 fn polder(turned: Turned, bank_m: f64) -> Scenario {
     let bed = move |x: f64, y: f64| match x {
