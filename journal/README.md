@@ -230,10 +230,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
-- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
-- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
-- [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
-- [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [The new rules for edges misfired](bug-first-rules-for-edges-misfired.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
 - [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
