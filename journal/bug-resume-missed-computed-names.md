@@ -27,11 +27,16 @@ the C library, and tells AddressSanitizer to accept its place.
 
 | what happened | cause | fix |
 | --- | --- | --- |
-| A kernel that reads `dict(os.environ)` could never resume | `LD_PRELOAD` held the launcher's process id | It names a link in the state folder, or in the home folder if that path has a space |
+| A kernel that reads `dict(os.environ)` could never resume | `LD_PRELOAD` held the launcher's process id | It names a file in the state folder, or in the home folder if that path has a space |
 | A new folder beside the script, or a new raster beside one that was read, refused a resume | The importer and GDAL list folders too | Without a call such as `glob(`, kinds of file that were opened before the listing don't count, and folders beside a script never do |
 | A rebuilt library or tool elsewhere was mixed in | The kernel and the loader open those | Each process names its code as it starts, and a node again as it seals a save |
+| A model with a function `link` of its own crashed | The library stood in for it, and read a number as a path | On x86-64 such a call jumps straight on. A *variable* of such a name in a shared library would still clash |
+| A tool in a user namespace printed the loader's error | It could not open the launcher's descriptor | The library is a real file, where the folder allows code. A container that lacks that folder still prints it |
+| An input behind `ln -sf`, one that SQLite opened in a hidden folder, and one that `find` found were missed | Making a link counted for its target, opening for update counted as a cache, and only `opendir` as a listing | Each is told apart |
+| Packages and listings behind a shell wrapper, a module of `import_module`, and a file that is only dated were missed | They were left to a check that did not run, or were not noted | They are noted |
+| A program's own links and renamed folders, cleared caches, a file that it had waited for, and a terminal's variables refused a resume | Too much counted | What the program made first is its own, also with its folder. `eval "$(…)"`, an environment that is handed to a child and the standard library no longer count as asking |
 
 **Cost.** Four system calls for each new path. More resumes need `--resume`, such as those of a script that hands `os.environ` on, from a terminal with variables of its own.
 
-**What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. An empty
+**What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. A listing doesn't show its pattern, and C's `glob` is not heard. An empty
 file counts as none: nothing tells a sign that steers the result from one that asked for the stop. A cluster's `resume` has only the files that were shipped, and takes no notes.

@@ -178,6 +178,13 @@ def test_a_kernel_may_read_a_copy_of_the_environment(scene, script, state, monke
     assert ll.load("out")["y"].tolist() == [2000] * 2
 
 
+def test_a_resume_does_not_mix_two_versions_of_a_module_that_is_imported_by_a_call(scene, script):
+    script.write_text(script.read_text().replace("import friction", "friction = __import__('friction')"))
+    interrupt_locally(scene, script)
+    install(Path(os.environ["PYTHONPATH"]), 2, None)
+    assert "friction.py has changed" in scene.command(*RUN, script, code=2)
+
+
 def test_a_resume_without_its_record_does_not_mix_two_versions_of_a_package(scene, script):
     site = Path(os.environ["PYTHONPATH"])
     install(site, 1, "1.0")

@@ -36,6 +36,7 @@ unsafe extern "C" {
     fn __errno_location() -> *mut c_int;
     fn abort() -> !;
     fn close(file: c_int) -> c_int;
+    fn dladdr(address: *mut c_void, about: *mut [usize; 4]) -> c_int;
     fn dl_iterate_phdr(visit: unsafe extern "C" fn(&Object) -> c_int, data: usize) -> c_int;
     fn dlerror() -> *const c_char;
     fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
@@ -64,9 +65,28 @@ struct Next(&'static str, AtomicPtr<c_void>);
 impl Next {
     unsafe fn find(&self) -> *mut c_void {
         if self.1.load(Relaxed).is_null() {
-            self.1.store(dlsym(RTLD_NEXT, self.0.as_ptr().cast()), Relaxed);
+            let name = self.0.as_ptr().cast();
+            // Some C libraries keep `__xstat` and its kin only under their old versions.
+            let of_version = |version: &CStr| {
+                type Find = unsafe extern "C" fn(*mut c_void, *const c_char, *const c_char) -> *mut c_void;
+                let find = core::mem::transmute::<_, Option<Find>>(dlsym(RTLD_NEXT, c"dlvsym".as_ptr()))?;
+                Some(find(RTLD_NEXT, name, version.as_ptr())).filter(|it| !it.is_null())
+            };
+            let found = Some(dlsym(RTLD_NEXT, name)).filter(|it| !it.is_null());
+            let found =
+                found.or_else(|| [c"GLIBC_2.2.5", c"GLIBC_2.4", c"GLIBC_2.17"].into_iter().find_map(of_version));
+            self.1.store(found.unwrap_or(null_mut()), Relaxed);
         }
         self.1.load(Relaxed)
+    }
+
+    /// Whether it is a function of the user's own, which only shares the name. A sanitizer's is the C library's in effect.
+    unsafe fn is_a_namesake(&self) -> bool {
+        let mut about = [0; 4];
+        dladdr(self.find(), &mut about);
+        let library = text(about[0]).rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let known = ["libc.", "libc-", "libpthread", "ld-musl", "libasan", "libtsan"];
+        !library.is_empty() && !known.iter().any(|it| library.starts_with(it.as_bytes()))
     }
 
     /// Every function here takes at most five numbers or pointers, which all travel in registers.
@@ -86,28 +106,45 @@ macro_rules! stand_in {
     ($($($name:ident)+: |$args:ident| $before:expr $(, then $after:expr)?;)+) => {
         $(stand_in!(@each [$($name)+] $args { $before } { $($after)? });)+
 
-        #[allow(non_upper_case_globals)]
-        mod next {
-            use super::*;
-            $($(pub static $name: Next = Next(concat!(stringify!($name), "\0"), AtomicPtr::new(null_mut()));)+)+
-        }
-
         unsafe extern "C" fn initialise() {
-            $($(next::$name.find();)+)+
+            $($(if $name::NEXT.is_a_namesake() {
+                $name::ENTRY.store($name::NEXT.find(), Relaxed);
+            })+)+
             // No C library has them all.
             dlerror();
-            IS_READY.store(true, Relaxed);
+            IS_READY.store(!open::NEXT.is_a_namesake() && !faccessat::NEXT.is_a_namesake(), Relaxed);
             tell_loaded();
         }
     };
     (@each [$($name:ident)+] $args:ident $before:block $after:block) => {$(
+        mod $name {
+            use super::*;
+
+            pub static NEXT: Next = Next(concat!(stringify!($name), "\0"), AtomicPtr::new(null_mut()));
+            /// Where a call goes.
+            pub static ENTRY: AtomicPtr<c_void> = AtomicPtr::new(stand_in as _);
+
+            unsafe extern "C" fn stand_in(a: usize, b: usize, c: usize, d: usize, e: usize) -> isize {
+                let $args = [a, b, c, d, e];
+                $before;
+                let result = NEXT.call($args);
+                $after;
+                result
+            }
+        }
+
+        /// A jump leaves a namesake's arguments as they are, whatever their types.
+        #[cfg(target_arch = "x86_64")]
+        #[unsafe(naked)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name() {
+            core::arch::naked_asm!("jmp qword ptr [rip + {}]", sym $name::ENTRY)
+        }
+
+        #[cfg(not(target_arch = "x86_64"))]
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize) -> isize {
-            let $args = [a, b, c, d, e];
-            $before;
-            let result = next::$name.call($args);
-            $after;
-            result
+            Next("", $name::ENTRY.load(Relaxed).into()).call([a, b, c, d, e])
         }
     )+};
 }
@@ -122,14 +159,17 @@ stand_in! {
     __xstat __xstat64 __lxstat __lxstat64: |it| tell(FINDS, HERE, it[1]);
     fstatat fstatat64 statx faccessat: |it| tell(FINDS, it[0], it[1]);
     __fxstatat __fxstatat64: |it| tell(FINDS, it[1], it[2]);
-    opendir: |it| tell(LISTS, HERE, it[0]);
-    creat creat64 mkdir remove unlink: |it| tell(MAKES, HERE, it[0]);
-    mkdirat unlinkat: |it| tell(MAKES, it[0], it[1]);
-    rename: |it| (tell(MAKES, HERE, it[0]), tell(MAKES, HERE, it[1]));
-    renameat renameat2: |it| (tell(MAKES, it[0], it[1]), tell(MAKES, it[2], it[3]));
-    link symlink: |it| tell(MAKES, HERE, it[1]);
-    linkat: |it| tell(MAKES, it[2], it[3]);
-    symlinkat: |it| tell(MAKES, it[1], it[2]);
+    opendir scandir scandir64: |it| tell(LISTS, HERE, it[0]);
+    creat creat64: |it| tell(MAKES, HERE, it[0]);
+    mkdir: |it| tell(NAMES_IF_NEW, HERE, it[0]);
+    mkdirat: |it| tell(NAMES_IF_NEW, it[0], it[1]);
+    remove unlink: |it| tell(NAMES, HERE, it[0]);
+    unlinkat: |it| tell(NAMES, it[0], it[1]);
+    rename: |it| (tell(NAMES, HERE, it[0]), tell(NAMES, HERE, it[1]));
+    renameat renameat2: |it| (tell(NAMES, it[0], it[1]), tell(NAMES, it[2], it[3]));
+    link symlink: |it| tell(NAMES, HERE, it[1]);
+    linkat: |it| tell(NAMES, it[2], it[3]);
+    symlinkat: |it| tell(NAMES, it[1], it[2]);
     mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64 mkdtemp:
         |it| (), then tell(MAKES, HERE, it[0]);
 }
@@ -171,6 +211,8 @@ fn of_flags(flags: c_int) -> u8 {
 
 /// Which of the two depends on whether the file exists.
 const UPDATES_OR_MAKES: u8 = b'?';
+/// Making a folder that exists does nothing.
+const NAMES_IF_NEW: u8 = b'+';
 
 unsafe fn of_mode(mode: usize) -> u8 {
     match text(mode) {
@@ -190,7 +232,7 @@ unsafe fn tell(kind: u8, folder: usize, path: usize) {
         let errno = *__errno_location();
         send(kind, folder as c_int, path);
         // Standing in for `dlopen` would change where it searches, so a node is asked again as it seals a save.
-        if kind == MAKES && text(path).ends_with(b".manifest") {
+        if matches!(kind, MAKES | NAMES) && text(path).ends_with(b".manifest") {
             tell_loaded();
         }
         *__errno_location() = errno;
@@ -220,15 +262,16 @@ unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {
     if SENT[(hash >> 20) as usize % SENT.len()].swap(hash, Relaxed) == hash {
         return None;
     }
-    let is_missing = || next::faccessat.call([folder as usize, path, 0, 0, 0]) as c_int != 0;
+    let is_missing = || faccessat::NEXT.call([folder as usize, path, 0, 0, 0]) as c_int != 0;
     record[0] = match kind {
         READS | UPDATES | FINDS | LISTS if is_missing() => MISSES,
         UPDATES_OR_MAKES if is_missing() => MAKES,
         UPDATES_OR_MAKES => UPDATES,
+        NAMES_IF_NEW => is_missing().then_some(NAMES)?,
         _ => kind,
     };
     // The program may close or reuse any descriptor, so none is kept. A pipe with a reader raises no signal.
-    let pipe = next::open.call([&raw const PIPE as usize, (O_RDWR | O_CLOEXEC) as usize, 0, 0, 0]) as c_int;
+    let pipe = open::NEXT.call([&raw const PIPE as usize, (O_RDWR | O_CLOEXEC) as usize, 0, 0, 0]) as c_int;
     if pipe >= 0 {
         while write(pipe, record.as_ptr(), record.len()) < 0 && *__errno_location() == EINTR {}
         close(pipe);

@@ -7,8 +7,10 @@ pub const PIPE_PLACEHOLDER: [u8; 48] = *b"the launcher puts the path of its pipe
 pub const READS: u8 = b'r';
 /// It is about to open one that exists, for reading and writing.
 pub const UPDATES: u8 = b'u';
-/// It makes, writes or removes a file or a folder.
+/// It makes or writes a file.
 pub const MAKES: u8 = b'm';
+/// It makes or removes a name, which may be a link's or a folder's.
+pub const NAMES: u8 = b'n';
 /// It asks about a file that exists.
 pub const FINDS: u8 = b'f';
 /// It asks about or opens a file that does not exist.

@@ -296,6 +296,102 @@ fn a_listing_for_imports_or_sidecars_stops_no_resume() {
 }
 
 #[test]
+fn an_input_counts_though_it_is_linked_in_opened_for_update_or_found() {
+    for read in ["ln -sf .data/rain fort.10; cat fort.10", "exec 7<>.data/rain", "find .data -type f -exec cat {} +"] {
+        let elsewhere = tempfile::tempdir().unwrap();
+        let file = |name| elsewhere.path().join(".data").join(name);
+        fs::create_dir(file("")).and_then(|()| fs::write(file("rain"), "1")).unwrap();
+        symlink(file("rain"), elsewhere.path().join("fort.10")).unwrap();
+        let scene = scene(&format!("cd {}; flock . sh -c '{read}'", elsewhere.path().display()), &[]);
+        kill(&scene, "./model");
+        fs::write(file(if read.starts_with("find") { "more-rain" } else { "rain" }), "2").unwrap();
+        is_refused(&scene, "./model", "rain has");
+    }
+}
+
+#[test]
+fn links_and_renamed_folders_of_a_programs_own_and_a_cleared_cache_stop_no_resume() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let cache = elsewhere.path().join(".cache");
+    fs::create_dir(&cache).and_then(|()| fs::write(cache.join("fonts"), "1")).unwrap();
+    let prelude = format!(
+        "here=$PWD; cd {}; cat .cache/fonts || true; echo $$ 1<>log\nmkdir $$ $$/part; ln -s $here/data $$/data\n\
+         echo 1 >$$/part/x; mv $$/part $$/done; cat $$/data/rain $$/done/x; sleep 0.1; rm -r $$",
+        elsewhere.path().display()
+    );
+    let scene = scene(&prelude, &["data/rain"]);
+    (0..2).for_each(|_| kill(&scene, "./model"));
+    fs::remove_dir_all(cache).unwrap();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
+}
+
+#[test]
+fn the_preloaded_library_disturbs_no_namesake_and_no_child_in_a_namespace() {
+    let scene = Scene::new();
+    let link = "double link(double a, int b) { return a * b; }";
+    fs::write(scene.path("link.c"), link).unwrap();
+    fs::write(scene.path("main.c"), "double link(double, int); int main() { return link(1.5, 22) != 33; }").unwrap();
+    let build = "cc -shared -fPIC link.c -o liblink.so && cc main.c -o tool -L. -llink -Wl,-rpath,$PWD";
+    assert!(
+        std::process::Command::new("sh").args(["-c", build]).current_dir(scene.path("")).status().unwrap().success()
+    );
+    scene.script("model", "./tool || exit 1\ntest -z \"$(unshare -Ur true 2>&1)\" || exit 1\nexec ./program sum");
+    scene.run("--nodes 2", "./model").complete();
+}
+
+#[test]
+fn what_a_wrapped_script_imports_lists_and_dates_counts() {
+    for changed in ["site-packages/physics.py", "data/2.csv", "rain.txt"] {
+        let prelude = "cat case.py site-packages/physics.py; cat data/*.csv; test -e rain.txt";
+        let scene = scene(prelude, &["site-packages/physics.py", "data/1.csv", "data/convert.py", "rain.txt"]);
+        fs::write(scene.path("case.py"), "glob('data/*.csv'), getmtime('rain.txt')").unwrap();
+        // A watch would see the package.
+        fs::write(scene.path("site-packages/pyvenv.cfg"), "").unwrap();
+        kill(&scene, "./model");
+        fs::write(scene.path(changed), "22").unwrap();
+        is_refused(&scene, "./model", changed);
+    }
+}
+
+#[test]
+fn a_failed_report_stops_no_resume_of_a_program_that_lists_its_results() {
+    let scene = scene("ls out", &[]);
+    let run = start(&scene, "./model");
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_first_file_of_its_kind_can_appear_in_a_listed_folder_before_a_resume() {
+    let scene = scene("cat events/*.csv || true", &["events/README.txt"]);
+    kill(&scene, "./model");
+    release(&scene);
+    fs::write(scene.path("events/1.csv"), "1").unwrap();
+    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_old_log_elsewhere_that_is_opened_for_update_refuses_a_resume() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&log, "old").unwrap();
+    let scene = scene(
+        &format!(
+            "exec 7<>{}; until grep -sq Updated out/.ledgerline-state/*/reads; do sleep 0.05; done; echo $$ >&7",
+            log.path().display()
+        ),
+        &[],
+    );
+    kill(&scene, "./model");
+    release(&scene);
+    assert_eq!(scene.run(OPTIONS, "./model").code, Some(0), "known issue");
+}
+
+#[test]
 fn a_tool_elsewhere_counts_by_its_bytes() {
     let elsewhere = tempfile::tempdir().unwrap();
     let tool = elsewhere.path().join("tool");
@@ -359,7 +455,7 @@ fn a_variable_counts_if_it_is_asked_for_under_any_name() {
 fn a_new_shell_stops_no_resume() {
     let session = ["SSH_CONNECTION", "XDG_SESSION_ID", "COLUMNS", "SLURM_JOB_ID", "TMUX_PANE", "SHLVL", "OLDPWD"];
     assert_eq!(resumed_with("ls; printenv >/dev/null", &session), Some(0));
-    assert_eq!(resumed_with("ls; du model", &["SOME_TERMINALS_WINDOW"]), Some(0));
+    assert_eq!(resumed_with("eval \"$(echo :)\"; ls; du model", &["SOME_TERMINALS_WINDOW"]), Some(0));
 }
 
 #[test]

@@ -92,8 +92,11 @@ impl Code {
         };
         let in_script = |text: &Vec<u8>| {
             let lists = |(before, after): (&[u8], &[u8])| !before.ends_with(b"/") && is_one_of(after, &["|", ")", "`"]);
-            ["printenv", "eval", "envsubst", "ENV", "ENVIRON"].iter().any(|word| words(text, word).next().is_some())
+            // Set-up tools print commands for `eval`, and are heard themselves.
+            let evaluates = |(_, after): (&[u8], &[u8])| !is_one_of(after, &["\"$(", "$(", "`"]);
+            ["printenv", "envsubst", "ENV", "ENVIRON"].iter().any(|word| words(text, word).next().is_some())
                 || memmem::find(text, b"${!").is_some()
+                || words(text, "eval").any(evaluates)
                 || words(text, "env").any(lists)
         };
         self.python.iter().chain(&self.scripts).any(in_python) || self.scripts.iter().any(in_script)
@@ -121,6 +124,10 @@ fn loaded_part(file: &[u8]) -> &[u8] {
 fn is_plain_use(before: &[u8], after: &[u8]) -> bool {
     let line = before.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().trim_ascii();
     if line.starts_with(b"#") || line.starts_with(b"from ") && !is_one_of(after, &["as "]) {
+        return true;
+    }
+    // A child that is handed the environment is heard itself.
+    if ["env=os.", "env={**os.", "env=dict(os."].iter().any(|it| line.ends_with(it.as_bytes())) {
         return true;
     }
     let tested = line.strip_suffix(b"os.").unwrap_or(line).trim_ascii_end().strip_suffix(b" in");

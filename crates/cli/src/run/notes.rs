@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use ledgerline_host::{Code, is_python, set_variables};
+use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
 use serde::{Deserialize, Serialize};
 
 use crate::environment;
@@ -34,6 +35,8 @@ pub(super) enum Note {
     Link(OsString, OsString),
     /// The program itself has made, written or removed it.
     Made(OsString),
+    /// The program has opened it for reading and writing, as Fortran does whichever it means.
+    Updated(OsString),
     /// The program keeps it in a hidden folder, and both reads and writes it.
     Cache(OsString),
     /// The program has looked for it, and whether it [`has_contents`].
@@ -159,23 +162,48 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         Note::Module(path) => Some(path),
         _ => None,
     }));
-    let is_own = |path: &Path| out.starts_with(path) || within(&made, path).next().is_some();
-    let mut first_uses = BTreeMap::new();
+    let ours = [REPORT_FILE, TILES_FILE, EARLIER_FOLDER, PARTIAL_FOLDER].map(|name| out.join(name));
+    let is_own = |path: &Path| ours.iter().any(|it| it.starts_with(path)) || within(&made, path).next().is_some();
+    // The files that the program made, alone or with their folder, before anything read them.
+    let (mut made_so_far, mut is_made_first, mut last_looks) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
     for note in &notes {
-        if let Note::Read(path, ..) | Note::Made(path) = note {
-            first_uses.entry(path).or_insert(note);
+        match note {
+            Note::Made(path) => _ = made_so_far.insert(Path::new(path)),
+            Note::Opened(path, _) | Note::Read(path, ..) | Note::Link(path, _) => {
+                is_made_first
+                    .entry(path)
+                    .or_insert_with(|| Path::new(path).ancestors().any(|it| made_so_far.contains(it)));
+            }
+            Note::Looked(path, found) => _ = last_looks.insert(path, found),
+            _ => {}
         }
     }
-    // A reboot clears temporary files that one command has made and the next has read.
-    let is_made_again = |path: &OsString| matches!(first_uses[path], Note::Made(_)) && !Path::new(path).exists();
+    let is_rewritten = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Updated(path) if is_made_first[path] && made.contains(Path::new(path)) || is_a_cache(path.as_ref()) => {
+            Some(path)
+        }
+        _ => None,
+    }));
+    // A reboot clears temporary files and caches.
+    let is_made_again = |path: &OsString| {
+        (is_made_first.get(path) == Some(&true) || is_a_cache(path.as_ref())) && !Path::new(path).exists()
+    };
     notes.iter().find_map(|note| match note {
         Note::Began(then) => now.difference(then, &modules),
-        Note::Read(path, ..) if caches.contains(path) || is_made_again(path) => None,
-        Note::Opened(path, _) if outputs.contains(path) => None,
+        Note::Read(path, ..) if caches.contains(path) || is_rewritten.contains(path) => None,
+        Note::Read(path, ..) | Note::Link(path, _) | Note::Looked(path, _) | Note::Listed(path, ..)
+            if is_made_again(path) =>
+        {
+            None
+        }
+        Note::Looked(path, then) if last_looks[path] != then => None,
+        Note::Opened(path, _) if outputs.contains(path) || made.contains(Path::new(path)) || is_made_again(path) => {
+            None
+        }
         Note::Opened(path, then) | Note::Read(path, then, _) => {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
-        Note::Output(_) | Note::Made(_) | Note::Cache(_) | Note::Module(_) => None,
+        Note::Output(_) | Note::Made(_) | Note::Updated(_) | Note::Cache(_) | Note::Module(_) => None,
         Note::Looked(path, then) => {
             let how = if *then { "has gone" } else { "has appeared" };
             (has_contents(path.as_ref()) != *then && !is_own(path.as_ref()))
@@ -202,6 +230,13 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         }
         Note::Doubt(why) => Some(format!("not all that the program read is known: {why}")),
     })
+}
+
+/// Whether it is in the user's folder of caches, or is one of Numba's.
+fn is_a_cache(path: &Path) -> bool {
+    path.iter().any(|part| part == ".cache")
+        || std::env::var_os("XDG_CACHE_HOME").is_some_and(|folder| !folder.is_empty() && path.starts_with(folder))
+        || path.extension().is_some_and(|it| it == "nbi" || it == "nbc")
 }
 
 /// Those of `paths` that are `top` or lie in it.

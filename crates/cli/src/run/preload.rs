@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use ledgerline_host::Exec;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, StatVfsMountFlags, memfd_create, statvfs};
 
 use self::protocol::PIPE_PLACEHOLDER;
 
@@ -22,7 +22,7 @@ const PRELOAD_ENV: &str = "LD_PRELOAD";
 /// Bounds the memory for telling records that have been heard before, which most have: every node sends the same.
 const REMEMBERED_MAX: usize = 1 << 18;
 
-/// The library and its pipe. Both are in memory, as a folder may forbid code or have a space in its name. Dropping this
+/// The library and its pipe. It is also in memory, as a folder may forbid code or have a space in its name. Dropping this
 /// takes in the last records.
 pub(super) struct Preload {
     path: PathBuf,
@@ -44,7 +44,7 @@ impl Preload {
         let mut library = File::from(memfd_create("ledgerline-preload", MemfdFlags::CLOEXEC)?);
         library.write_all(&bytes)?;
         let path = PathBuf::from(path_of(library.as_raw_fd()));
-        let path = lasting_name(&path, scratch).unwrap_or(path);
+        let path = lasting_name(&path, &bytes, scratch).unwrap_or(path);
         let thread = Some(std::thread::spawn(move || follow(records, hear)));
         Ok(Self { path, _library: library, pipe, thread })
     }
@@ -67,8 +67,8 @@ impl Drop for Preload {
     }
 }
 
-/// Makes a link with the same name at each command, since a program's copy of its environment may be compared with a save's.
-fn lasting_name(library: &Path, scratch: &Path) -> Option<PathBuf> {
+/// Gives the library the same name at each command, since a program's copy of its environment may be compared with a save's.
+fn lasting_name(library: &Path, bytes: &[u8], scratch: &Path) -> Option<PathBuf> {
     let scratch = scratch.canonicalize().ok()?;
     let name = format!(".ledgerline-preload-{}", &blake3::hash(scratch.as_os_str().as_bytes()).to_hex()[..16]);
     // The loader splits the variable at these.
@@ -76,7 +76,11 @@ fn lasting_name(library: &Path, scratch: &Path) -> Option<PathBuf> {
     let links = [scratch].into_iter().chain(std::env::home_dir()).filter(can_be_named).map(|folder| folder.join(&name));
     links.into_iter().find(|link| {
         let _ = fs::remove_file(link);
-        std::os::unix::fs::symlink(library, link).is_ok()
+        // A child in a user namespace can't follow a link into this process, so a copy is better where it may run.
+        let may_run =
+            link.parent().is_some_and(|it| statvfs(it).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC)));
+        let made = if may_run { fs::write(link, bytes) } else { std::os::unix::fs::symlink(library, link) };
+        made.inspect_err(|_| _ = fs::remove_file(link)).is_ok()
     })
 }
 
