@@ -73,7 +73,9 @@ impl Live {
     /// kept or already gone.
     pub fn delete_unneeded(&mut self, registry: &Registry, blobs: impl IntoIterator<Item = Blob>) {
         let (needed, mut by_machine) = (self.needed(registry), HashMap::<MachineId, Vec<Blob>>::new());
-        for blob in blobs.into_iter().filter(|&blob| !needed.contains_key(&blob) && !self.files.is_pinned(blob)) {
+        // A machine names a file by its hash alone, so one that it has listed with a wrong size may be mended by now.
+        let wanted = HashSet::<_>::from_iter(needed.into_keys().chain(self.files.pinned()).map(|blob| blob.hash));
+        for blob in blobs.into_iter().filter(|blob| !wanted.contains(&blob.hash)) {
             self.files.holders(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
         }
         for (id, blobs) in by_machine {

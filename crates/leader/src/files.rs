@@ -56,6 +56,10 @@ impl Files {
         self.pins.contains_key(&blob)
     }
 
+    pub fn pinned(&self) -> impl Iterator<Item = Blob> {
+        self.pins.keys().copied()
+    }
+
     /// The files that some machine holds.
     pub fn all(&self) -> impl Iterator<Item = Blob> {
         self.holders.keys().copied()

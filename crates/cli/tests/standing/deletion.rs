@@ -96,3 +96,93 @@ async fn an_upload_outlasts_keep_files_while_its_submission_is_under_way() {
     (0..2).for_each(|_| sweep(&mut cluster, machine));
     assert_eq!(holders(&cluster, &blob.to_string()), [machine]);
 }
+
+/// The leader has heard of the copy under its shortened size, which no run needs.
+#[test]
+fn a_copy_that_was_cut_short_is_not_deleted_once_it_is_mended() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 4 --keep-files 3");
+    cluster.ask("ana", &format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(3, 4096, 5)))).says(0, &[]);
+    let part = parts(&cluster).pop_first().unwrap();
+    let (held, leader) = (holders(&cluster, &part), cluster.leader());
+    let machine = (0..4).find(|it| !held.contains(it) && *it != leader).unwrap();
+    let [sound, copy] = [held[0], machine].map(|it| cluster.machines[it].dir.join("files/v1").join(&part));
+    cluster.kill(&[machine]);
+    wait_for("its loss", || (cluster.count_machines("up") == 3).then_some(()));
+    fs::write(&copy, "LL").unwrap();
+    let cached = plant(&cluster, machine, "a cached input");
+    cluster.restart(machine);
+    wait_for("its return", || (cluster.count_machines("up") == 4).then_some(()));
+    fs::copy(&sound, &copy).unwrap();
+    wait_for("a sweep", || holders(&cluster, &cached).is_empty().then_some(()));
+    sweep(&mut cluster, machine);
+    assert!(fs::read(copy).unwrap() == fs::read(sound).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_unreadable_copy_of_results_goes_with_its_run() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    cluster.ask("ana", &format!("submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)))).says(0, &[]);
+    let part = parts(&cluster).pop_first().unwrap();
+    let copies = Vec::from_iter(cluster.machines.iter().map(|it| it.dir.join("files/v1").join(&part)));
+    for copy in &copies {
+        // Nothing is mapped at address 0, so this reads as a bad sector does.
+        fs::remove_file(copy).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", copy)).unwrap();
+    }
+    cluster.ask("ana", "fetch 1 --out out --patience 5");
+    wait_for("the loss", || (cluster.json("admin", "cluster status --json")["short_of_copies"] != 0).then_some(()));
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the other part to go", || parts(&cluster).is_empty().then_some(()));
+    assert!(!copies.iter().any(|copy| copy.is_symlink()), "known issue: an unreadable copy stays");
+}
+
+/// Five voters with a complete run, of which the first two are `--join`. Those two are emptied while the others are
+/// off, and have founded a cluster by the time that the others are back.
+fn founded_beside_survivors(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founding(scene, 5, "--cores 1 --keep-files 0");
+    let seeds = format!("{},{}", cluster.machines[0].address, cluster.machines[1].address);
+    for machine in 0..5 {
+        let words = &mut cluster.machines[machine].command;
+        let join = words.iter().position(|word| word == "--join").unwrap();
+        words[join + 1].clone_from(&seeds);
+        cluster.restart(machine);
+    }
+    cluster.until_whole(5);
+    let tasks = scene.tasks(&List::ring(3, 4096, 5));
+    cluster.ask("ana", &format!("submit --nodes 3 --copies 3 --out before {tasks}")).says(0, &[]);
+    cluster.kill(&[0, 1, 2, 3, 4]);
+    for machine in 0..2 {
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+        cluster.restart(machine);
+    }
+    cluster.until_said(1, "in session with the leader");
+    cluster
+}
+
+#[test]
+fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_first() {
+    let scene = Scene::new();
+    let mut cluster = founded_beside_survivors(&scene);
+    (2..5).for_each(|machine| cluster.restart(machine));
+    let new = format!("--cluster {}", cluster.machines[0].address);
+    cluster.ask("ana", &format!("submit {new} --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 5)))).says(0, &[]);
+    cluster.ask("ana", &format!("rm 1 {new}")).says(0, &[]);
+    cluster.kill(&[0, 1]);
+    for machine in 0..2 {
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+        cluster.machines[machine].command.retain(|word| word != "--found");
+        cluster.restart(machine);
+    }
+    cluster.ask("ana", "fetch 1 --out after").says(0, &[]);
+    assert_eq!(scene.files("after")["tiles.jsonl"], scene.files("before")["tiles.jsonl"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
+    let scene = Scene::new();
+    let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 5");
+    assert_ne!(listed.code, Some(0), "known issue: a second cluster answers");
+}
