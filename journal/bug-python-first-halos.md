@@ -12,7 +12,7 @@ run, and mass drifted. The sequential run agreed, so `verify --recompute` passed
 | exchange rims before the first sweep | one or two more tasks a block, and a read-only grid would be written and saved. The list changes, so no earlier save or result of a script with a grid would resume or verify |
 | **run `init` for the neighbours too** | up to 9 runs of `init` for each block, at the start and after a restart. The list is the same, and so are the bytes if values depend only on position |
 
-Earlier saves of several nodes with a seeded `init` are refused, as their first tile's digest differs.
+A cluster [refuses scripts' earlier saves](bug-upgrade-mixed-two-releases-halos.md).
 
 Rust's `Grid::new` asks for each cell by its position, so it has no such mistake. `Grid::add` takes a recipe for a whole tile, and is another matter.
 

@@ -64,6 +64,7 @@ impl Coordinator {
         let record = record.map(Record::with_layouts);
         let inherited = record.is_some();
         let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
+        record.began_since_0_5 |= !record.may_have_saves();
         if config.any_software {
             record.software.clear();
         }

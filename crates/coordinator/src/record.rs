@@ -71,6 +71,9 @@ pub struct Record {
     /// What the audit has found, once there may be saves. No later command goes on from those.
     #[serde(default)]
     pub(crate) finding: Option<String>,
+    /// Whether all of the run's saves were made under 0.5.0 or later.
+    #[serde(default)]
+    pub(crate) began_since_0_5: bool,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -116,7 +119,7 @@ impl Record {
     #[must_use]
     pub fn resumed_with(mut self, has_exports: bool) -> Self {
         self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
-        if self.announced == 0 && self.save.is_none() && !has_exports {
+        if !self.may_have_saves() && !has_exports {
             (self.software, self.first_reads) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
@@ -131,6 +134,16 @@ impl Record {
             suspect_tasks: Vec::new(),
             ..self.with_layouts()
         }
+    }
+
+    /// Whether any disk may have a save of the run.
+    pub fn may_have_saves(&self) -> bool {
+        self.announced > 0 || self.save.is_some()
+    }
+
+    /// Whether a release before 0.5.0 has run its tasks.
+    pub fn began_before_0_5(&self) -> bool {
+        !self.began_since_0_5
     }
 
     /// The save that lost nodes restart from.

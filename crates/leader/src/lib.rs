@@ -136,6 +136,7 @@ impl Leader {
             requeue: Notify::new(),
             endings: watch::Sender::new(()),
         });
+        leader.over.run_until_cancelled(leader.end_outdated_runs()).await?;
         leader.launch_started();
         log(format_args!("leading the registry, with fencing token {fencing_token}"));
         Some(leader)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
-use ledgerline_coordinator::{MachineId, Outcome};
+use ledgerline_coordinator::{MachineId, Outcome, SaveEvery};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_registry::session::{Answer, Ask, Down};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
@@ -256,9 +256,15 @@ impl Leader {
                 "{name} holds the last copy of saves of run {run}, which can't be moved: resume or rm it"
             ));
         }
-        // A machine that is down holds no copy either way.
+        // A machine that is down holds no copy either way. A run's saves are with its processes, which need cores.
         let wider_run = self.with(|live, registry| {
-            let is_wider = |run: &Run| run.ending().is_none() && run.copies() > others && live.works(registry, id);
+            let with_cores =
+                Vec::from_iter(live.working(registry).filter(|it| it.profile.size.cores > 0).map(|it| it.id));
+            let is_short = |run: &Run| {
+                let saves_here = run.spec.options.save_every != SaveEvery::Never && with_cores.contains(&id);
+                run.copies() > if saves_here { with_cores.len() - 1 } else { others }
+            };
+            let is_wider = |run: &Run| run.ending().is_none() && is_short(run) && live.works(registry, id);
             registry.runs.iter().find(|(_, run)| is_wider(run)).map(|(&id, run)| (id, run.copies()))
         });
         match (now, standing) {
@@ -306,7 +312,7 @@ impl Live {
             started: run.started,
             ended: ending.map(|ending| ending.at),
             waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
-            resumable: ending.is_some_and(|ending| ending.resumable) && run.spec.package.check_release().is_ok(),
+            resumable: ending.is_some_and(|ending| ending.resumable) && run.check_release().is_ok(),
             provenance: whole.then(|| run.spec.package.provenance.clone().into()),
             outcome: ending.map(|ending| ending.outcome.clone()),
             is_delivered: self.delivered(id, run).is_some(),

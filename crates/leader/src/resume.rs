@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::{Line, Reply, RunId, RunView};
-use ledgerline_coordinator::{Outcome, Record};
+use ledgerline_coordinator::{Cause, Outcome, Record, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
-use ledgerline_registry::{Edit, Registry, Run, Spec};
+use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Spec};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
@@ -17,6 +17,18 @@ use super::requests::may_change;
 use super::{Leader, Live, schedule, sizes};
 
 impl Leader {
+    /// Fails the runs that an upgrade has cut off for good, before any node touches their saves.
+    pub(super) async fn end_outdated_runs(&self) {
+        let outdated = self.group.peek(|registry| {
+            let live = registry.runs.iter().filter(|(_, run)| run.ending().is_none());
+            Vec::from_iter(live.filter_map(|(&id, run)| Some((id, run.check_release().err()?))))
+        });
+        for (id, error) in outdated {
+            let outcome = Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() };
+            self.commit(Edit::End(id, Ending::new(outcome, View::default(), Vec::new()).into(), Log::default())).await;
+        }
+    }
+
     /// A run that has not ended is left as it is, which makes the request safe to repeat.
     pub(super) async fn resume(&self, role: &Role, id: RunId, nodes: Option<NodeId>) -> Result<Reply, String> {
         let size = self.with_run(id, |live, registry, run| {
@@ -28,7 +40,7 @@ impl Leader {
                     "run {id} ended under release {FIRST_RELEASE}, which deleted its saves: submit it again"
                 )),
                 Some(_) => {
-                    run.spec.package.check_release()?;
+                    run.check_release()?;
                     live.size_on_resume(registry, id, run, nodes).map(Some)
                 }
                 None if nodes.is_some_and(|nodes| nodes != before) => Err(format!(

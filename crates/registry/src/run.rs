@@ -189,6 +189,24 @@ impl Run {
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }
 
+    /// Refuses a run that can't go on rightly after an upgrade. A script gets each machine's module, whose values may differ
+    /// from those in the saves and exports of an earlier one.
+    pub fn check_release(&self) -> Result<(), String> {
+        let package = &self.spec.package;
+        package.check_release()?;
+        let has_old_work = |it: &Record| it.began_before_0_5() && (it.may_have_saves() || !self.early_parts.is_empty());
+        if package.files.iter().any(|file| ledgerline_host::is_python(&file.path))
+            && self.record().is_some_and(has_old_work)
+        {
+            return Err(format!(
+                "this script began under release {}, whose Python module can give other values, and a result could mix the \
+                 two. Its saves stay untouched until `rm`: submit the script again",
+                package.provenance.release
+            ));
+        }
+        Ok(())
+    }
+
     /// How many machines are to hold each of its files.
     pub fn copies(&self) -> usize {
         self.spec.options.copies.into()

@@ -128,3 +128,20 @@ fn an_agent_that_is_set_up_wrongly_says_so() {
     agent(&format!("--dir cluster/m1 {join}")).says(1, &["another agent is using"]);
     agent(&format!("--dir new {join} --name m1")).says(1, &["is called m1 too"]);
 }
+
+#[test]
+fn a_drain_waits_while_too_few_machines_with_cores_would_be_left_for_a_runs_saves() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 3, "");
+    for (machine, cores) in ["0", "2", "2"].into_iter().enumerate() {
+        cluster.machines[machine].command.extend(["--cores", cores].map(String::from));
+        cluster.restart(machine);
+    }
+    cluster.until_whole(3);
+    crate::resume::start(&scene, &cluster, "--nodes 2");
+    cluster.ask("admin", "cluster drain m1 --patience 3").says(1, &["run 1 could not have its 2 copies"]);
+    cluster.ask("admin", "cluster drain m0").says(0, &["is empty"]);
+    cluster.ask("admin", "cluster undrain m0").says(0, &[]);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("admin", "cluster drain m1").says(0, &["is empty"]);
+}

@@ -37,12 +37,7 @@ fn a_registry_of_format_3_opens_likewise_and_its_cancelled_run_goes_on_from_its_
 #[test]
 fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left_whole() {
     for release in ["0.2.0", "0.3.0", "0.4.0"] {
-        let scene = Scene::new();
-        let disks = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{release}/floods.tar.gz"));
-        fs::create_dir(scene.path("cluster")).unwrap();
-        assert!(
-            Command::new("tar").arg("-xzf").arg(disks).current_dir(scene.path("cluster")).status().unwrap().success()
-        );
+        let scene = with_disks(&format!("{release}/floods.tar.gz"));
         let folders = ["m0/runs/1/node-1", "m0/runs/2/node-1", "m1/runs/1/node-0", "m1/runs/2/node-0"];
         let saves = || folders.map(|folder| scene.files(&format!("cluster/{folder}/saves")));
         let before = saves();
@@ -50,13 +45,44 @@ fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left
 
         let cluster = StandIn::on_disks(&scene, 2, "UNUSED=", OPTIONS);
         let why = [&format!("submitted with release {release}"), "neither continue those saves nor recompute"];
-        // The fixture lacks the old command, for its size.
-        cluster.ask("ana", "wait 2").says(1, &["no machine has a copy"]);
+        cluster.ask("ana", "wait 2").says(1, &why);
         for run in [1, 2] {
             cluster.ask("ana", &format!("resume {run}")).says(2, &why);
         }
         assert!(saves() == before);
     }
+}
+
+/// Run 1 was cancelled, run 2 was under way, and run 3 waited.
+#[test]
+fn an_earlier_releases_python_scripts_are_refused_only_if_they_have_saved() {
+    let scene = with_disks("0.4.0/scripts.tar.gz");
+    let saves = || {
+        let files = walkdir::WalkDir::new(scene.path("cluster")).sort_by_file_name().into_iter().flatten();
+        let is_save = |path: &Path| path.parent().is_some_and(|it| it.ends_with("saves"));
+        Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
+    };
+    let before = saves();
+    assert!(before.len() >= 8);
+    // It stands in for a Python, and ends as soon as it is given the script.
+    scene.script("python", "test $1 = -c && exit; echo the script has started >&2; exit 2");
+    let env = format!("LEDGERLINE_PYTHON={}", scene.path("python").display());
+    let cluster = StandIn::on_disks(&scene, 2, &env, OPTIONS);
+    let why = ["script began under release 0.4.0", "submit the script again"];
+    cluster.ask("ana", "wait 2").says(1, &why);
+    for run in [1, 2] {
+        cluster.ask("ana", &format!("resume {run}")).says(2, &why);
+    }
+    cluster.ask("ana", "wait 3").says(1, &["the script has started"]);
+    cluster.ask("ana", "resume 3 --wait").says(1, &["the script has started"]);
+    assert!(saves() == before);
+}
+
+fn with_disks(archive: &str) -> Scene {
+    let (scene, disks) = (Scene::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive));
+    fs::create_dir(scene.path("cluster")).unwrap();
+    assert!(Command::new("tar").arg("-xzf").arg(disks).current_dir(scene.path("cluster")).status().unwrap().success());
+    scene
 }
 
 /// Runs 1 to 3 had ended: complete, failed and cancelled. Run 4 was under way, and run 5 waited.
