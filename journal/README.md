@@ -301,6 +301,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
+- [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
+- [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
+- [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
@@ -316,6 +319,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
 - [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)
+- [A Python run went on through an upgrade, and mixed two releases' halos](bug-upgrade-mixed-two-releases-halos.md)
 - [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
 - [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
 - [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)

@@ -7,7 +7,7 @@ that were put back from images, while the third holds the only record of a confi
 a stall, and `--trust-disk` is the admin's word that no disk was put back.
 
 **Under Slurm, saves end with the job.** Slurm takes every machine's scratch folder at once, so each owner and its backup fail together, which is the brief's own
-exception. Saves on a shared file system would be a new feature.
+exception. Saves on a shared file system would be a new feature. `known_issue_results_that_a_job_has_not_fetched_outlast_it` shows it.
 
 **A submitted program can read `machine.pem`, and no role only reads.** A program runs as the agent's user, with no sandbox, so whatever the agent can read, it can. Revoking
 that file would not help while the program can read the next one. Only a sandbox or a user for each modeler would, and a cluster is for people who trust each other.

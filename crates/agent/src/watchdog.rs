@@ -132,3 +132,37 @@ fn write(path: &Path, create: bool, opens: &watch::Sender<bool>) -> io::Result<(
     file.write_all(b"\n")?;
     file.sync_data()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
+
+    use super::*;
+
+    /// A tmpfs has no counters either, and a full pipe stands for a flush that waits behind a save.
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn known_issue_a_slow_flush_on_a_busy_file_system_without_counters_is_no_hang() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let probe = dir.path().join(PROBE_FILE);
+        mkfifoat(CWD, &probe, Mode::RWXU).unwrap();
+        let at_once = OFlags::NONBLOCK.bits().cast_signed();
+        let mut pipe = File::options().read(true).write(true).custom_flags(at_once).open(probe).unwrap();
+        while pipe.write(&[0]).is_ok() {}
+        let save = async {
+            for _ in 0..3 * SHORTEST_LIMIT.as_secs() {
+                fs::write(dir.path().join("save"), vec![0; 2 * PROGRESS_BYTES as usize]).unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            () = save => {}
+            trouble = until_trouble(dir.path(), Duration::from_secs(1)) => {
+                assert!(matches!(trouble.unwrap(), Trouble::Hangs(_)));
+                panic!("known issue: the disk is taken to hang");
+            }
+        }
+    }
+}

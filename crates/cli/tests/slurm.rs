@@ -132,3 +132,26 @@ fn a_task_ends_if_its_launcher_does_before_the_briefing() {
     task.env("SLURMD_NODENAME", "n1");
     Run::start(&scene, task).wait().says(1, &["the launcher has ended"]);
 }
+
+#[test]
+#[ignore = "needs root and Slurm"]
+#[should_panic(expected = "known issue")]
+fn known_issue_results_that_a_job_has_not_fetched_outlast_it() {
+    let scene = Scene::new();
+    let job = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+    sbatch(&scene, "--nodes=2 --mem=1G", &job).says(0, &["complete"]);
+    let mut files = walkdir::WalkDir::new(scene.path("")).into_iter().flatten();
+    let is_kept = files.any(|file| fs::read(file.path()).is_ok_and(|bytes| bytes.starts_with(b"LLPART")));
+    assert!(is_kept, "known issue: the results are on no disk");
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_node_that_slurm_marks_down_leaves_nothing_behind() {
+    let scene = Scene::new();
+    let job = "scontrol update nodename=n3 state=down reason=test
+        while ./ledgerline cluster status --json | grep -o '\"up\":true' | wc -l | grep -qx 3; do sleep 0.1; done";
+    sbatch(&scene, "--nodes=3 --mem=1G --no-kill", job).says(0, &["a cluster is up"]);
+    assert_eq!(scene.names("tmp"), [""; 0], "known issue: its scratch folder stays");
+}

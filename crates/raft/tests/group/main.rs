@@ -361,3 +361,57 @@ async fn what_is_erased_leaves_the_files_of_former_voters_which_can_vote_again()
     cluster.push(2).await;
     assert_eq!(cluster.list().await, [1, 2]);
 }
+
+/// The list, after one of an item's two holders is put back from before it and the other stays silent.
+async fn list_after_an_old_image_is_believed(with_its_memory: bool) -> Vec<u32> {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    cluster.holds(1, 1).await;
+    cluster.stop(1).await;
+    let bookmarks = fs::read_dir(cluster.bookmarks(1)).unwrap().map(|file| file.unwrap().path());
+    let files = bookmarks.filter(|_| with_its_memory).chain([cluster.file(1)]);
+    let image = Vec::from_iter(files.map(|file| (fs::read(&file).unwrap(), file)));
+    // An image of a whole disk has the file's inode too.
+    let inode = cluster.bookmarks(2).join("inode");
+    fs::hard_link(cluster.file(1), &inode).unwrap();
+    cluster.start(1).await;
+    cluster.caught_up(1).await;
+    cluster.stop(2).await;
+    cluster.push(2).await;
+    tokio::join!(cluster.stop(0), cluster.stop(1));
+    fs::rename(inode, cluster.file(1)).unwrap();
+    if !with_its_memory {
+        cluster.reboot(1);
+    }
+    image.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    cluster.start_with(1, &[], !with_its_memory).await;
+    cluster.start(2).await;
+    cluster.list().await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_voter_that_is_put_back_with_its_memory_loses_nothing() {
+    assert_eq!(list_after_an_old_image_is_believed(true).await, [1, 2], "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_old_image_that_is_vouched_for_loses_nothing() {
+    assert_eq!(list_after_an_old_image_is_believed(false).await, [1, 2], "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_restored_sole_voter_that_nobody_answers_loses_nothing() {
+    let cluster = Cluster::new(2, 1).await;
+    cluster.push(1).await;
+    let image = fs::read(cluster.file(0)).unwrap();
+    cluster.set_voters(&[1]).await;
+    cluster.push(2).await;
+    tokio::join!(cluster.stop(0), cluster.stop(1));
+    cluster.reboot(0);
+    fs::write(cluster.file(0), image).unwrap();
+    cluster.start(0).await;
+    assert_eq!(cluster.list().await, [1, 2], "known issue");
+}
