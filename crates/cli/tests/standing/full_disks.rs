@@ -160,12 +160,13 @@ fn on_one_machine_prints_need_no_room_and_saves_that_do_not_fit_leave_a_report()
     assert!(fs::read_to_string(disks.path("small/out/report.json")).unwrap().contains("No space left"));
 }
 
-/// The log of a run that prints so many lines once all disks are full.
-fn log_on_full_disks(lines: u32) -> String {
+/// The log of a run that prints 5,000 lines so many times once all disks are full. Each time is committed apart.
+fn log_on_full_disks(times: u32) -> String {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
     let (cluster, disks) = small_cluster(&scene);
     let gate = scene.path("print");
-    let print = format!("(until [ -e '{}' ]; do sleep 0.05; done; seq {lines}; echo the end) &", gate.display());
+    let wait = format!("until [ -e '{}'$n ]; do sleep 0.05; done", gate.display());
+    let print = format!("(for n in $(seq {times}); do {wait}; seq 5000; echo the end $n; done) &");
     scene.model("model", &list, 100, &print);
     cluster.json("ana", "submit --nodes 3 --save-every never ./model");
     wait_for("the run", || (cluster.json("ana", "ps 1 --json")["state"] == "running").then_some(()));
@@ -174,15 +175,18 @@ fn log_on_full_disks(lines: u32) -> String {
         let machines = cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().clone();
         machines.iter().all(|machine| machine["disk_free"] == 0).then_some(())
     });
-    fs::write(gate, "").unwrap();
     let logs = || String::from_utf8(cluster.command("ana", "logs 1").output().unwrap().stdout).unwrap();
-    wait_for("the last line", || Some(logs()).filter(|logs| logs.contains("the end")))
+    for time in 1..=times {
+        fs::write(scene.path(&format!("print{time}")), "").unwrap();
+        wait_for("the last line", || logs().contains(&format!("the end {time}")).then_some(()));
+    }
+    logs()
 }
 
 #[test]
 #[ignore = "needs mount namespaces"]
 fn logs_has_every_line_that_was_printed_on_full_disks() {
-    assert!(log_on_full_disks(5000).lines().count() > 5000, "lines are left out");
+    assert!(log_on_full_disks(1).lines().count() > 5000, "lines are left out");
 }
 
 /// Output would otherwise use up the reserve that `cancel` and `rm` depend on.
@@ -190,5 +194,5 @@ fn logs_has_every_line_that_was_printed_on_full_disks() {
 #[ignore = "needs mount namespaces"]
 #[should_panic(expected = "known issue")]
 fn known_issue_logs_leaves_nothing_out_of_much_output_on_full_disks() {
-    assert!(!log_on_full_disks(20_000).contains("left out"), "known issue: lines are left out");
+    assert!(!log_on_full_disks(2).contains("left out"), "known issue: lines are left out");
 }
