@@ -290,7 +290,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [The page showed old figures as true](bug-stale-page.md)
 - [A stop named only some of the lost tiles](bug-stop-names-only-some-tiles.md)
 - [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
-- [Surplus copies of results stay until `rm`](bug-surplus-copies-of-results.md)
+- [Surplus copies of results stayed until `rm`](bug-surplus-copies-of-results.md)
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
 - [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)

@@ -1,12 +1,15 @@
-# Surplus copies of results stay until `rm`
+# Surplus copies of results stayed until `rm`
 
 Found by a model testing the cluster as its operator. After six machines were drained and undrained in turn, twice, the 2 parts of a result had 6
-copies, not 4. It is open, and costs only disk space.
+copies, not 4. It cost only disk space.
 
-**Cause.** A drain or an outage makes a new copy, and the old one counts again when its machine returns. The leader (`files.rs`) deletes only files that
-nothing needs.
+**Cause.** A drain or an outage makes a new copy, and the old one counts again when its machine returns. The leader deleted only files that nothing needs.
 
-**What a fix needs.** A copy may go only once the others have been checked, and two leaders must not each delete a different one. A mistake there
-would lose results.
+**Fix.** The leader has the first `--copies` working holders read the file through, confirms that it leads and that nothing has changed, and deletes it on the
+other working ones. Every leader ranks machines alike, so two can't each delete the copy that the other relies on. Only complete runs' files are shed,
+since the early parts of others must stay beside their saves.
 
-**Test.** `known_issue_a_drain_that_is_undone_leaves_no_surplus_copy_of_results` in crates/cli/tests/standing/surplus.rs.
+The request that makes copies would not do as the check. It reads through the page cache, where a copy that has rotted on the disk still looks sound.
+
+**Tests.** `a_drain_that_is_undone_leaves_no_surplus_copy_of_results` was an expected failure. Without the reading,
+`the_only_sound_copy_of_three_is_not_taken_for_surplus` loses the results. No test has two leaders shed at once, or rot that the page cache hides.

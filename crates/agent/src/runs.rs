@@ -294,6 +294,11 @@ impl Runs {
         let (store, folder) = (&self.agent.store, |run, node| ledgerline_host::node_dir(&self.dir(run), node));
         match ask {
             Ask::Hold(blob, sources) => executable::fetch(store, blob, &sources).await.map(|()| Answer::Held),
+            Ask::Scrub(blob) => store
+                .scrub(blob)
+                .await?
+                .then_some(Answer::Held)
+                .ok_or_else(|| io::Error::other("it is damaged or gone")),
             Ask::Offer(run, node) => self.offer(run, folder(run, node).join(PART_FILE)).await,
             Ask::OfferEarly(run, node, part) => self.offer(run, early_part(&folder(run, node), part)).await,
             Ask::Adopt(run, blob, wanted) => {

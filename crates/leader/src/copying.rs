@@ -1,5 +1,7 @@
 //! Giving files their copies, counting them again before a commit, and keeping them up.
 
+mod surplus;
+
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -136,8 +138,10 @@ impl Leader {
         let (mut swept, mut done, mut tried) = (Instant::now(), 0, 0);
         // The files that a sweep has passed over as they were being copied, perhaps to a machine that is lost since.
         let mut passed_over = HashSet::new();
+        let mut shedding = FuturesUnordered::new();
         loop {
             tokio::select! {
+                Some(()) = shedding.next() => {}
                 Some((blob, is_done)) = copies.next() => {
                     busy.remove(&blob);
                     (done, tried) = (done + usize::from(is_done), tried + 1);
@@ -152,6 +156,9 @@ impl Leader {
                         (swept, waiting) = (Instant::now(), self.to_mend());
                         passed_over.extend(waiting.extract_if(.., |(blob, _)| busy.contains(blob)).map(|(blob, _)| blob));
                         self.sweep_files();
+                        if shedding.is_empty() {
+                            shedding.push(self.shed_surplus());
+                        }
                     }
                 }
             }

@@ -150,6 +150,8 @@ pub enum Ask {
     KeepReceipt(RunId, u64),
     /// The end of this node's log.
     Log(RunId, NodeId),
+    /// Read this file through from the disk itself, and fail unless it is sound.
+    Scrub(Blob),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.
