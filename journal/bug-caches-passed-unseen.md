@@ -20,6 +20,7 @@ The stand-in sees each call's arguments and its fresh result. The nodes, and lat
 | it is not what this node's own cache holds | a temporary folder, a handle, work space |
 | the script has changed nothing that the function reads | an object with an address in it |
 | the function names `np.empty` or the process's id | a folder for each process |
+| the function reaches another cache, or a variable that tasks change | a file in a cached temporary folder |
 | the script's source names `cache_clear` | a cache that is emptied for each member |
 | a node's cache has dropped a result | `lru_cache(2)` of a step's forcing, in a loop over members |
 
@@ -33,11 +34,14 @@ The stand-in sees each call's arguments and its fresh result. The nodes, and lat
 Scripts written against the first version found two regressions. It refused any task that gave other bytes with the stand-in, and so a script that fills or changes a cached object itself,
 alike on all nodes. Now a trial in mid-run refuses only if two stand-ins disagree. And freeing a stand-in's result ran its `__del__`, which removed the script's folder. Such results are kept.
 
+A model testing the fix found two more refusals: two cached closures of one factory had one name, so each is numbered, and a path in a cached folder was compared.
+
 The first version also looked for `cache_clear` in the files of all frames. `functools.py` was among them, so nothing was ever compared.
 
 **Tests:** those that name a cache in `test_trials.py` and `test_restarts.py`.
 
-**Cost.** On nodes, two more runs of a task and one more of the cached function for each trial. A function's tasks are copied until it has used each of its caches.
+**Cost.** On nodes, two more runs of a task and one more of the cached function for each trial. A function's tasks are copied until it has used each of its caches:
+a kernel that touches one item of a 32 MB tile, and names a cache that it never calls, took up to 7 times as long.
 
 **What is left.** A cache that only a container, a `partial` or a `staticmethod` holds has no stand-in, and is tried at the end as before. Only the first 16 results of
 a trial are compared, and only if the arguments are numbers, text, or objects whose attributes the kernel reads.

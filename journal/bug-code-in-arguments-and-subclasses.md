@@ -16,6 +16,9 @@ methods of those names, and compares the data under them.
 | compare all that a base class names | takes in its flags, counts and caches. Of libraries other than NumPy, SciPy, pandas, xarray and `collections`, only arrays are compared |
 | compare the new variables at the first call, like the others | changes the hash of every save whose tasks get a dataclass with methods. They are compared at the end |
 
+A model testing the fix found that a bound method was missed, as its pickle has only its object and its name. And a function that the loop defined anew counted as new code at each call,
+which took quadratic time. Code is now told apart by its name and its code object.
+
 **Tests:** `test_code_that_is_an_argument_is_checked` and `test_what_a_librarys_base_class_reads_is_compared` in `python/tests/test_look_alikes.py`.
 
 **Cost.** A second search for such kernels, and a call into Python for each such argument.

@@ -31,6 +31,6 @@ The reads that this takes would change the list, and so keep every earlier save 
 **Tests:** `python/tests/test_work_arrays.py`, with an expected failure for whole numbers and one for a handle.
 
 **Cost.** Once for each function, array and node: two more runs of a task if the array has unchanged items and did not begin as zeros, and up to about 5 log2(items) if they count.
-One solve at each of a factorization's digests.
+One solve for each factorization on each node, and the last is kept in memory until another is met. At first every call solved again.
 
 **What is left.** Only some of the items that count are compared, and none in an array of whole numbers or of over 64 MiB, or on a node whose tasks changed nothing in it.

@@ -15,4 +15,5 @@ Keeping only each piece's digest would cost nothing, but can't undo a change. Ma
 
 **Cost.** Each process writes one copy of each large, writable array that a kernel names to `TMPDIR`, also if no task ever changes it, and another when it sees that the script
 has changed it: 5.1 s for 1 GiB on a busy machine. `array.flags.writeable = False` spares that. Each trial of an array that tasks change copies it twice more.
+Closures that are made anew for each step share one copy: at first each wrote its own.
 A mapped file is still not copied.

@@ -41,6 +41,8 @@ class _Pickler(pickle.Pickler):
         if isinstance(value, _BY_NAME):
             if is_own(value.__module__):
                 self.code.setdefault(value, True)
+        elif isinstance(value, types.MethodType):
+            self.reducer_override(value.__func__)
         elif is_own(type(value).__module__):
             self.code.setdefault(type(value), False)
         is_numpy = type(value).__module__.startswith("numpy.random")

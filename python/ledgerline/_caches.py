@@ -52,11 +52,12 @@ class Caches:
     def meet(self, caches: list[Any], outers: Iterable[Outer]) -> None:
         """A call has them in its reach."""
         owners = ((outer.place.owner, outer.variable.what) for outer in outers if is_record(outer.place.owner))
-        for value, name in [*((cache, _what(cache)) for cache in caches), *owners] if caches else ():
+        named = [*((cache, _what(cache)) for cache in caches), *owners] if caches else []
+        for number, (value, name) in enumerate(named):
             if not self._name(value):
                 with contextlib.suppress(TypeError):
                     forget = functools.partial(self._names.pop, id(value))
-                    self._names[id(value)] = weakref.ref(value, forget), f"{name} at call {Watch.now()}"
+                    self._names[id(value)] = weakref.ref(value, forget), f"{name}, {number} of call {Watch.now()}"
 
     def try_empty(self, subject: Subject, caches: list[Any], args: tuple[Any, ...], gate: Gate) -> None:
         """Runs a task that has just used these caches again, with what they remember and without."""
@@ -116,6 +117,9 @@ class Caches:
         read = {(id(place.owner if place.keys else place.root), place.key()) for place in reach.places.values()}
         return (
             any((id(outer.owner()), outer.place.key()) in read for outer in varying)
+            # Another cache, or what tasks have made, may give it this node's own folder or handle.
+            and not reach.caches.keys() - {id(cache)}
+            and not any((id(outer.owner()), outer.place.key()) in read for outer in subject.changed())
             and not (reach.attributes & _UNSET or _tasks.identities_named(reach.attributes))
             and not self._are_emptied
         )

@@ -12,6 +12,9 @@ import numpy as np
 _FILLED_LATER = {"_has_sorted_indices", "_has_canonical_format", "_transform", "_vertex_neighbor_vertices"}
 _FILLED_LATER |= {"_vertex_to_simplex"}
 
+# Each factorization that has been compared, by its id, with the checksum of one solution.
+_SOLVED: dict[int, tuple[Any, list[int]]] = {}
+
 
 class _Lazy:
     """The arrays of xarray's that load their file's values when all are first read, which changes no value."""
@@ -78,10 +81,16 @@ def _has_noise(kind: type) -> bool:
 
 def hidden_data_of(value: Any) -> object:
     """What a compiled object that can't be pickled or changed shows of its data, if its class is known."""
-    if type(value).__name__ == "SuperLU" and "scipy" in sys.modules:
+    if type(value).__name__ != "SuperLU" or "scipy" not in sys.modules:
+        return None
+    if id(value) not in _SOLVED:
+        # It takes no weak reference. The record holds one reference, and the call another.
+        for key in [key for key, known in list(_SOLVED.items()) if sys.getrefcount(known[0]) <= 2]:
+            _SOLVED.pop(key, None)
         # To ask for its factors would have it keep a copy of them.
-        return value.solve(np.arange(1, value.shape[0] + 1, dtype=np.float32)).tobytes()
-    return None
+        solution = value.solve(np.arange(1, value.shape[0] + 1, dtype=np.float32))
+        _SOLVED[id(value)] = value, [zlib.crc32(solution.tobytes())]
+    return _SOLVED[id(value)][1]
 
 
 def without_cached_properties(value: object, attributes: dict[str, Any]) -> dict[str, Any]:

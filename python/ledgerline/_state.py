@@ -52,6 +52,23 @@ class _Function:
         return self.latest.native.last_call() if self.latest and self.calls == 1 and not self.is_pure else END
 
 
+class _Given:
+    """The script's code in the arguments of one kernel's calls. Of what it defines again, only the latest is kept."""
+
+    def __init__(self) -> None:
+        self.latest: dict[object, tuple[object, bool]] = {}
+        self.has_news = False
+
+    def add(self, code: dict[Any, bool]) -> bool:
+        """Says whether any has yet to be followed."""
+        for it, is_itself in code.items():
+            key = it.__module__, it.__qualname__, getattr(it, "__code__", None)
+            was_itself = self.latest[key][1] if key in self.latest else -1
+            self.has_news |= is_itself > was_itself
+            self.latest[key] = it, is_itself or was_itself is True
+        return self.has_news
+
+
 class State:
     """The outer variables of one flow's tasks. `frame` is the one that opens the flow."""
 
@@ -186,15 +203,8 @@ class Watcher:
     def __init__(self, body: Callable[..., Any], function: Callable[..., Any], pure: bool = False) -> None:
         self._source, self._pure = function, pure
         at_call = weakref.WeakMethod(self._at_call)
-        # The script's code in its calls' arguments, and that which has yet to be followed.
-        given = self._given = dict[object, bool]()
-        new = self._newly_given = dict[object, bool]()
-
-        def at_code(code: dict[object, bool]) -> bool:
-            new.update((it, is_itself) for it, is_itself in code.items() if it not in given or is_itself > given[it])
-            return bool(new)
-
-        self.native = Watch(lambda calls: (at_call() or int)(calls), at_code)
+        self._given = _Given()
+        self.native = Watch(lambda calls: (at_call() or int)(calls), self._given.add)
         self._outers: dict[Slot, Outer] = {}
         self._frozen: list[Frozen] = []
         self._caches: list[Any] = []
@@ -202,7 +212,7 @@ class Watcher:
 
     def _at_call(self, calls: int) -> int:
         """Gets the number of calls so far, and returns the number at which it is next due."""
-        if not calls or self._newly_given or (calls > 1 and _is_power(calls, bits=3)):
+        if not calls or self._given.has_news or (calls > 1 and _is_power(calls, bits=3)):
             try:
                 self._look_around(calls)
             except Finding as finding:
@@ -232,8 +242,7 @@ class Watcher:
             self._function.calls += 1
             self._function.is_pure |= self._pure
             self._function.latest = self
-        self._given.update(self._newly_given)
-        self._newly_given.clear()
+        self._given.has_news = False
         is_first = not calls and self._function.calls == 1
         self._discover(compare=is_first and _process.ON_NODE)
         for outer in self._outers.values():
@@ -256,8 +265,8 @@ class Watcher:
         roots, made = [(name_of(self._source), self._source)], state.made_by_tasks()
         # Saves' hashes cover what the function itself names. The rest is compared at the end.
         named = reach = Reach(state.inside, made=made).explore({}, roots)
-        if self._given or named.has_met_a_base:
-            reach = Reach(state.inside, made=made).explore({}, roots, self._given)
+        if self._given.latest or named.has_met_a_base:
+            reach = Reach(state.inside, made=made).explore({}, roots, dict(self._given.latest.values()))
         state.reads.task_code |= reach.codes
         outers, read = [], []
         for key, place in (named.places | reach.places).items():
@@ -370,7 +379,7 @@ class Watcher:
                 self._changed_by_a_task(outer, is_late=True)
                 return
         outer.edits += 1
-        outer.scripts = self._baseline_elsewhere(outer) or Baseline(outer.slot)
+        outer.scripts = self._baseline_elsewhere(outer) or variable.baseline_of(outer.slot)
         outer.last = outer.scripts if outer.scripts.value is value else outer.snapshot()
         if not _is_plain_array(value) and not variable.overwriter:
             outer.slot.settle(False)

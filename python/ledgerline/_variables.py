@@ -44,10 +44,20 @@ class Variable:
         self.changed: Outer | None = None
         self._session = session
         self._groups = 0
+        self._large: tuple[Baseline, int] | None = None
 
     def names(self) -> "list[Variable]":
         """It and its twins."""
         return [self, *self.twins]
+
+    def baseline_of(self, slot: Slot) -> "Baseline":
+        """For one of its places. Those that get one large array in turn share its copy, while it stays as it is."""
+        value, last, self._large = slot.value(), self._large, None
+        if not isinstance(value, np.ndarray) or value.nbytes <= LARGEST_ARRAY or not value.flags.writeable:
+            return Baseline(slot)
+        digest = slot.digest()
+        self._large = last if last and last[0].value is value and last[1] == digest else (Baseline(slot), digest)
+        return self._large[0]
 
     def note_whole_trail(self) -> None:
         """The list has ended. Has the nodes, and the run's later starts, compare all its values."""

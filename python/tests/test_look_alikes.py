@@ -1,11 +1,14 @@
 """Ordinary scripts that resemble what the checks refuse, each beside the mistake that must still be refused."""
 
+import types
 from pathlib import Path
 
 import ledgerline as ll
 import numpy as np
 import pytest
 import xarray
+from ledgerline._large_copy import LargeCopy
+from ledgerline._state import Watcher
 from test_program_order import both_ways, kernel, program
 
 STEPS = "for t in range(5):\n    step.map(y)"
@@ -258,3 +261,79 @@ def test_loaded_results_refuse_a_later_runs_arrays(scene):
     with pytest.raises(ll.Error, match="has changed since"):
         before["y"]
     assert (kept == 1).all()
+
+
+@pytest.mark.parametrize("decorator", ["", "@classmethod"])
+def test_a_bound_method_that_is_an_argument_is_checked(scene, decorator):
+    before = f"{DRAW}class Model:\n    {decorator}\n    def flux(self, h): return h + k\n{GIVEN}"
+    assert "`k`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Model().flux)"))
+
+
+STAGED = """
+@functools.cache
+def staged(day):
+    np.save(path := f"{folder()}/{day}.npy", days[day])
+    return path
+"""
+
+
+@pytest.mark.parametrize(
+    ("before", "value"),
+    [
+        (
+            "def series(k): return functools.cache(lambda t: k * t)\nrain, loss = series(3), series(2)",
+            "rain(t) - loss(t)",
+        ),
+        ("@functools.cache\ndef folder(): return tempfile.mkdtemp(dir='.')" + STAGED, "np.load(staged(t))"),
+        (
+            "made = []\ndef folder():\n    made or made.append(tempfile.mkdtemp(dir='.'))\n    return made[0]" + STAGED,
+            "np.load(staged(t))",
+        ),
+    ],
+    ids=["two of one factory", "in a cached folder", "in a lazy folder"],
+)
+def test_cached_results_that_rightly_differ_are_not_compared(scene, before, value):
+    block = "for t in range(5):\n    days[t] = t\n    step.map(y)"
+    assert (
+        scene.run("--nodes", 2, program(scene, f"days = {{}}\n{before}" + kernel(f"h += {value}"), block))["y"] == 10
+    ).all()
+
+
+def test_an_argument_that_is_defined_anew_for_each_call_starts_no_new_search(monkeypatch):
+    searches, search = [], Watcher._discover
+    monkeypatch.setattr(Watcher, "_discover", lambda self, compare: searches.append(search(self, compare)))
+
+    @ll.kernel
+    def step(h: ll.Update, law):
+        h[:] = law(h)
+
+    with ll.Flow() as flow:
+        y = flow.tile("y", 1)
+        for _ in range(8):
+            monkeypatch.setitem(globals(), "plus_one", types.FunctionType(plus_one.__code__, globals()))
+            step(y, plus_one)
+        assert flow.read(y) == 8 and len(searches) == 1
+
+
+def plus_one(h):
+    return h + 1
+
+
+def test_kernels_that_close_over_one_large_array_share_its_copy(monkeypatch):
+    copies, copy = [], LargeCopy.__init__
+    monkeypatch.setattr(LargeCopy, "__init__", lambda self, array: copies.append(copy(self, array)))
+
+    def make(big):
+        @ll.kernel
+        def step(h: ll.Update):
+            h += big[5]
+
+        return step
+
+    big = np.zeros(9 << 20)
+    with ll.Flow() as flow:
+        y = flow.tile("y", 1)
+        for value in (1, 1, 1, 2):
+            big[5] = value
+            make(big)(y)
+        assert flow.read(y) == 5 and len(copies) == 2
