@@ -35,6 +35,7 @@ the C library, and tells AddressSanitizer to accept its place.
 | An input behind `ln -sf`, one that SQLite opened in a hidden folder, and one that `find` found were missed | Making a link counted for its target, opening for update counted as a cache, and only `opendir` as a listing | Each is told apart |
 | Packages and listings behind a shell wrapper, a module of `import_module`, and a file that is only dated were missed | They were left to a check that did not run, or were not noted | They are noted |
 | A program's own links and renamed folders, cleared caches, a file that it had waited for, and a terminal's variables refused a resume | Too much counted | What the program made first is its own, also with its folder. `eval "$(…)"`, an environment that is handed to a child and the standard library no longer count as asking |
+| An old Fortran log or raster elsewhere refused a resume | Both are opened for reading before they are written | Outside the watch, a file that the program also writes doesn't count. So a state that it keeps there is missed, as before |
 
 **Cost.** Four system calls for each new path. More resumes need `--resume`, such as those of a script that hands `os.environ` on, from a terminal with variables of its own.
 

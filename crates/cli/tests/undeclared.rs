@@ -375,20 +375,18 @@ fn known_issue_the_first_file_of_its_kind_can_appear_in_a_listed_folder_before_a
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_old_log_elsewhere_that_is_opened_for_update_refuses_a_resume() {
-    let log = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&log, "old").unwrap();
-    let scene = scene(
-        &format!(
-            "exec 7<>{}; until grep -sq Updated out/.ledgerline-state/*/reads; do sleep 0.05; done; echo $$ >&7",
-            log.path().display()
-        ),
-        &[],
-    );
-    kill(&scene, "./model");
-    release(&scene);
-    assert_eq!(scene.run(OPTIONS, "./model").code, Some(0), "known issue");
+fn an_old_output_elsewhere_that_is_opened_for_reading_first_stops_no_resume() {
+    let noted = "until grep -sq 'Read\\|Updated' out/.ledgerline-state/*/reads; do sleep 0.05; done";
+    for (open, write) in [("exec 7<>$log", "echo $$ >&7"), ("cat $log", "echo $$ >$log")] {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&log, "old").unwrap();
+        let scene = scene(&format!("log={}\n{open}\n{noted}\nsleep 0.2\n{write}", log.path().display()), &[]);
+        let run = start(&scene, "./model");
+        signal(run.pid(), libc::SIGTERM);
+        run.wait();
+        release(&scene);
+        went_on(scene.run(OPTIONS, "./model"));
+    }
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use ledgerline_host::is_python;
@@ -36,6 +37,9 @@ const SYSTEMS: [&str; 13] = [
 /// Unless it calls one of these, a script lists a folder only to import from it, or to find a file's sidecars.
 const WORDS_OF_LISTING: [&str; 8] =
     ["glob", "iglob", "iterdir", "listdir", "open_mfdataset", "rglob", "scandir", "walk"];
+
+/// The least time between two looks at the files that are open for update. Each save gives an occasion.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// With one of these, a script may be steered by a file that it never opens.
 const WORDS_OF_DATING: [&str; 5] = ["getmtime", "getsize", "st_mtime", "st_mtime_ns", "st_size"];
@@ -79,6 +83,9 @@ pub(super) struct Asked {
     are_packages_compared: bool,
     python_path: Vec<PathBuf>,
     seen: HashMap<PathBuf, Use>,
+    /// The files that were opened for update, as they were then.
+    updated: Vec<(PathBuf, Option<Stat>)>,
+    next_look: Instant,
 }
 
 impl Asked {
@@ -104,6 +111,8 @@ impl Asked {
             are_packages_compared: job.is_single_threaded(),
             python_path,
             seen: HashMap::new(),
+            updated: Vec::new(),
+            next_look: Instant::now(),
         }
     }
 
@@ -111,6 +120,9 @@ impl Asked {
         if kind == ASKS {
             let name = name.to_str().filter(|name| environment::may_be_a_setting(name));
             return name.into_iter().for_each(|name| self.notes.add(&Note::Asked(name.into(), value_hash(name))));
+        }
+        if Instant::now() >= self.next_look {
+            self.note_written();
         }
         let named = Path::new(name);
         if named.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
@@ -142,8 +154,8 @@ impl Asked {
             (LISTS | READS, _) if path.is_dir() => self.note_listing(&path),
             (_, Some(Use::Made)) => {}
             (MAKES | NAMES, before) => {
-                // Libraries keep caches in hidden folders, which they read and then write.
-                if before == Some(Use::Read) && path.parent().is_some_and(is_hidden) {
+                // Libraries read their caches before they write them, and GDAL its outputs.
+                if before == Some(Use::Read) && !self.is_watched(&path) {
                     self.notes.add(&Note::Cache(path.clone().into()));
                 }
                 self.notes.add(&Note::Made(path.clone().into()));
@@ -154,7 +166,7 @@ impl Asked {
                 if path != named {
                     self.notes.add(&Note::Link(named.into(), path.clone().into()));
                 }
-                if before != Some(Use::Read) && !path.ancestors().take(2).any(|it| self.watched.contains(it)) {
+                if before != Some(Use::Read) && !self.is_watched(&path) {
                     let stat = Stat::of(&path, self.folder.out());
                     self.notes.add(&Note::Read(
                         path.clone().into(),
@@ -163,6 +175,7 @@ impl Asked {
                     ));
                     if kind == UPDATES {
                         self.notes.add(&Note::Updated(path.clone().into()));
+                        self.updated.push((path.clone(), stat));
                     }
                 }
                 if before == Some(Use::Looked) {
@@ -180,6 +193,17 @@ impl Asked {
             }
             _ => {}
         }
+    }
+
+    fn is_watched(&self, path: &Path) -> bool {
+        path.ancestors().take(2).any(|it| self.watched.contains(it))
+    }
+
+    /// A file that is opened for update is an input, unless it changes while the program runs, as a log does.
+    fn note_written(&mut self) {
+        let written = self.updated.extract_if(.., |(path, then)| Stat::of(path, self.folder.out()) != *then);
+        written.for_each(|(path, _)| self.notes.add(&Note::Cache(path.into())));
+        self.next_look = Instant::now() + LOOK_EVERY;
     }
 
     fn note_listing(&mut self, folder: &Path) {
@@ -221,6 +245,12 @@ impl Asked {
     }
 }
 
+impl Drop for Asked {
+    fn drop(&mut self) {
+        self.note_written();
+    }
+}
+
 /// Whether it is a Python's own code or a conda package's, which count by their versions.
 fn is_of_an_environment(code: &Path) -> bool {
     let name = code.file_name().unwrap_or_default().as_bytes();
@@ -240,10 +270,6 @@ fn is_of_pythons_library(path: &Path) -> bool {
 
 fn is_installed(path: &Path) -> bool {
     path.iter().any(|part| part == "site-packages" || part == "dist-packages")
-}
-
-fn is_hidden(folder: &Path) -> bool {
-    folder.components().any(|part| matches!(part, Component::Normal(name) if name.as_bytes().starts_with(b".")))
 }
 
 /// Where `path` leads, as far as it exists.

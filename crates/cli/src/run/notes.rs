@@ -37,7 +37,7 @@ pub(super) enum Note {
     Made(OsString),
     /// The program has opened it for reading and writing, as Fortran does whichever it means.
     Updated(OsString),
-    /// The program keeps it in a hidden folder, and both reads and writes it.
+    /// It lies outside the watch, and the program both reads and writes it.
     Cache(OsString),
     /// The program has looked for it, and whether it [`has_contents`].
     Looked(OsString, bool),
@@ -101,7 +101,7 @@ impl Setting {
     }
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Stat {
     inode: u64,
     bytes: u64,
