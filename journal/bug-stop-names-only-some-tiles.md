@@ -12,5 +12,8 @@ only the first tile. A node learns the names by walking the list, and can't pass
 A node reports those before a save that has such a tile, and gets them back in its order to start. A program that declares its tiles first pays
 nothing. If the walk is cut short all the same, the error says that more tiles may be missing. The simulator demands every declared name unless the record was lost.
 
-Tests: `python/tests/test_lost_saves.py`. Its expected failure is a read of more than 16 KiB before the tiles. No bound would cover every
+One large read before eight tiles still hid them all. So the record also keeps the names of the tiles that come after the bound, up to 16 KiB between the nodes,
+and adds them when a walk is cut short. They are filed under the node that declared them, and may include some of a save that never committed.
+
+Tests: `python/tests/test_lost_saves.py`. Its expected failure is 4,000 tiles after a large read. No bound would cover every
 program, short of computing the lost values again.

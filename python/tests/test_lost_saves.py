@@ -18,16 +18,16 @@ SCRIPT = """
         probe = flow.tile("probe", {size}, group=0)
         step(probe)
         flow.read(probe)
-        tiles = [flow.tile(f"main{{n}}", 1, group=n) for n in range(8)]
-        for tile in tiles * 10_000:
+        tiles = [flow.tile(f"main{{n}}", 1, group=n) for n in range({count})]
+        for tile in tiles * (80_000 // {count}):
             step(tile)
 """
 RUN = ["run", "--out", "out", "--state", "state", "--nodes", 2, "--machines", 2, "--stall-timeout", 1]
 ALL = {"probe", *(f"main{n}" for n in range(8))}
 
 
-def lose_all_disks(scene, size):
-    words = [*RUN, "--save-every", 2, scene.script(SCRIPT.format(size=size))]
+def lose_all_disks(scene, size, count=8):
+    words = [*RUN, "--save-every", 2, scene.script(SCRIPT.format(size=size, count=count))]
     interrupt(scene, words, ["status", "--state", "state"])
     for disk in list(scene.folder.glob("state/*/disks-*/machine-*")):
         shutil.rmtree(disk)
@@ -43,6 +43,10 @@ def test_an_error_that_may_not_name_all_tiles_says_so(scene):
     assert "and any that come after a flow.read" in lose_all_disks(scene, 10_000)["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record keeps only 16 KiB of the values read")
-def test_known_issue_tiles_that_come_after_a_large_read_are_not_named(scene):
-    assert set(lose_all_disks(scene, 10_000)["missing_tiles"]) == ALL
+def test_tiles_that_come_after_a_large_read_are_named(scene):
+    assert sorted(lose_all_disks(scene, 10_000)["missing_tiles"]) == sorted(ALL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record keeps only 16 KiB of values and of names")
+def test_known_issue_many_tiles_that_come_after_a_large_read_are_not_all_named(scene):
+    assert len(lose_all_disks(scene, 10_000, count=4000)["missing_tiles"]) == 4001

@@ -568,6 +568,7 @@ impl Coordinator {
                 run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, has_part));
             }
             Report::FirstReads(log) if log.len() > run.record.first_reads.len() => run.record.first_reads = log,
+            Report::LateTiles(names) => run.assignment_mut(node).late_tiles = names,
             Report::NothingToCopy(_) | Report::FirstReads(_) => {}
             // A node reports each version that is gone, and one roll-back answers them all.
             Report::Gone { .. } if self.recovery.will_roll_back() => {}

@@ -90,6 +90,9 @@ pub(crate) struct Assignment {
     pub tasks: u64,
     /// What this incarnation last reported.
     pub counters: Counters,
+    /// See [`Report::LateTiles`](ledgerline_core::control::Report::LateTiles).
+    #[serde(default)]
+    pub late_tiles: Vec<String>,
 }
 
 /// How many [`Record::past_epochs`] are kept.
@@ -121,6 +124,7 @@ impl Record {
         self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
         if !self.may_have_saves() && !has_exports {
             (self.software, self.first_reads) = Default::default();
+            self.nodes.iter_mut().for_each(|assignment| assignment.late_tiles.clear());
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {

@@ -56,7 +56,18 @@ impl Stall {
         self.lacks.contains_key(&node)
     }
 
-    pub fn missing(&mut self, run: &mut Run, node: NodeId, tiles: Vec<String>, is_partial: bool, all_answered: bool) {
+    pub fn missing(
+        &mut self,
+        run: &mut Run,
+        node: NodeId,
+        mut tiles: Vec<String>,
+        is_partial: bool,
+        all_answered: bool,
+    ) {
+        if is_partial {
+            let late = run.assignment(node).late_tiles.iter().filter(|&name| !tiles.contains(name));
+            tiles.extend(Vec::from_iter(late.cloned()));
+        }
         run.nodes.edit(node, |state| state.phase = Phase::Missing);
         let Lack { mut tried, met_silence, .. } = self.lacks.remove(&node).unwrap_or_default();
         // A holder that has restarted since may not have been asked, in either of its folders.

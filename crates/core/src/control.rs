@@ -395,6 +395,9 @@ pub enum Report {
     Broken(String),
     /// Its host could not start it, since all its machine's ports for nodes are in use.
     NoPort(String),
+    /// The names of the first tiles that it has declared after more reads than fit in [`Report::FirstReads`]. All nodes'
+    /// together have at most as many bytes. It comes before a save that has them.
+    LateTiles(Vec<String>),
     /// The run can't succeed.
     Failed {
         /// What is wrong, where, and what to do.

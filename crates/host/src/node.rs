@@ -317,7 +317,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
-        Report::Spoilt(_) => false,
+        Report::Spoilt(_) | Report::LateTiles(_) => false,
     }
 }
 

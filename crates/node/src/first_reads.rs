@@ -1,9 +1,11 @@
 //! The values of `flow.read` that come before some of a node's tiles are declared. The coordinator keeps them in its
-//! record, so that the node can walk to those tiles and name them when every disk with those values is lost.
+//! record, so that the node can walk to those tiles and name them when every disk with those values is lost. Past a bound on
+//! the values it keeps the tiles' names instead.
 
 use std::ops::Range;
 
 use ledgerline_core::control::{MOST_FIRST_READS, Report};
+use ledgerline_core::{NodeId, TileId};
 
 #[derive(Default)]
 pub(crate) struct FirstReads {
@@ -13,6 +15,9 @@ pub(crate) struct FirstReads {
     tiles: usize,
     needed: usize,
     reported: usize,
+    /// How many tiles the node had declared at the first read that did not fit, and how many later ones it has named.
+    early_tiles: Option<usize>,
+    named: usize,
 }
 
 impl FirstReads {
@@ -22,6 +27,8 @@ impl FirstReads {
             self.count(tiles);
             self.log.resize(place.start, 0);
             self.log.extend(value);
+        } else {
+            self.early_tiles.get_or_insert(tiles);
         }
     }
 
@@ -30,6 +37,16 @@ impl FirstReads {
         self.count(tiles);
         let is_more = std::mem::replace(&mut self.reported, self.needed) < self.needed;
         is_more.then(|| Report::FirstReads(self.log[..self.needed].to_vec()))
+    }
+
+    /// The other report to make before a save, if more of the node's later `tiles` fit in its share of the record.
+    pub fn report_late(&mut self, tiles: &[(TileId, String)], nodes: NodeId) -> Option<Report> {
+        let names = tiles[self.early_tiles?..].iter().scan(MOST_FIRST_READS / usize::from(nodes), |room, (_, name)| {
+            *room = room.checked_sub(name.len() + 1)?;
+            Some(name.clone())
+        });
+        let names = Vec::from_iter(names);
+        (std::mem::replace(&mut self.named, names.len()) < names.len()).then_some(Report::LateTiles(names))
     }
 
     fn count(&mut self, tiles: usize) {

@@ -204,7 +204,9 @@ impl<K: Named> Node<K> {
 
     /// Call it before each part of a save is written.
     pub(crate) fn report_first_reads(&mut self) {
-        self.first_reads.report(self.names.len()).into_iter().for_each(|report| self.out.report(report));
+        let nodes = self.started().layout.nodes();
+        let late = self.first_reads.report_late(&self.names, nodes);
+        self.first_reads.report(self.names.len()).into_iter().chain(late).for_each(|report| self.out.report(report));
     }
 
     #[cold]
