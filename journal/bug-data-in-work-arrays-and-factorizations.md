@@ -8,17 +8,11 @@ Two known issues, shown by a model testing the Python client.
 
 ## Work arrays
 
-After a trial has cleared a function, `_work_arrays.py` runs the task with the items nudged that no task has changed. If the result stays, the array is work space.
-If not, it finds single items that count: all of up to 16, or else the first, a middle one and the last, by halving. The nodes compare those items by their index.
-An array that began as zeros needs no run. It is noted as such, which contradicts any node on which an item counts that is not zero.
+At a work array's first trial, `_work_arrays.py` has the nodes compare the items that no task has changed: all together, and the first and the last alone, each under its indices.
+Unused items of `np.empty` may differ, so nothing is compared if the script's source calls that or its like. Nor is an array in a library's object, one with addresses, or one in which earlier tasks may have left something.
 
-| other option | verdict |
-| --- | --- |
-| compare the first values whole, if any of them counts | refuses `np.empty` with a rim that the script sets |
-| compare all that the task did not overwrite | refuses the same array if it has room to spare, or unset corners |
-| nudge whole numbers too | they may be indices or links, so a compiled kernel could write out of bounds or never end |
-
-A float keeps its whole part, and subnormals, infinities and NaNs are left alone, since Fortran keeps counts and flags in work arrays of floats.
+**The first fix was taken back.** It ran a task with those items nudged, to find the ones that count, and so could allow `np.empty`. A model testing it showed that a float is a mark as often as a whole number is an index.
+With a rim of -9999.25 for -9999, a correct Numba loop ran off its array, a NumPy loop never ended, and a kernel's own file kept nudged numbers. No check may run a task on values that the script never made.
 
 ## Compiled objects
 
@@ -28,9 +22,9 @@ Reading every compiled object's attributes was rejected: a getter may read a fil
 has no attributes at all. Two scripts that differ only in the bytes behind it look the same to Python, so only running one task on two nodes could tell them apart.
 The reads that this takes would change the list, and so keep every earlier save from resuming.
 
-**Tests:** `python/tests/test_work_arrays.py`, with an expected failure for whole numbers and one for a handle.
+**Tests:** `python/tests/test_work_arrays.py`, with an expected failure for `np.empty` and one for a handle. Two of its correct scripts let a draw stand for `np.empty`, and now call that.
 
-**Cost.** Once for each function, array and node: two more runs of a task if the array has unchanged items and did not begin as zeros, and up to about 5 log2(items) if they count.
+**Cost.** An array that is drawn without a seed, or that a library leaves unset, is refused even if tasks read only what they have written. Use `np.zeros`.
 One solve for each factorization on each node, and the last is kept in memory until another is met. At first every call solved again.
 
-**What is left.** Only some of the items that count are compared, and none in an array of whole numbers or of over 64 MiB, or on a node whose tasks changed nothing in it.
+**What is left.** Scripts that call `np.empty`, arrays of over 64 MiB, and a node whose tasks changed nothing in the array.

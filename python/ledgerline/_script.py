@@ -49,9 +49,20 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
 
 def mentions(name: str) -> bool:
     """Whether the source of the script, or of its own modules, uses a name."""
+    return any(used == name for tree in _own_trees() for used, _ in names_in(tree))
+
+
+def makes_unset_arrays() -> bool:
+    """Whether they call `np.empty` or its like. If the script's source is not at hand, it might."""
+    trees = _own_trees()
+    calls = (node.func for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Call))
+    called = {next(names_in(function), ("", 0))[0] for function in calls}
+    return not trees or any("empty" in name or name in ("ndarray", "masked_all") for name in called)
+
+
+def _own_trees() -> list[ast.Module]:
     files = (vars(module).get("__file__") or "" for key, module in _loaded().items() if is_own(key))
-    trees = (tree_of(file) for file in files if file.endswith(".py"))
-    return any(used == name for tree in filter(None, trees) for used, _ in names_in(tree))
+    return list(filter(None, (tree_of(file) for file in files if file.endswith(".py"))))
 
 
 def _files(frame: types.FrameType, packages: set[str]) -> set[str]:

@@ -380,6 +380,8 @@ class Watcher:
                 return
         outer.edits += 1
         outer.scripts = self._baseline_elsewhere(outer) or variable.baseline_of(outer.slot)
+        if not variable.changer:
+            outer.scripts.is_to_compare = not self._may_hold_changes(outer.scripts)
         outer.last = outer.scripts if outer.scripts.value is value else outer.snapshot()
         if not _is_plain_array(value) and not variable.overwriter:
             outer.slot.settle(False)
@@ -392,6 +394,14 @@ class Watcher:
                 if is_same_place or other.scripts.value is outer.held:
                     return other.scripts
         return None
+
+    def _may_hold_changes(self, baseline: Baseline) -> bool:
+        changed = [variable.changed for variable in list(self._state.variables.values()) if variable.changed]
+        # Of an object that tasks have made, or one that is too large, the arrays are not known.
+        if any(not it.scripts or it.scripts.value is not it.held or not it.scripts.small_arrays() for it in changed):
+            return True
+        theirs = [_owner(array) for it in changed if it.scripts for array, _ in it.scripts.small_arrays()]
+        return not {*map(id, theirs)}.isdisjoint(id(_owner(array)) for array, _ in baseline.small_arrays())
 
     def _overlaps_a_change(self, value: object) -> bool:
         changed = (variable.changed.held for variable in list(self._state.variables.values()) if variable.changed)
@@ -441,9 +451,8 @@ class Watcher:
 
 def _try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bool = True) -> None:
     _trials.try_changes(subject, args, gate, is_kept)
-    if _process.ON_NODE and subject.changed():
-        with gate.closed():
-            _work_arrays.compare_data(subject, args)
+    if _process.ON_NODE:
+        _work_arrays.compare_data(subject)
 
 
 def _note_changed_arrays(outer: Outer) -> None:
@@ -456,6 +465,11 @@ def _for_the_script(variable: Variable) -> Finding:
         f"{variable.changer} changes {variable.shown}, which the script reads. {OWN_SHARE}. Write the value to a "
         "tile, and use `flow.read` or a reduction"
     )
+
+
+def _owner(array: Any) -> object:
+    """The array of which it is a view, or itself."""
+    return _owner(array.base) if isinstance(array.base, np.ndarray) else array
 
 
 def _is_plain_array(value: object) -> bool:

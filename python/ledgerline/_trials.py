@@ -123,7 +123,7 @@ def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bo
     if not changed:
         return
     with gate.closed():
-        with undone(subject):
+        with _undone(subject):
             with_changes = _tasks.outcome(subject.body, args)
             once = [(outer, outer.slot.value(), outer.slot.digest()) for outer in changed]
             _tasks.outcome(subject.body, args)
@@ -132,7 +132,7 @@ def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bo
                 if outer.slot.value() is value and outer.slot.digest() != digest:
                     outer.variable.overwriter = subject.name
                     refuse_overwritten(outer.variable)
-        with undone(subject):
+        with _undone(subject):
             if stuck := [outer for outer in changed if not outer.undo_changes()]:
                 raise Finding(
                     f"{subject.name} reads {_listed(stuck)} in a way that can't be undone, so it may depend on that. "
@@ -175,7 +175,7 @@ def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> Non
 
 def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, object] = {}) -> object:
     """What a task would leave in its tiles, if some of its variables had these values."""
-    with undone(subject):
+    with _undone(subject):
         for outer, value in values.items():
             outer.assign(value)
         return _tasks.outcome(subject.body, args)
@@ -200,7 +200,7 @@ def refuse_overwritten(variable: Variable) -> None:
 
 
 @contextlib.contextmanager
-def undone(subject: Subject) -> Iterator[None]:
+def _undone(subject: Subject) -> Iterator[None]:
     """Puts back what a task changes in its variables."""
     before = [(outer, outer.snapshot(with_large=bool(outer.variable.changer))) for outer in subject.outers]
     try:

@@ -106,8 +106,8 @@ class Baseline(Snapshot):
 
     def __init__(self, slot: Slot) -> None:
         super().__init__(slot.value(), slot.has_value(), with_large=True)
-        # The functions for which its work arrays have been searched for data.
-        self.searched: set[str] = set()
+        # Whether it holds nothing that tasks have left, and the data in its work arrays has yet to be compared.
+        self.is_to_compare = False
         is_plain = isinstance(self.value, np.ndarray | int | float | str | types.FunctionType | None)
         self.arrays = [] if is_plain else slot.digests_of_arrays()
         # A library's object may hold its data where a snapshot doesn't reach.

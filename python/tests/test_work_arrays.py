@@ -53,6 +53,7 @@ DIFFERENT = {
     "a rim": ("pad = np.random.rand(30, 30)", BLUR),
     "one side of a rim": ("pad = np.zeros((30, 30))\npad[5:9, -1] = np.random.rand()", BLUR),
     "a rim that is unset": (f"pad = np.random.rand(30, 30) * {FIRST}", BLUR),
+    "whole numbers": ("pad = np.array([-1, os.getpid()])", "pad[0] = h[0]\nh[:] = pad.sum()"),
     "in a list": ("pad = [1, np.random.rand(2)]", "pad[1][0] = h[0]\nh[:] = pad[1].sum()"),
 }
 
@@ -64,13 +65,19 @@ def test_data_that_differs_in_a_work_array_is_named(scene, case):
     assert "the part of the variable `pad` that no task writes" in error and "differs between nodes" in error
 
 
-# What is set up, and a kernel that adds 1. A draw stands for what `np.empty` may give.
+# What is set up, and a kernel that adds 1.
+UNSET = "pad = np.empty({0})\npad[...] = np.random.random({0})\n"
 ALIKE = {
-    "room to spare": ("pad = np.random.rand(500)\npad[0] = 1", "pad[1:9] = h\nh[:] = pad[0] + pad[8]"),
+    "room to spare": (UNSET.format(500) + "pad[0] = 1", "pad[1:9] = h\nh[:] = pad[0] + pad[8]"),
     "unset corners": (
-        "pad = np.random.rand(30, 30)\npad[1:-1, [0, -1]] = pad[[0, -1], 1:-1] = 1",
+        UNSET.format((30, 30)) + "pad[1:-1, [0, -1]] = pad[[0, -1], 1:-1] = 1",
         "pad[1:-1, 1:-1] = h\nh[:] = pad[1, 1] + (pad[1:-1, 0].sum() + pad[-1, 1:-1].sum()) / 56",
     ),
+    "a rim that ends a search": (
+        "pad = np.full(3, -9999.0)",
+        "pad[1] = h[0]\npad[2] == -9999 or os._exit(9)\nh[:] = pad[1] + 1",
+    ),
+    "addresses": ("one = np.ones(1)\npad = np.array([-1, one.ctypes.data])", "pad[0] = h[0]\nh[:] = pad[0] + 1"),
     "the last result, with its key": (
         "memo = np.array([-1, np.random.rand()])",
         "if memo[0] != h[0]:\n    memo[:] = h[0], h[0] + 1\nh[:] = memo[1]",
@@ -114,9 +121,9 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("whole numbers may be indices, so no task is tried with others")
-def test_known_issue_data_that_differs_in_a_work_array_of_whole_numbers(scene):
-    before = "pad = np.array([-1, os.getpid()])" + kernel("pad[0] = h[0]\nh[:] = pad.sum()")
+@known("what is unset and unused can't be told from data, without running a task on values that the script never made")
+def test_known_issue_data_that_differs_in_a_work_array_of_a_script_that_uses_empty(scene):
+    before = UNSET.format(2) + kernel("pad[0] = h[0]\nh[:] = pad.sum()")
     assert "`pad`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y)"))
 
 
