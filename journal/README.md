@@ -157,6 +157,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
 - [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
 - [New checks refused clean files](bug-clean-files-were-refused.md)
+- [Code in an argument, or behind a library's base class, was not checked](bug-code-in-arguments-and-subclasses.md)
 - [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
 - [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
 - [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
@@ -173,6 +174,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Under `run`, a damaged copy of an early export was never mended](bug-damaged-early-copy-under-run.md)
 - [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
+- [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
 - [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
 - [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
@@ -185,6 +187,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Figures on the page and in `ps` misled](bug-figures-on-the-page-mislead.md)
 - [`--rates=FILE` was no input](bug-file-after-an-equals-sign-was-no-input.md)
 - [The results folder deleted files by their names alone](bug-files-deleted-by-name-alone.md)
+- [The new rules for edges misfired](bug-first-rules-for-edges-misfired.md)
 - [First values that did not fit their type were changed](bug-first-values-that-do-not-fit.md)
 - [Zeros that were flagged as missing passed again](bug-flags-among-codes.md)
 - [Flags, stations in turn, stages and datums were passed over](bug-flags-stations-and-stages.md)
@@ -205,12 +208,15 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
 - [A converted line could differ between processors](bug-lines-differed-between-processors.md)
 - [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
+- [Loaded results gave a later run's arrays](bug-load-gave-a-later-runs-arrays.md)
 - [`ll.load` listed arrays that the run had not exported](bug-load-listed-other-arrays.md)
 - [A long culvert under a small head carried too little](bug-long-culvert-under-a-small-head.md)
 - [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
 - [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
 - [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
+- [Many small inputs refused a resume](bug-many-small-inputs-refused-a-resume.md)
 - [Markers of missing values passed in other units](bug-markers-in-other-units.md)
+- [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
 - [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
 - [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
 - [New checks on series misfired](bug-new-checks-on-series-misfired.md)
@@ -230,10 +236,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
-- [The new rules for edges misfired](bug-first-rules-for-edges-misfired.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
 - [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
-- [Four things grew without a bound](bug-what-grew-without-a-bound.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
 - [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
@@ -253,19 +257,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
-- [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
-- [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
-- [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
-- [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
-- [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
-- [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
-- [Many small inputs refused a resume](bug-many-small-inputs-refused-a-resume.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
 - [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
+- [A copy that could not be made held up a move for ever](bug-rot-held-up-a-move-for-ever.md)
 - [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
@@ -274,6 +272,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
 - [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)
 - [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
+- [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
 - [A second flow in a package was dropped](bug-second-flow-in-a-package.md)
 - [A section along a tidal edge read zero](bug-section-on-a-held-edge-reads-zero.md)
 - [A sequential run took another run's results for its own](bug-sequential-run-let-go-of-its-folder.md)
@@ -292,18 +291,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
 - [Surplus copies of results stayed until `rm`](bug-surplus-copies-of-results.md)
 - [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
-- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
-- [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
-- [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
-- [Code in an argument, or behind a library's base class, was not checked](bug-code-in-arguments-and-subclasses.md)
-- [Loaded results gave a later run's arrays](bug-load-gave-a-later-runs-arrays.md)
-- [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
-- [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
-- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
-- [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
-- [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
-- [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
-- [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
@@ -327,5 +314,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
 - [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
+- [Four things grew without a bound](bug-what-grew-without-a-bound.md)
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)

@@ -410,10 +410,8 @@ impl Coordinator {
         self.startup.order_backups(&mut self.run);
     }
 
-    fn machine_up(&mut self, mut machine: Machine) {
-        // A repair doesn't start the run's program.
-        machine.has_no_cores &= !self.run.repairs;
-        let arrival = self.run.hosts.connect(&machine);
+    fn machine_up(&mut self, machine: Machine) {
+        let arrival = self.run.hosts.connect(&machine, self.run.repairs);
         let mut absent = self.run.hosts[machine.id].nodes.clone();
         self.relocation.look_again();
         // Its nodes may have missed orders. Any other machine may come and go without holding up a save.

@@ -21,6 +21,8 @@ pub(crate) struct Host {
     pub spare_workers: u32,
     pub connected: bool,
     pub has_no_cores: bool,
+    /// Whether it has none, though a repair may use it. It may be unable to start the program, which hands copies back.
+    pub is_last_resort: bool,
     /// Whether it has ever connected to this leader.
     met: bool,
     /// Whether the driver has named it, as opposed to only the record.
@@ -147,12 +149,14 @@ impl Hosts {
         self.entry(machine).evacuating = true;
     }
 
-    pub fn connect(&mut self, machine: &Machine) -> Arrival {
+    pub fn connect(&mut self, machine: &Machine, repairs: bool) -> Arrival {
         self.unheard.remove(&machine.id);
         self.set_name(machine.id, &machine.name);
         let host = self.entry(machine.id);
         let arrival = Arrival { was_away: !host.connected, first_meeting: !host.met };
-        (host.connected, host.met, host.draining, host.has_no_cores) = (true, true, false, machine.has_no_cores);
+        (host.connected, host.met, host.draining) = (true, true, false);
+        // A repair doesn't start the run's program.
+        (host.has_no_cores, host.is_last_resort) = (machine.has_no_cores && !repairs, machine.has_no_cores);
         (host.share, host.spare_workers) = (machine.share, machine.spare_workers);
         arrival
     }

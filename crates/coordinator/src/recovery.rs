@@ -178,6 +178,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             !host.accepts_nodes(run.now()),
             Some(id) == home,
             too_narrow && shared.contains(&id),
+            host.is_last_resort,
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),
             host.overload(),

@@ -17,6 +17,8 @@ pub(crate) struct Relocation {
     /// The nodes that have been sent to their places under a new node count, and when the last ones were.
     sent: BTreeSet<NodeId>,
     sent_at: Option<Time>,
+    /// Since when all nodes have run, and a look has waited for their copies.
+    waits_since: Option<Time>,
     /// Copies of the committed save that keep failing.
     trouble: Option<Trouble>,
 }
@@ -58,10 +60,12 @@ impl Relocation {
     /// Empties the machines that are to be left, and then spreads a run that spans too few. A move takes a disk out of
     /// reach for a while, so it waits until all copies are made.
     pub fn poll(&mut self, run: &mut Run) {
-        if !run.copies_are_made() {
+        if run.copies_are_made() {
+            self.trouble = None;
+        } else if !self.has_waited_in_vain(run) {
             return;
         }
-        self.trouble = None;
+        self.waits_since = None;
         if run.all_computed() || !std::mem::take(&mut self.changed) {
             return;
         }
@@ -85,6 +89,13 @@ impl Relocation {
             }
         }
         move_some(run, leaving.into_iter().map(|node| (node, Destination::Elsewhere)));
+    }
+
+    /// A copy whose source has rotted is mended only by the next save, which may need the move.
+    fn has_waited_in_vain(&mut self, run: &mut Run) -> bool {
+        let waits = self.changed && run.nodes.all_running() && !run.repairs;
+        self.waits_since = waits.then(|| self.waits_since.unwrap_or(run.now()));
+        self.waits_since.is_some_and(|since| run.clock.due(since + run.config.stall_timeout))
     }
 
     /// An `owner` has failed to copy the committed save to a backup. It mends its own disk by itself.

@@ -101,6 +101,12 @@ impl History {
     /// Whether faults have hit all disks of this manifest but the `unseen`.
     fn is_struck(&self, manifest: &Manifest, unseen: &BTreeSet<NodeId>) -> bool {
         self.disks_of(manifest).iter().all(|&disk| self.is_hit(disk, manifest.save) || unseen.contains(&disk))
+            || self.is_done_without(manifest)
+    }
+
+    /// A part without tasks that has lost all its copies is not made again, so that loss is never mended.
+    fn is_done_without(&self, manifest: &Manifest) -> bool {
+        self.done_without.contains(&(manifest.save.epoch, manifest.save.number, manifest.node))
     }
 
     /// The fewest tasks that the run may go on from. A registry that has lost its true record must still find what it
@@ -112,7 +118,7 @@ impl History {
         };
         let is_excused = |manifest: &Manifest| {
             let is_damaged = self.disks_of(manifest).iter().any(|&disk| self.is_hit(disk, manifest.save));
-            self.is_struck(manifest, unseen) && (is_damaged || self.was_out_of_sight)
+            self.is_struck(manifest, unseen) && (is_damaged || self.is_done_without(manifest) || self.was_out_of_sight)
         };
         let mut saved = self.manifests.values().filter(|manifest| self.stands_for_confirmed(manifest.save));
         if saved.any(|manifest| is_excused(manifest)) { 0 } else { self.confirmed }

@@ -267,3 +267,42 @@ fn a_node_whose_program_does_not_start_on_a_machine_without_cores_moves() {
     }
     assert_eq!((stage.view().state, stage.nodes[&1].machine), (State::Running, 1));
 }
+
+/// The simulator met this: an owner's own copy had rotted, and only a save, which needed the move, could mend it.
+#[test]
+fn copies_that_are_never_made_hold_up_a_move_only_for_the_stall_timeout() {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    stage.slow_to_copy = true;
+    stage.happen(Event::MachineLost(1));
+    stage.happen(spare(2));
+    stage.wait(290);
+    assert_eq!(spread(&stage), 1);
+    stage.wait(20);
+    assert_eq!(spread(&stage), 2);
+}
+
+/// Repairs a save on machines 0 and 1, which are drained. Machines 2 and 3 have no cores. Returns where its nodes end up.
+fn repaired_beside(with_cores: &[MachineId]) -> BTreeSet<Option<MachineId>> {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.save(5);
+    repair(&mut stage);
+    let login_host = |id| Event::MachineUp(Machine { id, has_no_cores: true, ..Machine::default() });
+    let up = [0, 1].iter().chain(with_cores).map(|&id| spare(id)).chain([2, 3].map(login_host));
+    up.chain([0, 1].map(Event::MachineDraining)).for_each(|event| stage.run.handle(stage.now, event));
+    stage.wait(20);
+    BTreeSet::from([0, 1].map(|node| stage.record.as_ref().unwrap().machine(node)))
+}
+
+#[test]
+fn a_repair_puts_copies_on_machines_without_cores_last() {
+    assert_eq!(repaired_beside(&[4, 5]), BTreeSet::from([Some(4), Some(5)]));
+    assert_eq!(repaired_beside(&[4]), BTreeSet::from([Some(2), Some(4)]));
+}
+
+/// Only the run's program hands copies back, and such a machine may be unable to start it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_draining_all_machines_with_cores_leaves_a_save_only_on_those_without() {
+    assert_ne!(repaired_beside(&[]), BTreeSet::from([Some(2), Some(3)]), "known issue");
+}
