@@ -20,7 +20,7 @@ The stand-in sees each call's arguments and its fresh result. The nodes, and lat
 | it is not what this node's own cache holds | a temporary folder, a handle, work space |
 | the script has changed nothing that the function reads | an object with an address in it |
 | the function names `np.empty` or the process's id | a folder for each process |
-| the function reaches another cache, or a variable that tasks change | a file in a cached temporary folder |
+| the function reads a variable that tasks change | a file in a temporary folder that a task has made |
 | the script's source names `cache_clear` | a cache that is emptied for each member |
 | a node's cache has dropped a result | `lru_cache(2)` of a step's forcing, in a loop over members |
 
@@ -35,6 +35,9 @@ Scripts written against the first version found two regressions. It refused any 
 alike on all nodes. Now a trial in mid-run refuses only if two stand-ins disagree. And freeing a stand-in's result ran its `__del__`, which removed the script's folder. Such results are kept.
 
 A model testing the fix found two more refusals: two cached closures of one factory had one name, so each is numbered, and a path in a cached folder was compared.
+
+It also found a wrong result that the trial itself caused: the stand-in read on in an open file, so later steps got later records. Now there is no stand-in if the kernel reaches
+anything that can't be pickled, or for a function that uses another cache. Those are tried at the end, as before. An effect through a bare descriptor or a library's own state is still repeated.
 
 The first version also looked for `cache_clear` in the files of all frames. `functools.py` was among them, so nothing was ever compared.
 

@@ -19,6 +19,9 @@ methods of those names, and compares the data under them.
 A model testing the fix found that a bound method was missed, as its pickle has only its object and its name. And a function that the loop defined anew counted as new code at each call,
 which took quadratic time. Code is now told apart by its name and its code object.
 
+It refused correct scripts, too: for what an argument's `__str__` or `copy` read, and for a seeded draw from a subclass of a distribution. So an argument's text forms and its methods with an array's names
+are not followed, nor a base class's generator.
+
 **Tests:** `test_code_that_is_an_argument_is_checked` and `test_what_a_librarys_base_class_reads_is_compared` in `python/tests/test_look_alikes.py`.
 
 **Cost.** A second search for such kernels, and a call into Python for each such argument.

@@ -7,6 +7,8 @@ import contextlib
 import enum
 import functools
 import itertools
+import pickle
+import types
 import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -61,6 +63,10 @@ class Caches:
 
     def try_empty(self, subject: Subject, caches: list[Any], args: tuple[Any, ...], gate: Gate) -> None:
         """Runs a task that has just used these caches again, with what they remember and without."""
+        # To call a function again may move a file or a cursor on, which can't be undone. Another cache may hold one.
+        caches = [it for it in caches if not Reach({}).explore({}, [("", it.__wrapped__)]).caches.keys() - {id(it)}]
+        if not caches or any(_may_hold_a_handle(outer.slot.value()) for outer in subject.outers):
+            return
         with gate.closed():
             remembered = outcome_of(subject, args)
             for cache in caches:
@@ -117,8 +123,7 @@ class Caches:
         read = {(id(place.owner if place.keys else place.root), place.key()) for place in reach.places.values()}
         return (
             any((id(outer.owner()), outer.place.key()) in read for outer in varying)
-            # Another cache, or what tasks have made, may give it this node's own folder or handle.
-            and not reach.caches.keys() - {id(cache)}
+            # What tasks have made may be this node's own folder.
             and not any((id(outer.owner()), outer.place.key()) in read for outer in subject.changed())
             and not (reach.attributes & _UNSET or _tasks.identities_named(reach.attributes))
             and not self._are_emptied
@@ -140,6 +145,16 @@ class Caches:
         if value is None or isinstance(value, (*SCALARS, enum.Enum, np.dtype)):
             return f"{type(value).__name__} {_digest(value)}"
         return self._name(value)
+
+
+def _may_hold_a_handle(value: object) -> bool:
+    if isinstance(value, types.FunctionType | np.ndarray) or hasattr(type(value), "cache_clear"):
+        return False
+    # Any exception can come out of pickling, and all mean that the value is not just data.
+    with contextlib.suppress(Exception):
+        pickle.dumps(value, protocol=5, buffer_callback=lambda _: None)
+        return False
+    return True
 
 
 def _with_clean_ups(value: object) -> list[object]:

@@ -49,6 +49,9 @@ class Frozen:
 def _outer_values(function: types.FunctionType, seen: set[object]) -> Iterator[tuple[str, object]]:
     """What a function loads from outside, also through modules and the plain functions that are compiled with it."""
     seen.add(function)
+    # What runs in `objmode` reads its variables at each call.
+    if "objmode" in function.__code__.co_names:
+        return
     cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
     for code in nested(function.__code__):
         name = ""

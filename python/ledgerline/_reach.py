@@ -34,6 +34,8 @@ from ._native import Kernel
 from ._source import inner, nested
 
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
+# An argument's methods that are not followed: a kernel that names one of an array's most likely calls it on a tile.
+_SELDOM_MEANT = {"__str__", "__format__", "__del__", *(name for name in dir(np.ndarray) if name[0] != "_")}
 
 
 class Place(NamedTuple):
@@ -112,7 +114,9 @@ class Reach:
             for label, value in values:
                 self._follow(label, value)
             for code, is_itself in (given or {}).items():
-                self._follow(code.__name__, code) if is_itself else self._class(code, is_named=False)
+                self._follow(code.__name__, code) if is_itself else self._class(
+                    code, is_named=False, left_out=_SELDOM_MEANT
+                )
         return self
 
     def reads(self, name: str) -> bool:
@@ -188,8 +192,9 @@ class Reach:
             elif not is_computed and not name.startswith("__"):
                 self._variable(f"{label}.{name}", _below(place, name, own.get(name, shared)))
         if self._into_bases and (used := used_by_bases(kind)):  # type: ignore[arg-type]
-            # Only what it held at first, and no flag, count or cache of the library's.
+            # Only what it held at first, and no flag, count, cache or generator of the library's.
             data = (name for name in sorted(own.keys() & used) if is_data_of_a_base(kind, name, own[name]))
+            data = (name for name in data if not is_generator(own[name]))
             for name in map(str, self._inside.setdefault(f"{label} (its base's data)", list(data))):
                 self._variable(f"{label}.{name}", _below(place, name, own.get(name)))
 
@@ -286,7 +291,7 @@ class Reach:
             return names_in_code(code)
         return names_of(step for part in nested(code) if part not in skipped for step in dis.get_instructions(part))
 
-    def _class(self, kind: type, is_named: bool) -> None:
+    def _class(self, kind: type, is_named: bool, left_out: Container[str] = ()) -> None:
         by_bases, compiled = used_by_bases(kind), _compiled_methods(kind)
         self.has_met_a_base |= bool(by_bases or compiled)
         for name, method in compiled.items() if self._into_bases else ():
@@ -299,7 +304,7 @@ class Reach:
             if issubclass(base, enum.Enum):
                 members = Place(base, ("_member_map_",), base, base._member_map_, "_member_map_", False)
                 self.places[base.__name__, id(base)] = members
-            for name, value in list(vars(base).items()):
+            for name, value in [item for item in vars(base).items() if item[0] not in left_out]:
                 is_special, is_used = name.startswith("__"), name in self.attributes or name in self._assigned
                 is_used |= self._into_bases and name in by_bases and not is_special
                 if hasattr(type(value), "__get__"):

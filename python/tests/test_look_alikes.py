@@ -1,5 +1,6 @@
 """Ordinary scripts that resemble what the checks refuse, each beside the mistake that must still be refused."""
 
+import subprocess
 import types
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import ledgerline as ll
 import numpy as np
 import pytest
 import xarray
+from conftest import COMMAND
 from ledgerline._large_copy import LargeCopy
 from ledgerline._state import Watcher
 from test_program_order import both_ways, kernel, program
@@ -337,3 +339,42 @@ def test_kernels_that_close_over_one_large_array_share_its_copy(monkeypatch):
             big[5] = value
             make(big)(y)
         assert flow.read(y) == 5 and len(copies) == 2
+
+
+@pytest.mark.parametrize(
+    "file", ["file = open('rain')\ndef source(): return file", "@functools.cache\ndef source(): return open('rain')"]
+)
+def test_no_stand_in_reads_on_in_the_scripts_file(scene, file):
+    Path("rain").write_text("0\n" * 20 + "1\n" * 99)
+    before = f"{file}\n@functools.cache\ndef rain(t): return float(source().readline())"
+    script = program(scene, before + kernel("h += rain(t)"), "for t in range(25):\n    step.map(y)")
+    done = subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", script], capture_output=True, text=True)
+    # The script leans on a file's position, so the last trial may refuse it. A result must be plain Python's.
+    assert "has remembered" in done.stderr if done.returncode else (ll.load("out")["y"] == 5).all()
+
+
+UNUSED = "began = time.time()\nclass Rate:\n    k = 1\n    def {}(self): return str(began)\ngiven = Rate()"
+# What is set up, and a kernel that adds 1 to `h`.
+NOT_READ = {
+    "a text form": (UNUSED.format("__str__"), "h += x.k"),
+    "a method with an array's name": (UNUSED.format("copy"), "h[:] = h.copy() + x.k"),
+    "a seeded draw": (
+        "from scipy import stats\nclass Own(stats.rv_continuous):\n    def _ppf(self, q): return q\n"
+        "own, given = Own(a=0, b=1), 0",
+        "np.random.seed(t)\nh += own.rvs() < 1",
+    ),
+    "a call back from Numba": (
+        "import numba\ndef now(): return t\n@numba.njit\ndef get():\n    with numba.objmode(r='i8'):\n"
+        "        r = now()\n    return r\ngiven = ll.each(range(6))",
+        "h += 1 if t < x else get() == t",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", NOT_READ)
+def test_what_no_task_reads_or_freezes_is_not_compared(scene, case):
+    before, body = NOT_READ[case]
+    before += kernel(body, parameters="h: ll.Update, x")
+    assert (
+        scene.run("--nodes", 2, program(scene, before, "for t in range(5):\n    step.map(y, given)"))["y"] == 5
+    ).all()
