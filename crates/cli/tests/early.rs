@@ -418,13 +418,14 @@ fn a_cluster_computes_a_lost_part_again_if_no_save_covers_it() {
 
 #[test]
 fn a_part_that_is_lost_between_two_saves_is_computed_again_and_the_run_saves_on() {
-    for harm in [remove as fn(&PathBuf), damage] {
+    for (harm, nodes) in [(remove as fn(&PathBuf), 1), (damage, 1), (remove, 2), (damage, 2)] {
         let scene = Scene::new();
         let cluster = StandIn::up(&scene, "--machines 3 --silence 3000");
         let frames = Frames::new(&scene, 1000, &["brake-30", "brake-45"]);
-        cluster.json("ana", "submit --nodes 1 --save-every 0.2 --stall-timeout 600 ./model");
-        // No save is made while the process that keeps the second copy is paused, but the node exports on.
-        let keeper = until_saved(&cluster, HALF)["nodes"][1]["pid"].as_u64().unwrap() as u32;
+        let size = format!("--nodes {nodes} --copies {}", nodes + 1);
+        cluster.json("ana", &format!("submit {size} --save-every 0.2 --stall-timeout 600 ./model"));
+        // No save is made while the process that keeps the last copy is paused, but the nodes export on.
+        let keeper = until_saved(&cluster, HALF)["nodes"][nodes]["pid"].as_u64().unwrap() as u32;
         signal(keeper, libc::SIGSTOP);
         let saved = parts_in(&scene, "cluster");
         frames.take("brake-30");

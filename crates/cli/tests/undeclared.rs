@@ -327,7 +327,15 @@ fn links_and_renamed_folders_of_a_programs_own_and_a_cleared_cache_stop_no_resum
 }
 
 #[test]
-fn the_preloaded_library_disturbs_no_namesake_and_no_child_in_a_namespace() {
+#[ignore = "needs user namespaces"]
+fn the_preloaded_library_disturbs_no_child_in_a_namespace() {
+    let scene = Scene::new();
+    scene.script("model", "test -z \"$(unshare -Ur true 2>&1)\" || exit 1\nexec ./program sum");
+    scene.run("--nodes 2", "./model").complete();
+}
+
+#[test]
+fn the_preloaded_library_disturbs_no_namesake() {
     let scene = Scene::new();
     let link = "double link(double a, int b) { return a * b; }";
     fs::write(scene.path("link.c"), link).unwrap();
@@ -336,7 +344,7 @@ fn the_preloaded_library_disturbs_no_namesake_and_no_child_in_a_namespace() {
     assert!(
         std::process::Command::new("sh").args(["-c", build]).current_dir(scene.path("")).status().unwrap().success()
     );
-    scene.script("model", "./tool || exit 1\ntest -z \"$(unshare -Ur true 2>&1)\" || exit 1\nexec ./program sum");
+    scene.script("model", "./tool || exit 1\nexec ./program sum");
     scene.run("--nodes 2", "./model").complete();
 }
 
@@ -374,19 +382,47 @@ fn known_issue_the_first_file_of_its_kind_can_appear_in_a_listed_folder_before_a
     assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
 }
 
+/// A shell's line that waits until the launcher has a note on this file. Notes have their paths as lists of bytes.
+fn until_noted(file: &std::path::Path) -> String {
+    let bytes = serde_json::json!(file.as_os_str().as_encoded_bytes());
+    format!("until grep -sqF '{bytes}' out/.ledgerline-state/*/reads; do sleep 0.05; done")
+}
+
 #[test]
 fn an_old_output_elsewhere_that_is_opened_for_reading_first_stops_no_resume() {
-    let noted = "until grep -sq 'Read\\|Updated' out/.ledgerline-state/*/reads; do sleep 0.05; done";
     for (open, write) in [("exec 7<>$log", "echo $$ >&7"), ("cat $log", "echo $$ >$log")] {
         let log = tempfile::NamedTempFile::new().unwrap();
         fs::write(&log, "old").unwrap();
-        let scene = scene(&format!("log={}\n{open}\n{noted}\nsleep 0.2\n{write}", log.path().display()), &[]);
+        let noted = until_noted(log.path());
+        let scene = scene(&format!("log={}\n{open}\n{noted}\n{write}", log.path().display()), &[]);
         let run = start(&scene, "./model");
         signal(run.pid(), libc::SIGTERM);
         run.wait();
         release(&scene);
         went_on(scene.run(OPTIONS, "./model"));
     }
+}
+
+/// The launcher notes what it hears twice a second, and as it ends.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_file_that_the_program_rewrites_just_before_a_kill_stops_no_resume() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let noted = until_noted(log.path());
+    let rewrite = "(until [ -d gate ]; do sleep 0.05; done; echo new >$log) &";
+    fs::write(&log, "old").unwrap();
+    let scene = scene(&format!("log={}\ncat $log\n{noted}\n{rewrite}", log.path().display()), &[]);
+    let run = start(&scene, "./model");
+    signal(run.pid(), libc::SIGSTOP);
+    fs::create_dir(scene.path("gate")).unwrap();
+    support::wait_for("the new text", || (fs::read(&log).unwrap() == b"new\n").then_some(()));
+    signal(run.pid(), libc::SIGKILL);
+    run.wait();
+    fs::remove_dir(scene.path("gate")).unwrap();
+    release(&scene);
+    let ended = scene.run(OPTIONS, "./model");
+    assert!(!ended.output.contains("has changed"), "known issue: the resume is refused");
+    went_on(ended);
 }
 
 #[test]

@@ -348,11 +348,13 @@ impl World {
             return self.history.troubled_at = self.clock.now;
         };
         if view.short_of_copies > 0 {
-            if self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never {
+            let is_explained = view.error.is_some() || self.history.harmed.values().any(|&time| time == Micros::MAX);
+            if is_explained && self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never
+            {
                 self.history.troubled_at = self.clock.now;
             } else if self.clock.now > self.history.troubled_at + REPAIR_TIME {
                 let disks = self.all_disks();
-                if self.history.manifests_of(save).all(|part| hold(&disks, part.node, save)) {
+                if !is_explained || self.history.manifests_of(save).all(|part| hold(&disks, part.node, save)) {
                     self.violation(format!("the lost copies of save {} are not made again", save.number));
                 }
                 self.history.troubled_at = self.clock.now;

@@ -131,8 +131,10 @@ fn known_issue_an_unreadable_copy_of_results_goes_with_its_run() {
         // Nothing is mapped at address 0, so this reads as a bad sector does.
         fs::remove_file(copy).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", copy)).unwrap();
     }
-    cluster.ask("ana", "fetch 1 --out out --patience 5");
-    wait_for("the loss", || (cluster.json("admin", "cluster status --json")["short_of_copies"] != 0).then_some(()));
+    wait_for("the loss", || {
+        cluster.ask("ana", "fetch 1 --out out --patience 2");
+        (cluster.json("admin", "cluster status --json")["short_of_copies"] != 0).then_some(())
+    });
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("the other part to go", || parts(&cluster).is_empty().then_some(()));
     assert!(!copies.iter().any(|copy| copy.is_symlink()), "known issue: an unreadable copy stays");
@@ -183,6 +185,6 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
 #[should_panic(expected = "known issue")]
 fn known_issue_an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
     let scene = Scene::new();
-    let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 5");
+    let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 60");
     assert_ne!(listed.code, Some(0), "known issue: a second cluster answers");
 }

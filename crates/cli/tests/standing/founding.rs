@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 
 use crate::stand_in::StandIn;
-use crate::support::{Scene, wait_for};
+use crate::support::{Scene, signal, wait_for};
 
 fn wipe(cluster: &StandIn, machines: &[usize]) {
     cluster.kill(machines);
@@ -18,6 +18,9 @@ fn a_cluster_is_founded_anew_once_the_last_disk_of_the_old_one_is_emptied() {
     let mut cluster = StandIn::founding(&scene, 3, "");
     (0..3).for_each(|machine| cluster.restart(machine));
     cluster.until_whole(3);
+    // The last machine may not know yet that it votes. It does once a commit has needed it.
+    signal(cluster.machines[1].pid, libc::SIGSTOP);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
     wipe(&cluster, &[0, 1]);
     (0..2).for_each(|machine| cluster.restart(machine));
     cluster.until_said(0, "most of its voters have lost their disks");

@@ -139,7 +139,10 @@ fn a_drain_waits_while_too_few_machines_with_cores_would_be_left_for_a_runs_save
     }
     cluster.until_whole(3);
     crate::resume::start(&scene, &cluster, "--nodes 2");
-    cluster.ask("admin", "cluster drain m1 --patience 3").says(1, &["run 1 could not have its 2 copies"]);
+    // It is never accepted, but a busy leader may give no reason in time.
+    let refusal = || Some(cluster.ask("admin", "cluster drain m1 --patience 1").says(1, &[]).output);
+    let reason = wait_for("a reason", || refusal().filter(|it| it.contains("without m1")));
+    assert!(reason.contains("run 1 could not have its 2 copies"), "{reason}");
     cluster.ask("admin", "cluster drain m0").says(0, &["is empty"]);
     cluster.ask("admin", "cluster undrain m0").says(0, &[]);
     cluster.ask("ana", "cancel 1").says(0, &[]);

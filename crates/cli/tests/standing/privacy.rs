@@ -55,6 +55,22 @@ fn an_executable_gets_a_variable_whose_name_it_holds_only_if_the_user_sends_it()
 }
 
 #[test]
+fn an_ordinary_shells_variables_stop_no_executable() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let mut command = cluster.command("ana", "submit --nodes 2 --out out ./program sum");
+    command.envs([
+        ("HOME", "/home/ana"),
+        ("USER", "ana"),
+        ("SHELL", "/bin/sh"),
+        ("TERM", "xterm"),
+        ("LANG", "C.UTF-8"),
+    ]);
+    command.env("PWD", scene.path("")).env("SHLVL", "1");
+    Run::start(&scene, command).wait().complete();
+}
+
+#[test]
 fn an_agents_variable_reaches_a_script_that_mentions_it_only_if_it_is_left_to_the_machine() {
     let scene = Scene::new();
     let cluster = StandIn::up_within(&scene, &["env".into(), "BYPASS_RATE=5".into()], "--machines 2");
