@@ -8,19 +8,17 @@ sequential run gets the first value twice. And a cached `time.time()` passed if 
 **Cause.** A cache was tried only at the list's end, by emptying it, with a task that this process had kept. 0.4.0 ran that task with the script's last variables, which
 found the first form by accident, and [corrupted other scripts](bug-trials-disturbed-the-script.md).
 
-## The fix
+## The fix, for the first form
 
-`_caches.py` tries a task before it ends, so before a save can have it. The script's cache is not emptied: the variables that name it get an empty stand-in for
-the while. That happens at a function's first use of a cache, and at its first 8 runs, its 16th, its 256th and so on if they add to it. `os.getpid` is tried at the first run too.
-
-The stand-in sees each call's arguments and its fresh result. The nodes, and later starts, compare those results by their arguments, unless one of these holds:
+At the list's end each node notes what its caches hold, by their arguments. A node then runs a kept task with an empty stand-in for the cache. If the function gives what that node remembers,
+the nodes' results must be equal, unless one of these holds:
 
 | a result may differ if | as with |
 | --- | --- |
 | it is not what this node's own cache holds | a temporary folder, a handle, work space |
 | the script has changed nothing that the function reads | an object with an address in it |
 | the function names `np.empty` or the process's id | a folder for each process |
-| the function reads a variable that tasks change | a file in a temporary folder that a task has made |
+| the function reaches another cache, or a variable that tasks change | a file in a cached temporary folder |
 | the script's source names `cache_clear` | a cache that is emptied for each member |
 | a node's cache has dropped a result | `lru_cache(2)` of a step's forcing, in a loop over members |
 
@@ -31,20 +29,22 @@ The stand-in sees each call's arguments and its fresh result. The nodes, and lat
 | take the entries out of the cache's dict, and put them back | a bounded cache also links them in a list, and would be left with freed links |
 | count the calls of `cache_clear` by wrapping it | misses a method that was bound before the flow |
 
-Scripts written against the first version found two regressions. It refused any task that gave other bytes with the stand-in, and so a script that fills or changes a cached object itself,
-alike on all nodes. Now a trial in mid-run refuses only if two stand-ins disagree. And freeing a stand-in's result ran its `__del__`, which removed the script's folder. Such results are kept.
+## The attempt at the second form, which was taken back
 
-A model testing the fix found two more refusals: two cached closures of one factory had one name, so each is numbered, and a path in a cached folder was compared.
+To catch a draw before a save has it, the stand-in was first used in mid-run, at a function's first use of a cache. So was the trial of `os.getpid`. That worked, and disturbed correct scripts:
 
-It also found a wrong result that the trial itself caused: the stand-in read on in an open file, so later steps got later records. Now there is no stand-in if the kernel reaches
-anything that can't be pickled, or for a function that uses another cache. Those are tried at the end, as before. An effect through a bare descriptor or a library's own state is still repeated.
+| found by | what happened |
+| --- | --- |
+| scripts written against it | A cached object that the script fills itself was refused. Freeing a stand-in's result removed the script's folder |
+| a model testing the fix | The stand-in read on in an open file, so later steps got later records, **with exit code 0**. Every tile was copied while a cache stayed unused |
 
-The first version also looked for `cache_clear` in the files of all frames. `functools.py` was among them, so nothing was ever compared.
+Leaving out kernels that reach an open file cured that script, but not one that reads from a bare descriptor, or calls a library with a state of its own. Python can't see those effects, so no cached function is called again before the end.
+Only looking at a cache in mid-run can't tell a draw that counts from a start time that is only logged.
 
-**Tests:** those that name a cache in `test_trials.py` and `test_restarts.py`.
+The same model found that two cached closures of one factory had one name, so each is now numbered.
 
-**Cost.** On nodes, two more runs of a task and one more of the cached function for each trial. A function's tasks are copied until it has used each of its caches:
-a kernel that touches one item of a 32 MB tile, and names a cache that it never calls, took up to 7 times as long.
+**Tests:** those that name a cache in `test_trials.py` and `test_look_alikes.py`, and two expected failures in `test_restarts.py`.
 
-**What is left.** A cache that only a container, a `partial` or a `staticmethod` holds has no stand-in, and is tried at the end as before. Only the first 16 results of
-a trial are compared, and only if the arguments are numbers, text, or objects whose attributes the kernel reads.
+**Cost.** At the end, one more run of each kept task whose cache may be stale, and a digest of up to 256 results of each cache.
+
+**What is left.** A cache that only tasks from before a restart used. Results are compared only for positional arguments that are numbers, text, or objects whose attributes the kernel reads.

@@ -1,14 +1,13 @@
-"""Checks the script's functions that remember their results, while the run goes on and without emptying their caches.
+"""Has the nodes compare what the script's caches hold, so that none is stale on a node that used it only once.
 
-A task is tried with a stand-in for each, which starts empty. The nodes compare what the stand-ins' functions return.
+It is for the list's end. To call a cached function again any earlier could move a file on, and so change the results.
 """
 
 import contextlib
 import enum
 import functools
+import gc
 import itertools
-import pickle
-import types
 import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -19,11 +18,11 @@ from . import _script, _tasks
 from ._contents import SCALARS, is_record, items_of
 from ._native import Session, Slot, Trail, Watch
 from ._reach import Reach
-from ._trials import Gate, Subject, for_a_cache, outcome_of
+from ._trials import Gate, Subject, outcome_of
 from ._variables import ANY_READER, END, Outer
 
-# The results of this many calls are compared for one trial.
-_MOST_CALLS = 16
+# This many of a cache's results are compared, and this many of a task's calls are made again.
+_MOST_RESULTS, _MOST_CALLS = 256, 16
 _MOST_SEARCHED = 1000
 # With these, a function may return something else on each node, whatever its variables are.
 _UNSET = {"empty", "empty_like"}
@@ -34,11 +33,6 @@ class _Call(NamedTuple):
     keywords: dict[str, Any]
     # Of its result, before a task could change that.
     digest: int
-
-
-def uses(caches: list[Any]) -> list[tuple[int, int]]:
-    """How often each has been hit and missed."""
-    return [cache.cache_info()[:2] for cache in caches]
 
 
 class Caches:
@@ -61,22 +55,31 @@ class Caches:
                     forget = functools.partial(self._names.pop, id(value))
                     self._names[id(value)] = weakref.ref(value, forget), f"{name}, {number} of call {Watch.now()}"
 
-    def try_empty(self, subject: Subject, caches: list[Any], args: tuple[Any, ...], gate: Gate) -> None:
-        """Runs a task that has just used these caches again, with what they remember and without."""
-        # To call a function again may move a file or a cursor on, which can't be undone. Another cache may hold one.
-        caches = [it for it in caches if not Reach({}).explore({}, [("", it.__wrapped__)]).caches.keys() - {id(it)}]
-        if not caches or any(_may_hold_a_handle(outer.slot.value()) for outer in subject.outers):
-            return
-        with gate.closed():
-            remembered = outcome_of(subject, args)
-            for cache in caches:
-                fresh, calls = self._outcome_without(subject, cache, args)
-                # If fresh results agree, the script may have filled or changed the cache, as it does on every node.
-                if fresh != remembered and fresh != self._outcome_without(subject, cache, args)[0]:
-                    raise for_a_cache(subject, cache)
-                self._note(subject, cache, calls)
+    def note_results(self, caches: list[Any]) -> None:
+        """Notes what each holds, by its arguments. That counts only once a node has shown that it must be alike."""
+        for cache in caches:
+            info, digests = cache.cache_info(), {}
+            for args in itertools.islice(_remembered_arguments(cache), _MOST_RESULTS):
+                with contextlib.suppress(Exception):
+                    if key := self._key((cache, args)):
+                        digests[_digest(key)] = _digest(cache(*args))
+            # One that has dropped a result may rightly have another for the same arguments.
+            cleared = ANY_READER if info.currsize == info.maxsize and info.misses > info.currsize else None
+            self._session.note_variable(_what(cache), digests=digests, cleared=cleared)
 
-    def _outcome_without(self, subject: Subject, cache: Any, args: tuple[Any, ...]) -> tuple[object, list[_Call]]:
+    def try_stand_ins(self, subject: Subject, args: tuple[Any, ...], _: Gate) -> None:
+        """Runs a kept task with an empty stand-in for each cache that may be stale, to see what its function gives."""
+        for cache in (cache for cache in subject.caches if hasattr(cache, "cache_parameters")):
+            if cache.cache_info().currsize and self._may_be_stale(subject, cache):
+                calls = self._calls_without(subject, cache, args)
+                with contextlib.suppress(Exception):
+                    # A temporary folder is another each time, and tasks change work space. Those may differ.
+                    if any(_digest(cache(*call.args, **call.keywords)) != call.digest for call in calls):
+                        self._session.note_variable(_what(cache), cleared=ANY_READER)
+                    elif calls:
+                        self._session.note_variable(_what(cache), readers={ANY_READER: END})
+
+    def _calls_without(self, subject: Subject, cache: Any, args: tuple[Any, ...]) -> list[_Call]:
         calls: list[_Call] = []
 
         @functools.wraps(cache, assigned=("__name__",))
@@ -92,38 +95,21 @@ class Caches:
         stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
         stand_in.__wrapped__ = cache.__wrapped__
         places = [outer for outer in subject.outers if outer.place.keys and outer.slot.value() is cache]
-        return outcome_of(subject, args, dict.fromkeys(places, stand_in)), calls
+        outcome_of(subject, args, dict.fromkeys(places, stand_in))
+        return calls
 
-    def note_forgetful(self, caches: list[Any]) -> None:
-        """A cache that has dropped a result may rightly have another for the same arguments later."""
-        for cache in caches:
-            if (info := cache.cache_info()).currsize == info.maxsize and info.misses > info.currsize:
-                self._session.note_variable(_what(cache), cleared=ANY_READER)
-
-    def _note(self, subject: Subject, cache: Any, calls: list[_Call]) -> None:
-        self.note_forgetful([cache])
-        digests: dict[int, int] = {}
-        for args, keywords, digest in calls:
-            key = self._key((cache, args, tuple(keywords.items())))
-            # A temporary folder is another each time, and tasks change work space. Those may differ.
-            with contextlib.suppress(Exception):
-                if key is not None and _digest(cache(*args, **keywords)) == digest:
-                    digests[_digest(key)] = digest
-        if digests:
-            readers = {ANY_READER: END} if self._may_be_stale(subject, cache, calls) else {}
-            self._session.note_variable(_what(cache), digests=digests, readers=readers)
-
-    def _may_be_stale(self, subject: Subject, cache: Any, calls: list[_Call]) -> bool:
+    def _may_be_stale(self, subject: Subject, cache: Any) -> bool:
         """Whether the script has changed what the function reads, and never empties a cache."""
         varying = [outer for outer in subject.read if outer.variable.trail.varies() and not outer.variable.changer]
         if not varying:
             return False
-        given = [("", arg) for call in calls for arg in call.args if is_record(arg)]
+        given = [("", arg) for args in _remembered_arguments(cache)[:_MOST_RESULTS] for arg in args if is_record(arg)]
         reach = Reach({}).explore({}, [("", cache.__wrapped__), *given])
         read = {(id(place.owner if place.keys else place.root), place.key()) for place in reach.places.values()}
         return (
             any((id(outer.owner()), outer.place.key()) in read for outer in varying)
-            # What tasks have made may be this node's own folder.
+            # Another cache, or what tasks have made, may give it this node's own folder or handle.
+            and not reach.caches.keys() - {id(cache)}
             and not any((id(outer.owner()), outer.place.key()) in read for outer in subject.changed())
             and not (reach.attributes & _UNSET or _tasks.identities_named(reach.attributes))
             and not self._are_emptied
@@ -147,14 +133,11 @@ class Caches:
         return self._name(value)
 
 
-def _may_hold_a_handle(value: object) -> bool:
-    if isinstance(value, types.FunctionType | np.ndarray) or hasattr(type(value), "cache_clear"):
-        return False
-    # Any exception can come out of pickling, and all mean that the value is not just data.
-    with contextlib.suppress(Exception):
-        pickle.dumps(value, protocol=5, buffer_callback=lambda _: None)
-        return False
-    return True
+def _remembered_arguments(cache: Any) -> list[tuple[Any, ...]]:
+    """A cache shows its table only to the garbage collector. Keywords follow a mark, which has no name on any node."""
+    tables = [it for it in gc.get_referents(cache) if type(it) is dict and it is not vars(cache)]
+    keys = list(tables[-1]) if tables and len(tables[-1]) == cache.cache_info().currsize else []
+    return [key if isinstance(key, tuple) else (key,) for key in keys]
 
 
 def _with_clean_ups(value: object) -> list[object]:

@@ -28,8 +28,6 @@ from ._variables import END, Baseline, Outer, Variable
 
 # Arguments up to this size are kept, to run a task again.
 _LARGEST_WITNESS = 64 << 20
-# So many of a function's first runs on a node are tried if they add to a cache.
-_FIRST_RUNS = 8
 
 
 class _Function:
@@ -44,8 +42,6 @@ class _Function:
         # Its first task, and the first since the script last changed one of its variables.
         self.witnesses: list[Witness] = []
         self.is_pure = False
-        # The code of the remembering functions with which one of its tasks has been tried.
-        self.tried: set[types.CodeType] = set()
 
     def last_read(self) -> int:
         """A time after which none of its tasks runs."""
@@ -176,6 +172,8 @@ class State:
         changed = [variable.latest for variable in variables if variable.changer and variable.latest]
         for outer in self.reads.of(changed) if changed else ():
             raise _for_the_script(outer.variable)
+        for witness in (it for function in self.functions.values() for it in function.witnesses if _process.ON_NODE):
+            witness.try_again(self.gate, self.caches.try_stand_ins)
         for function in self.functions.values():
             for witness in function.witnesses:
                 witness.try_again(self.gate, _try_changes)
@@ -325,33 +323,13 @@ class Watcher:
                 if _is_power(function.doubtful_runs):
                     _try_changes(self._subject, args, self._state.gate, is_kept=False)
                 function.doubtful_runs += 1
-            if not run and _process.ON_NODE:
-                _trials.try_identities(self._subject, args, self._state.gate)
-        before = (_tasks.copied(args), _caches.uses(self._caches)) if self._caches and self._tries_caches(run) else None
         returned = self._subject.body(*args)
         for frozen, count in versions:
             frozen.note_since(count)
         if due:
             for slot in Watch.after(due):
                 self._changed_by_a_task(self._outers[slot])
-        if before:
-            self._try_caches(*before)
         return returned
-
-    def _tries_caches(self, run: int) -> bool:
-        """A save may get a task as soon as it ends, and no later start could try it."""
-        has_untried = any(cache.__wrapped__.__code__ not in self._function.tried for cache in self._caches)
-        return not self._pure and (has_untried or run < _FIRST_RUNS or _is_power(run))
-
-    def _try_caches(self, args: tuple[Any, ...], uses: list[tuple[int, int]]) -> None:
-        """Tries the task with those that it has added to, or that its function has used for the first time."""
-        due, tried = [], self._function.tried
-        for cache, then, now in zip(self._caches, uses, _caches.uses(self._caches), strict=True):
-            if now[1] > then[1] or (now != then and cache.__wrapped__.__code__ not in tried):
-                tried.add(cache.__wrapped__.__code__)
-                due.append(cache)
-        if due:
-            self._state.caches.try_empty(self._subject, due, args, self._state.gate)
 
     def _wants_a_witness(self, run: int) -> bool:
         function, subject = self._function, self._subject
@@ -443,7 +421,7 @@ class Watcher:
         """Looks for what has changed, or come into reach, since the last look."""
         if not self._pure:
             self._discover(compare=False)
-            self._state.caches.note_forgetful(self._caches)
+            self._state.caches.note_results(self._caches)
             large = [slot for slot, outer in self._outers.items() if outer.scripts and slot.is_large()]
             for slot in Watch.after(large):
                 self._changed_meanwhile(self._outers[slot])

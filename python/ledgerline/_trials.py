@@ -152,7 +152,7 @@ def _may_miss_a_file(outcome: object) -> bool:
     return isinstance(outcome, type) and not issubclass(outcome, LookupError)
 
 
-def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+def _try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
     """Runs a task as if in another process."""
     with gate.closed():
         for module, name in subject.identities:
@@ -165,12 +165,12 @@ def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
 def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
     """Runs a task as if in another process, and with empty caches. They stay empty, so it is for the list's end."""
     with gate.closed():
-        try_identities(subject, args, gate)
+        _try_identities(subject, args, gate)
         for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
             remembered = outcome_of(subject, args)
             cache.cache_clear()
             if (fresh := outcome_of(subject, args)) != remembered and not _may_miss_a_file(fresh):
-                raise for_a_cache(subject, cache)
+                raise _for_a_cache(subject, cache)
 
 
 def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, object] = {}) -> object:
@@ -181,7 +181,7 @@ def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, o
         return _tasks.outcome(subject.body, args)
 
 
-def for_a_cache(subject: Subject, cache: Any) -> Finding:
+def _for_a_cache(subject: Subject, cache: Any) -> Finding:
     """For a task that gives other bytes with an empty cache."""
     return Finding(
         f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "

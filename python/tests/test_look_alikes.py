@@ -1,6 +1,5 @@
 """Ordinary scripts that resemble what the checks refuse, each beside the mistake that must still be refused."""
 
-import subprocess
 import types
 from pathlib import Path
 
@@ -8,7 +7,6 @@ import ledgerline as ll
 import numpy as np
 import pytest
 import xarray
-from conftest import COMMAND
 from ledgerline._large_copy import LargeCopy
 from ledgerline._state import Watcher
 from test_program_order import both_ways, kernel, program
@@ -341,16 +339,14 @@ def test_kernels_that_close_over_one_large_array_share_its_copy(monkeypatch):
         assert flow.read(y) == 5 and len(copies) == 2
 
 
-@pytest.mark.parametrize(
-    "file", ["file = open('rain')\ndef source(): return file", "@functools.cache\ndef source(): return open('rain')"]
-)
-def test_no_stand_in_reads_on_in_the_scripts_file(scene, file):
+@pytest.mark.parametrize("read", ["file.readline()", "os.read(descriptor, 2)"])
+def test_no_check_calls_a_cached_function_before_the_lists_end(scene, read):
     Path("rain").write_text("0\n" * 20 + "1\n" * 99)
-    before = f"{file}\n@functools.cache\ndef rain(t): return float(source().readline())"
-    script = program(scene, before + kernel("h += rain(t)"), "for t in range(25):\n    step.map(y)")
-    done = subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", script], capture_output=True, text=True)
-    # The script leans on a file's position, so the last trial may refuse it. A result must be plain Python's.
-    assert "has remembered" in done.stderr if done.returncode else (ll.load("out")["y"] == 5).all()
+    before = "file, descriptor = open('rain'), os.open('rain', 0)\n"
+    before += f"@functools.cache\ndef rain(t): return float({read})" + kernel("h += rain(t)")
+    # Nothing is left to try at the end, where a file's position would be refused.
+    block = "for t in range(25):\n    step.map(y)\nrain.cache_clear()"
+    assert (scene.run("--nodes", 2, program(scene, before, block))["y"] == 5).all()
 
 
 UNUSED = "began = time.time()\nclass Rate:\n    k = 1\n    def {}(self): return str(began)\ngiven = Rate()"
