@@ -5,7 +5,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, solve, write_grid
+import rasterio
+from floods import CLOSED, attempt, known_issue, solve, write_grid
 
 DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
 INFLOW = "[[inflow]]\nx = 150\ny = 150\nm3_s = "
@@ -108,3 +109,28 @@ def test_a_fed_lake_is_in_doubt_though_it_is_shallow_at_the_edge():
     assert "may be a lake or a river's outlet" in why
     got = volume(solve("out", 7200, keys + lake))
     assert got["stored_m3"] == pytest.approx(got["initial_m3"], rel=0.02)
+
+
+@pytest.mark.parametrize("name", ["terrain", "manning"])
+def test_a_bad_cell_of_a_raster_too_large_to_check_beforehand_exits_with_2(name):
+    place = rasterio.Affine(10, 0, 0, 0, -10, 21000)
+    for key, value in ("terrain", 10), ("manning", 0.03):
+        values = np.full((2100, 2100), value, "f4")
+        values[100, 100] = 55555 if key == name else value
+        with rasterio.open(f"{key}.tif", "w", "GTiff", 2100, 2100, 1, None, place, "float32", compress="lzw") as raster:
+            raster.write(values, 1)
+    failed = attempt("out", 1, 'terrain = "terrain.tif"\nmanning = "manning.tif"\nrain_mm_h = 10')
+    assert (failed.returncode, f"{name}.tif" in failed.stderr, "55555" in failed.stderr) == (2, True, True)
+
+
+@known_issue
+def test_known_issue_a_continued_run_refuses_a_missing_value_in_its_past():
+    rows = [f"{at * 600},1" for at in range(13)]
+    write_series("time_s,Flow (m3/s)", rows)
+    solve("first", 3600, f'keep_state = true\n{CLOSED}{INFLOW}"q.csv"')
+    keys = f'continue_from = "first"\n{CLOSED}{INFLOW}"q.csv"'
+    write_series("time_s,Flow (m3/s)", rows[6:])
+    solve("cut", 7200, keys)
+    write_series("time_s,Flow (m3/s)", [*rows[:2], "1200,", *rows[3:]])
+    second = attempt("second", 7200, keys)
+    assert second.returncode == 0, second.stderr

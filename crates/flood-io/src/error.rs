@@ -1,12 +1,25 @@
 //! The one kind of error here: something is wrong with a file that the user gave.
 
-use std::fmt::Display;
+use std::fmt::{self, Display, Formatter};
 use std::path::Path;
 
 /// What is wrong with an input, where, and what to do about it.
-#[derive(Debug, Clone, thiserror::Error)]
-#[error("{0}")]
+///
+/// It is no `std::error::Error`, so that `?` can turn it into [`ledgerline::bad_input`] wherever a file is read.
+#[derive(Debug, Clone)]
 pub struct Error(String);
+
+impl Display for Error {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl From<Error> for ledgerline::Error {
+    fn from(error: Error) -> Self {
+        ledgerline::bad_input(error)
+    }
+}
 
 /// A value, or what is wrong with the input.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
