@@ -28,15 +28,25 @@ river stood 2 cm higher and kept swinging. Such a face counts as shut for that. 
 clinging water doesn't wait in the next batch. I blamed the last 3% on open edges having no easing, and easing them changed nothing.
 
 **The tests** are in `showers`, in crates/flood/tests/solver. One compares with short steps, and its first case was the known issue. One has the exact flow of a
-plane. `sheet_flow_waits_and_keeps_its_depths_and_speeds` needs a mean wait of 4 steps to mean anything, and had 3.98. Its well is 25 m deep, not 20, and its bounds are unchanged.
+plane. `sheet_flow_waits_and_keeps_its_depths_and_speeds` needs a mean wait of 4 steps to mean anything, and had 3.98. It asks that of a well of 25 m, and 3 steps of the one of 20. Its bounds on the error are unchanged.
 
 **The cost.** Sheet flow holds up to 1 mm more water. The lightest showers take twice the updates. Missoula's storm takes a quarter fewer, and its deepest
 cell goes from 27.01 to 26.99 m.
 
-## Still open
+## A cloudburst on paving
 
-200 mm/h on slopes of 20% with n = 0.013, in 30 m cells, peaks 3% high. It did before. With `max_dt_s` at 3 s it is 1.7%, and at 2 s 0.6%, so I take it for the basic step's
-own error. I did not try a rule that limits that step. The test is `known_issue_a_cloudburst_on_steep_paving_in_coarse_cells_peaks_too_high`.
+200 mm/h on slopes of 20% with n = 0.013, in 30 m cells, still peaked 3% high, as it did before. I meant to limit the rain of one step, but the peak comes 145 s
+after the rain has stopped. It is the basic step's own error. These settings were tried on 36 bursts on paving, in cells of 10, 30 and 90 m, against steps of 0.2 s:
+
+| setting | over 2% off | worst | steps |
+| --- | --- | --- | --- |
+| the defaults | 4 | 2.8% | 1 |
+| `max_dt_s = 3` | 0 | 1.4% | 1.18 |
+| `max_dt_s = 2` | 0 | 1.3% | 1.46 |
+| `alpha = 0.6` | 0 | 0.8% | 1.34 |
+
+So while a storm builds on smooth ground, no basic step is over 3 s. That figure is measured, not derived. It costs up to two thirds more steps in coarse cells, and
+nothing in those under 13 m. The test is `a_cloudburst_on_steep_paving_in_coarse_cells_peaks_as_in_short_steps`, whose first case was the known issue.
 
 ## Two older doubts
 

@@ -258,7 +258,7 @@ impl Clock {
     /// The longest Δt that suits the signal expected by the batch's end.
     fn longest_step(&self, steps: usize, stop_s: f64) -> f64 {
         let Memory { now_s, outlook, storm, .. } = &self.memory;
-        let mut dt_s = self.for_signal(outlook.lately_m_s());
+        let mut dt_s = self.for_signal(outlook.lately_m_s()).min(outlook.storm_step_s(&self.model, *storm, *now_s));
         // A shorter step also brings the batch's end nearer, and so lowers the signal to expect.
         loop {
             let during_s = *now_s..stop_s.min(now_s + dt_s * steps as f64);

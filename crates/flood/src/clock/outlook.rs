@@ -37,6 +37,8 @@ const MOST_QUICKENED: f64 = 1.7;
 const RISKY_QUICKENING: f64 = 0.1;
 /// On ground with this Manning's n or less it is so whatever the signal, since a new current can overtake any other.
 const PAVED_N: f64 = 0.025;
+/// While a storm builds on smooth ground no step is longer, since longer ones sharpen the front of its runoff.
+const STORM_STEP_S: f64 = 3.0;
 /// A signal has risen once it is this many times the last high.
 const NEW_HIGH: f64 = 1.02;
 /// A storm builds for at least this long after the rain or the signal has risen.
@@ -191,6 +193,11 @@ impl Outlook {
                 && self.remembered_m_s > LEAST_SIGNAL_M_S
                 && !has_room(model, self.remembered_m_s * (1.0 + QUICKENING))
                 && (is_paved || self.quickening_m_s(model) > RISKY_QUICKENING * self.remembered_m_s)
+    }
+
+    /// The longest step that keeps the peak of a storm's runoff, from a time on.
+    pub fn storm_step_s(&self, model: &Model, storm: Storm, time_s: f64) -> f64 {
+        if smoothness(model) == 1.0 && self.is_building(storm, time_s) { STORM_STEP_S } else { f64::INFINITY }
     }
 
     /// Whether rain is still filling pits. That is over once the signal has rested for as long as it took to rise.

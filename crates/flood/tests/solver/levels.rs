@@ -52,15 +52,17 @@ fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
     const SIZE: [usize; 2] = [24, 48];
     let hillside = |cell: Cell| (0.3 * (cell.row as f64 - 11.5).abs() - 0.2 * cell.col as f64 + 0.2 * noise(cell), 0.0);
     let soil = Soil { law: SoilLaw::GreenAmpt, parameters: [2e-6, 0.1, 0.3].map(Field::Uniform) };
-    for (infiltration_m_s, soil) in [(0.0, None), (5e-6, None), (0.0, Some(soil))] {
-        let mut scenario = beside_a_well(SIZE, 1500.0, 25.0, hillside);
+    let grounds = [(0.0, None), (5e-6, None), (0.0, Some(soil))];
+    let cases = [(20.0, 3.0), (25.0, 4.0)].into_iter().flat_map(|well| grounds.clone().map(|ground| (well, ground)));
+    for ((well_m, least_wait), (infiltration_m_s, soil)) in cases {
+        let mut scenario = beside_a_well(SIZE, 1500.0, well_m, hillside);
         scenario.rain = vec![rain(0.0, 90.0), rain(900.0, 0.0)];
         (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);
         let waiting = Run::of(&scenario);
         scenario.solver.max_dt_s = Some(0.05);
         let runs = [waiting, Run::of(&scenario)];
         runs[0].assert_balanced();
-        assert!(mean_wait(&runs[0], SIZE) > 4.0, "{}", mean_wait(&runs[0], SIZE));
+        assert!(mean_wait(&runs[0], SIZE) > least_wait, "{}", mean_wait(&runs[0], SIZE));
         let errors = ["max_depth.tif", "max_speed.tif"].map(|file| difference(&runs, file, SIZE[1]));
         assert!(errors[0] < 5e-4 && errors[1] < 0.015, "{errors:?}");
         let soaked = runs.each_ref().map(|run| run.m3("infiltration"));

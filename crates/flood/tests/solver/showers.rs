@@ -94,9 +94,13 @@ fn a_plane_that_is_only_just_wet_gives_mannings_flow_times_its_share_over_the_fi
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_cloudburst_on_steep_paving_in_coarse_cells_peaks_too_high() {
-    let [usual_m3_s, short_m3_s] =
-        peaks_m3_s(just_wet(Turned::each(40, 21, 30.0)[0], [30.0, 0.2, 0.2, 0.013, 200.0, 5.25]));
-    assert!((usual_m3_s / short_m3_s - 1.0).abs() < 0.02, "known issue: {usual_m3_s} m³/s for {short_m3_s}");
+fn a_cloudburst_on_steep_paving_in_coarse_cells_peaks_as_in_short_steps() {
+    for (turned, slope) in Turned::each(40, 21, 30.0).into_iter().zip([0.2, 0.05, 0.2]) {
+        let mut scenario = just_wet(turned, [30.0, slope, 0.2, 0.013, 200.0, 5.25]);
+        if turned.side == ledgerline_flood::io::Edge::West {
+            scenario.manning = Field::Raster(turned.raster(|_, _| 0.013));
+        }
+        let [usual_m3_s, short_m3_s] = peaks_m3_s(scenario);
+        assert_within(usual_m3_s, short_m3_s, 0.02);
+    }
 }
