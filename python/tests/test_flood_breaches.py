@@ -78,15 +78,15 @@ def test_a_lake_is_still_until_its_dam_is_breached():
     assert cells(solve("out", 300, CLOSED + keys) / "max_speed.tif").max() < 0.001
 
 
-@pytest.mark.parametrize("degrees", [30, 90, 120])
-def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees):
+def share_at_a_corner(degrees, cell_m=2):
+    """A breach's flow, over the weir law's for the line between its ends."""
     cos, sin = np.cos(np.radians(degrees / 2)), np.sin(np.radians(degrees / 2))
 
     def corner(x, y):
         along = np.clip((x - 150) * cos + abs(y - 100) * sin, 0, None)
         return 10 + np.clip(3 + (3 - np.hypot(x - 150 - cos * along, abs(y - 100) - sin * along)) / 2.5, 0, 3)
 
-    write_grid(100, 150, 2, corner)
+    write_grid(int(200 / cell_m), int(300 / cell_m), cell_m, corner)
     east, north = (round(min(150 / cos, 100 / sin) * part, 3) for part in (cos, sin))
     line = f"line = [[{150 + east}, {100 + north}], [150, 100], [{150 + east}, {100 - north}]]"
     keys = f"""output_every_s = 10
@@ -97,7 +97,18 @@ def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees):
         crest_m = 13.05
         breach = {{ time_s = 400, x = 150, y = 100, width_m = 12, crest_m = 10 }}"""
     m3_s = abs(np.mean(column(solve("out", 600, CLOSED + keys) / "sections.csv", "gap")[46:56]))
-    assert 0.75 < m3_s / (1.705 * 12 * sin * 2**1.5) < 1.1
+    return m3_s / (1.705 * 12 * sin * 2**1.5)
+
+
+@pytest.mark.parametrize("degrees", [30, 90, 120])
+def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees):
+    assert 0.75 < share_at_a_corner(degrees) < 1.1
+
+
+@known_issue
+@pytest.mark.parametrize("degrees", [20, 60])
+def test_known_issue_a_breach_at_a_sharp_corner_misses_the_weir_law(degrees):
+    assert 0.75 < share_at_a_corner(degrees) < 1.1
 
 
 def test_levels_in_a_notch_are_those_of_its_water():
@@ -200,3 +211,23 @@ def test_a_polder_drains_until_its_dike_is_breached(dike_m):
     assert max(holds) < 0.2
     assert column(fails / "gauges.csv", "polder")[: len(holds)] == holds
     assert column(fails / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.03)
+
+
+@pytest.mark.parametrize("time_s", [0, 900])
+def test_rain_that_ponds_where_a_breach_lets_only_a_high_tide_stops_the_run(time_s):
+    def ground(x, y):
+        valley = np.minimum(0.012 * abs(y - 395), 2.5) + 1.8 - 0.001 * x
+        return np.where(y < 150, -2, np.where((abs(x - 705) < 40) & (y < 400), np.minimum(valley, 1.9), valley))
+
+    write_grid(80, 80, 10, ground)
+    keys = f"""terrain = "dem.asc"
+        rain_mm_h = 30
+        level = [{{ edge = "south", level_m = [[0, 0], [10000, 0], [10800, 2.2]] }}]
+        [[weir]]
+        line = [[0, 160], [800, 160]]
+        crest_m = 4
+        breach = {{ time_s = {time_s}, x = 700, y = 160, width_m = 40 }}"""
+    stopped = attempt("stopped", 10800, keys)
+    assert "only when it is high" in stopped.stderr
+    stated = solve("stated", 9000, keys + stopped.stderr[stopped.stderr.index("\n\n[[boundary]]") :])
+    assert cells(stated / "depth.tif")[40, 76] < 0.45

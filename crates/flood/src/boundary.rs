@@ -195,13 +195,14 @@ impl Boundary {
             let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
             let edge = judge.side(cell, facing)?;
             match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
-                Face::Open(law) => {
+                Face::Open(law, gap) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
                     let (at, along) = (row * block.stride + col, if edges::is_row(facing) { 1 } else { block.stride });
                     let has_flanks = [at - along, at + along].map(|at| ground.bed[at] < OUTSIDE);
                     let (pool, until_s) = (judge.pool(cell, facing)?, judge.until_s(cell, edge)?);
                     if until_s < model.scenario.duration_s && ground::owns(block, row, col) {
                         closed.push((row, Closed { col, bit: Reason::Sea.bit(edge) }));
+                        self.gaps.extend(gap.map(|bit| (row, col, bit)));
                     }
                     openings.push((row, Opening { col, facing, edge, manning, law, pool, until_s, has_flanks }));
                 }

@@ -28,8 +28,8 @@ pub enum Face {
     Wall(Option<Reason>),
     /// A wall on ground that falls outward, in the [gap](gaps) that has this bit.
     Gap(Reason, u64),
-    /// Not a plain wall.
-    Open(Law),
+    /// Not a plain wall. It has a gap's bit if it would be in one as a sea's wall, which a breach may make it.
+    Open(Law, Option<u64>),
 }
 
 /// How the flow at an open face follows from the water beside it.
@@ -263,7 +263,8 @@ impl<'a> Judge<'a> {
         let beds: Vec<f64> = beds.collect::<Result<_>>()?;
         let slope = fitted_slope(&beds, cell_m);
         if is_fed {
-            return Ok(if slope < -FLAT_SLOPE { Face::Open(Law::Inlet(-slope as f32)) } else { Face::Wall(None) });
+            let inlet = Face::Open(Law::Inlet(-slope as f32), None);
+            return Ok(if slope < -FLAT_SLOPE { inlet } else { Face::Wall(None) });
         }
         // All of a building's faces are stated with the edge that it stands on.
         let beyond = ring::beyond(&scenario.terrain, cell, facing);
@@ -284,14 +285,13 @@ impl<'a> Judge<'a> {
         let sure = sure_slope(beds, cell_m);
         let slope = outlet.map_or(fitted_slope(beds, cell_m), |outlet| outlet.slope(sure));
         let falls = sure.is_some_and(|sure| sure > FLAT_SLOPE) || outlet.is_some_and(|it| it.brim_m.is_some());
-        Ok(match given.map_or_else(|| self.reason_to_close(cell, beds[0], side, slope), |_| None) {
-            Some(reason) if falls && let Some(bit) = gaps::bit_at(&edges.gaps, reason, side, cell) => {
-                Face::Gap(reason, bit)
-            }
-            Some(reason) => Face::Wall(Some(reason)),
-            None if slope > FLAT_SLOPE => Face::Open(Law::Outlet(slope as f32)),
-            None => Face::Open(Law::FlatOutlet { fall_m: beds[1] as f32 - beds[0] as f32, cell_m: cell_m as f32 }),
-        })
+        let gap = |reason| gaps::bit_at(&edges.gaps, reason, side, cell).filter(|_| falls);
+        let law = match given.map_or_else(|| self.reason_to_close(cell, beds[0], side, slope), |_| None) {
+            Some(reason) => return Ok(gap(reason).map_or(Face::Wall(Some(reason)), |bit| Face::Gap(reason, bit))),
+            None if slope > FLAT_SLOPE => Law::Outlet(slope as f32),
+            None => Law::FlatOutlet { fall_m: beds[1] as f32 - beds[0] as f32, cell_m: cell_m as f32 },
+        };
+        Ok(Face::Open(law, gap(Reason::Sea)))
     }
 
     fn reason_to_close(&self, cell: Cell, bed_m: f64, side: Edge, slope: f64) -> Option<Reason> {

@@ -25,6 +25,8 @@ const DEEP_M: f64 = 3.0;
 /// The pool behind a sill takes at most this share of the way to the head. A longer one lies in a valley that runs
 /// inward, and its head is a bank across that.
 const MOST_POOL: f64 = 2.0 / 3.0;
+/// Unless the middle of its water is within this share of its length, so that its floor does not fall inward.
+const MOST_MIDDLE: f64 = 0.55;
 /// A valley is followed until its floor has risen this much, or fallen twice as much.
 const RISE_M: f64 = 1.0;
 
@@ -118,16 +120,19 @@ fn head(
         within.contains(&place(edge, cell)) && abreast.is_some_and(|it| apart(it.cell, cell) < 0.5 * LEAST_CELLS)
     };
     let (mut walk, mut level_m, mut head) = (Walk::from(foot.cell, foot.bed_m), crest_m(foot) + FALL_M, None);
-    let mut pool_cells: f64 = 0.0;
+    // The pool's length, the sum of its depths, and that of each times its distance.
+    let (mut pool_cells, mut depths_m, mut moment) = (0.0_f64, 0.0, 0.0);
     while let Some((cell, bed_m)) = walk.take().filter(|(_, bed_m)| *bed_m < bank_m - LEVEL_M) {
         let cells = apart(cell, foot.cell);
         if bed_m < crest_m(foot) {
-            pool_cells = pool_cells.max(cells);
+            let depth_m = crest_m(foot) - bed_m;
+            (pool_cells, depths_m, moment) = (pool_cells.max(cells), depths_m + depth_m, moment + depth_m * cells);
         }
-        if bed_m > level_m {
+        if bed_m >= level_m {
             level_m = bed_m;
             let is_far = cells >= LEAST_CELLS || bed_m > crest_m(foot) + DEEP_M;
-            head = Some((cell, bed_m)).filter(|_| is_far && pool_cells <= MOST_POOL * cells).or(head);
+            let is_sill = pool_cells <= MOST_POOL * cells || moment <= MOST_MIDDLE * pool_cells * depths_m;
+            head = Some((cell, bed_m)).filter(|_| is_far && is_sill).or(head);
         }
         let is_elsewhere = !is_own(cell) && outline.may_leave(cell);
         if bed_m < foot.floor_m - if is_elsewhere { 0.0 } else { 2.0 * RISE_M } {

@@ -66,7 +66,7 @@ pub fn of(scenario: &Scenario, edges: &Edges, outline: &Outline<'_>) -> Result<(
     let (mut shore, mut ways_out) = (Vec::new(), HashSet::new());
     for post in outline.posts(&mut land.beds)? {
         let (key, depth_m) = ((post.cell.row, post.cell.col), land.depth_m(post.cell)?);
-        if !sources.contains(&key) && matches!(judge.face(post.cell, post.facing, post.side, false)?, Face::Open(_)) {
+        if !sources.contains(&key) && matches!(judge.face(post.cell, post.facing, post.side, false)?, Face::Open(..)) {
             ways_out.insert(key);
             shore.extend((depth_m > f64::from(FILM_M)).then_some((post, depth_m)));
         }

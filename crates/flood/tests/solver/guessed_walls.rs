@@ -51,6 +51,26 @@ fn a_pond_in_a_low_valley_beside_a_mouth_stops_the_run_until_its_edge_is_stated(
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rain_ponds_in_a_narrow_gully_beside_a_mouth() {
+    let turned = Turned::each(60, 20, 10.0)[0];
+    let bed = |x: f64, y: f64| match y {
+        10.0..110.0 => -0.002 * x,
+        150.0..190.0 => 1.0 + 0.01 * x,
+        _ => 40.0,
+    };
+    let mut scenario = turned.scenario(3600.0, 0.035, bed);
+    (scenario.inflows, scenario.rain) = (vec![turned.point(0.0, 50.0, 20.0)], vec![rain(0.0, 100.0)]);
+    let pond_m = |scenario: &Scenario| turned.map(&Run::of(scenario), "depth.tif")(5.0, 165.0);
+    let walled_m = pond_m(&scenario);
+    let cells = ledgerline_flood::io::Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 185.0)]);
+    scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.start, cells, kind: Edges::Free }];
+    let free_m = pond_m(&scenario);
+    assert!(free_m < 0.2, "{free_m}");
+    assert!(walled_m < 0.2, "known issue: {walled_m} m deep for {free_m}");
+}
+
+#[test]
 fn a_second_outlet_on_the_side_of_the_mouth_is_not_dammed_unasked() {
     // An arm of the river turns back through a gap in the ridge.
     let turned = Turned::each(60, 20, 10.0)[0];
@@ -98,6 +118,53 @@ fn a_building_that_is_cut_out_at_the_border_is_a_wall() {
     }
 }
 
+/// What a reach carries past its building, which is cut out or raised.
+fn past_a_building_m3_s(place: &str, building_m: f64) -> f64 {
+    let (turned, has_margin, is_flat) = (Turned::each(60, 14, 10.0)[0], place == "margin", place == "flat");
+    let [xs, ys] = if place == "outlet" { [560.0..600.0, 50.0..90.0] } else { [300.0..330.0, 0.0..50.0] };
+    let bed = move |x: f64, y: f64| match y {
+        ..10.0 if has_margin => f64::NAN,
+        _ if xs.contains(&x) && ys.contains(&y) => building_m,
+        20.0..120.0 if is_flat => 0.0,
+        20.0..120.0 => -0.001 * x,
+        _ => 5.0,
+    };
+    let mut scenario = turned.scenario(7200.0, 0.035, bed);
+    scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
+    scenario.sections = vec![Section { name: "end".into(), faces: turned.faces(&[[590.0, 0.0], [590.0, 140.0]]) }];
+    Run::of(&scenario).rows("sections.csv").pop().unwrap()[1].abs()
+}
+
+fn assert_known_wall(place: &str) {
+    let m3_s = past_a_building_m3_s(place, f64::NAN);
+    assert!((m3_s - 100.0).abs() < 1.0, "known issue: {m3_s} of 100 m³/s get past");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_building_that_joins_a_margin_of_nodata_lets_water_out() {
+    assert_known_wall("margin");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_building_in_an_outlet_lets_water_out() {
+    assert_known_wall("outlet");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_building_on_flat_ground_lets_water_out() {
+    assert_known_wall("flat");
+}
+
+#[test]
+fn a_building_that_has_a_height_is_a_wall_anywhere() {
+    for place in ["margin", "outlet", "flat"] {
+        assert_within(past_a_building_m3_s(place, 8.0), 100.0, 0.01);
+    }
+}
+
 #[test]
 fn a_river_whose_last_cells_are_nodata_leaves_by_them() {
     let shapes: [fn(f64, f64) -> bool; 2] =
@@ -130,6 +197,22 @@ fn a_sill_dams_no_outlet_though_another_is_lower() {
 }
 
 #[test]
+fn a_sill_dams_no_flat_valley_that_begins_at_a_hillside() {
+    for (turned, slope) in Turned::each(100, 20, 10.0).into_iter().zip([0.0, 0.0001, 0.0002, 0.0005]) {
+        let bed = move |x: f64, y: f64| match y {
+            ..10.0 | 90.0..110.0 | 190.0.. => 40.0,
+            ..90.0 => -0.002 * x,
+            _ => 10.0 + 0.05 * (200.0 - x).max(0.0) - slope * x + 0.005 * (x - 940.0).max(0.0),
+        };
+        let mut scenario = turned.scenario(7200.0, 0.035, bed);
+        scenario.rain = vec![rain(0.0, 300.0)];
+        // All the rain would stand 0.9 m deep there.
+        let depth_m = turned.map(&Run::of(&scenario), "depth.tif")(995.0, 150.0);
+        assert!(depth_m < 0.35, "{depth_m} m on a slope of {slope}");
+    }
+}
+
+#[test]
 fn a_gully_leaves_by_the_edge_though_there_is_lower_ground_behind_its_ridge() {
     for turned in Turned::each(40, 21, 10.0) {
         let ridge_m = |x: f64| if x < 360.0 { 0.2 * (x - 360.0) } else { 0.05 * (360.0 - x) };
@@ -143,19 +226,41 @@ fn a_gully_leaves_by_the_edge_though_there_is_lower_ground_behind_its_ridge() {
     }
 }
 
+/// Rain on a valley that enters the terrain, with a bank across it.
+fn banked_valley(turned: Turned, bank_x: f64) -> Scenario {
+    let bed = move |x: f64, y: f64| {
+        let bank_m = if (bank_x..bank_x + 30.0).contains(&x) { 4.0 } else { f64::NEG_INFINITY };
+        (0.08 * (y - 105.0).abs() - 0.001 * x).max(bank_m)
+    };
+    let mut scenario = turned.scenario(3600.0, 0.035, bed);
+    scenario.rain = vec![rain(0.0, 200.0)];
+    scenario
+}
+
+fn left_uphill_m3(turned: Turned, run: &Run) -> f64 {
+    run.json("volume.json")["outflow_by_edge_m3"][format!("{:?}", turned.start).to_lowercase()].as_f64().unwrap()
+}
+
 #[test]
 fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
     for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([450.0, 200.0, 600.0, 300.0]) {
-        let bed = move |x: f64, y: f64| {
-            let bank_m = if (bank_x..bank_x + 30.0).contains(&x) { 4.0 } else { f64::NEG_INFINITY };
-            (0.08 * (y - 105.0).abs() - 0.001 * x).max(bank_m)
-        };
-        let mut scenario = turned.scenario(3600.0, 0.035, bed);
-        scenario.rain = vec![rain(0.0, 200.0)];
-        let run = Run::of(&scenario);
+        let run = Run::of(&banked_valley(turned, bank_x));
         assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 0.5, "{}", run.notes());
-        assert_eq!(run.json("volume.json")["outflow_by_edge_m3"][format!("{:?}", turned.start).to_lowercase()], 0.0);
+        assert_eq!(left_uphill_m3(turned, &run), 0.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_bank_near_an_edge_opens_it() {
+    let turned = Turned::each(80, 21, 10.0)[1];
+    let mut scenario = banked_valley(turned, 100.0);
+    let run = Run::of(&scenario);
+    scenario.boundaries = vec![turned.boundary(turned.start, Edges::Closed)];
+    let [free_m, closed_m] = [&run, &Run::of(&scenario)].map(|run| turned.map(run, "depth.tif")(5.0, 105.0));
+    assert!(closed_m > 0.5, "{closed_m}");
+    let left_m3 = left_uphill_m3(turned, &run);
+    assert!(left_m3 == 0.0, "known issue: {left_m3} m³ left uphill, and the pond is {free_m} m deep for {closed_m}");
 }
 
 /// A coast, and behind a bank a valley under the highest tide that runs along it and out by the side.
