@@ -22,3 +22,20 @@ At 60° the gap is only three cells across, and passes 0.56 of the law for that 
 order of width.
 
 **Test.** `test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends`. Its case of 30° was an expected failure before.
+
+## Still open
+
+Those three angles pass, but 30° does so by chance. From 40° to 70° the flow is 0.54 to 0.68 of the law for the line between the gap's ends, and at 20° it is 1.23.
+Finer cells are worse: 0.30 at 60° in cells of 1 m. The gap's ends move to the corners of cells, which tilts that line, and the cut through the bend then runs
+into an arm. A narrow throat is left inside the corner.
+
+I tried a cut along the line that halves the corner. It helps a gap that is centred on the tip, and harms one that only just turns it, so it was not kept.
+
+| flow over the law's, in cells of 2 m | as it is | along the halving line |
+| --- | --- | --- |
+| 40° to 70°, centred | 0.54 to 0.68 | 0.80 to 0.96 |
+| 30°, centred | within the test's limits | 1.17 |
+| 40° to 90°, turned by 12° or 22° | 0.51 to 0.87 | 0.53 to 0.80 |
+| 40° to 90°, turned by 15°, with 0.5 m of the gap past the tip | 0.34 to 0.53 | 0.29 to 0.41 |
+
+The test is `test_known_issue_a_breach_at_a_sharp_corner_misses_the_weir_law`.

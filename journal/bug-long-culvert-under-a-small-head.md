@@ -34,3 +34,7 @@ of water with the same losses, for a sudden fall of 1.5 m through a full pipe of
 
 With a fall of 0.2 m or a pipe of 2 m, it was up to 21% above the column's, and at most 14 cm. A long barrel surges less than the column, since its slot stores
 water. Nothing was changed. `test_a_pit_behind_a_culvert_surges_as_a_surge_tank_does` holds the three cases of 40 m.
+
+The match is one of height alone. A second model ran 30 cases: full barrels of up to 100 m gave 0.93 to 1.19 of the column's overshoot. But narrow pits behind long
+barrels peak 2 to 7 times later than the column, and up to 18% above the whole fall (0.236 m for 0.2), which a rigid column can't. The test's case of 2 m peaks at
+25 s, for the column's 14.
