@@ -231,3 +231,18 @@ def test_rain_that_ponds_where_a_breach_lets_only_a_high_tide_stops_the_run(time
     assert "only when it is high" in stopped.stderr
     stated = solve("stated", 9000, keys + stopped.stderr[stopped.stderr.index("\n\n[[boundary]]") :])
     assert cells(stated / "depth.tif")[40, 76] < 0.45
+
+
+@known_issue
+def test_known_issue_a_breach_walls_another_polder_behind_the_same_weir():
+    def ground(x, y):
+        return np.where(y < 150, -2, 0.003 * (y - 150) + 0.8 - 0.001 * x + 3 * np.exp(-(((x - 255) / 40) ** 2)))
+
+    def pond_m(name, ends):
+        keys = 'terrain = "dem.asc"\nrain_mm_h = 30\nlevel = [{ edge = "south", level_m = 1.5 }]\n'
+        keys += "".join(f"[[weir]]\nline = [[{west}, 160], [{east}, 160]]\ncrest_m = 4\n" for west, east in ends)
+        keys += "breach = { time_s = 600, x = 100, y = 160, width_m = 40 }"
+        return cells(solve(name, 10800, keys) / "depth.tif")[62, 72]
+
+    write_grid(80, 80, 10, ground)
+    assert pond_m("one", [(0, 800)]) == pytest.approx(pond_m("two", [(255, 800), (0, 255)]), abs=0.05)

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, solve, write_grid
+from floods import CLOSED, attempt, known_issue, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -174,3 +174,17 @@ def test_a_pit_behind_a_culvert_surges_as_a_surge_tank_does(cell_m):
         m_s -= dt_s * (9.81 * level_m + losses * m_s**2 / 2) / 40
         level_m += dt_s * m_s * np.pi / 4 / cell_m**2
     assert surge_m == pytest.approx(level_m, rel=0.06)
+
+
+@known_issue
+def test_known_issue_a_burst_that_only_just_wets_soaking_ground_peaks_by_the_step():
+    write_grid(31, 40, 30, lambda x, y: 250 + 0.4 * abs(y - 465) - 0.2 * x)
+    keys = """terrain = "dem.asc"
+        manning = 0.03
+        rain_mm_h = [[0, 200], [39.6, 0]]
+        infiltration_mm_h = 100
+        output_every_s = 1
+        section = [{ name = "s", line = [[1050, 0], [1050, 930]] }]\n"""
+    runs = solve("usual", 100, keys), solve("short", 100, keys + "[solver]\nmax_dt_s = 0.1")
+    usual_m3_s, short_m3_s = (max(map(abs, column(out / "sections.csv", "s"))) for out in runs)
+    assert usual_m3_s == pytest.approx(short_m3_s, rel=0.02)
