@@ -38,3 +38,10 @@ To tell these apart each line would need its place in the list, and a program's 
 
 **Tests.** `a_long_log_stays_in_order_through_a_resume`, `equal_lines_of_kernels_are_all_shown_after_a_resume` and
 `logs_has_every_line_that_was_printed_on_full_disks` were expected failures. `a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file` is new.
+
+## Faults of the mark
+
+A model testing this fix found two that it had caused. Both are open, with tests that are expected to fail. No fix has been tried.
+
+- **A script's equal lines come twice.** `Once::count` takes a repeated text that is first heard after the mark for a kernel's. But the script printed on between the save and the kill: 149 lines for 99. A C program's buffered lines also come after the mark. Left to try: `fflush(NULL)` before the mark, and keeping with each save how often each text had been shown.
+- **The mark is shown.** `relay_stdout` cuts lines at 64 KiB, and looks for the mark within one piece. Left to try: hold back a tail that could begin the mark.

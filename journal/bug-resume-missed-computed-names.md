@@ -41,3 +41,18 @@ the C library, and tells AddressSanitizer to accept its place.
 
 **What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. A listing doesn't show its pattern, and C's `glob` is not heard. An empty
 file counts as none: nothing tells a sign that steers the result from one that asked for the stop. A cluster's `resume` has only the files that were shipped, and takes no notes.
+
+## Found after those fixes
+
+A model testing them found these. They are open, and no fix has been tried. The README names the tests, which cover `touch`, the hard link, `du`, the awaited file and the sanitizer.
+
+| how it shows | cause | left to try |
+| --- | --- | --- |
+| A changed input elsewhere is mixed in after `touch` or `ln` | The path counts as made by the program, so later reads are dropped | Take `O_WRONLY` without `O_TRUNC` on an existing file for an update, and a link for a read of its source |
+| A changed variable is mixed in behind `def setting(k, env=os.environ)` | `is_plain_use` takes it for a child's environment | Make no such exception on a `def` line |
+| A new, unread file refuses a resume after SQLite, `flock`, `du` or `find` | Any open of a folder counts as a listing | Hear `fdopendir` instead, which would leave `du` and `find` |
+| An edited, unread file refuses the resume of a script with `getsize` | One such word dates every file that is looked at | Date only files that are opened too |
+| A file that was awaited with `try: open()` refuses a resume | The open that succeeds is dropped as a repeat of those that failed | Forget a record that became a miss |
+| A tool with its own `__asan_default_options` does not start | It hides the library's | Add to `ASAN_OPTIONS` |
+| A child under another account prints the loader's error | The state folder is private | Keep the library where all can read it |
+| With a space in the state's path and no home, `dict(os.environ)` can't resume | `LD_PRELOAD` holds the launcher's process id again | Leave it out of the comparison |

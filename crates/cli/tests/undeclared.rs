@@ -521,3 +521,80 @@ fn known_issue_a_program_that_is_killed_outright_leaves_the_earlier_files_in_pla
     kill(&scene, "./model");
     assert!(!scene.path("out/tiles.bin").exists(), "known issue: an earlier run's file is in place");
 }
+
+/// Whether a resume is refused once the file `rate` has changed, in another folder where `prelude` runs.
+fn is_change_elsewhere_refused(prelude: &str) -> bool {
+    let elsewhere = tempfile::tempdir().unwrap();
+    fs::write(elsewhere.path().join("rate"), "1").unwrap();
+    let scene = scene(&format!("cd {}; {prelude}", elsewhere.path().display()), &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    fs::write(elsewhere.path().join("rate"), "22").unwrap();
+    scene.run(OPTIONS, "./model").code == Some(2)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_input_that_a_wrapper_touches_can_change_before_a_resume() {
+    assert!(is_change_elsewhere_refused("cat rate"));
+    assert!(is_change_elsewhere_refused("touch rate; cat rate"), "known issue: the run went on");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_input_that_a_wrapper_hard_links_can_change_before_a_resume() {
+    assert!(is_change_elsewhere_refused("ln -s rate fort.$$; cat fort.$$"));
+    assert!(is_change_elsewhere_refused("ln rate fort.$$; cat fort.$$"), "known issue: the run went on");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_new_file_in_a_folder_that_was_only_measured_stops_no_resume() {
+    let scene = scene("du -s data; cat data/rain.csv", &["data/rain.csv"]);
+    kill(&scene, "./model");
+    release(&scene);
+    fs::write(scene.path("data/other.csv"), "1").unwrap();
+    let ended = scene.run(OPTIONS, "./model");
+    assert!(!ended.output.contains("other.csv has"), "known issue: the resume is refused");
+    went_on(ended);
+}
+
+/// Each node's shell fails to open a file, which a process that is not heard then makes.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_file_that_was_opened_until_it_came_stops_no_resume() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let wait = "until read rate <$file; do env -i /bin/sh -c \"echo 1 >$file\"; done";
+    let scene = scene(&format!("file={}/forecast-$$\n{wait}", elsewhere.path().display()), &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    let ended = scene.run(OPTIONS, "./model");
+    assert!(ended.code != Some(2), "known issue: the resume is refused");
+    went_on(ended);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_preloaded_library_disturbs_no_tool_with_sanitizer_options_of_its_own() {
+    let scene = Scene::new();
+    let source = "const char *__asan_default_options() { return \"detect_leaks=0\"; } int main() { return 0; }";
+    fs::write(scene.path("main.c"), source).unwrap();
+    let build = "gcc -fsanitize=address main.c -o tool";
+    assert!(
+        std::process::Command::new("sh").args(["-c", build]).current_dir(scene.path("")).status().unwrap().success()
+    );
+    scene.script("model", "./tool 2>&1 || exit 1\nexec ./program sum");
+    let ended = scene.run("--nodes 2", "./model");
+    assert!(!ended.output.contains("does not come first"), "known issue: the tool does not start");
+    ended.complete();
+}
+
+/// The host cuts lines at 64 KiB, and the mark lies across the cut.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_restarted_nodes_mark_is_not_shown_after_a_long_unfinished_line() {
+    let scene = scene("printf %65520s .", &[]);
+    kill(&scene, "./model");
+    release(&scene);
+    assert!(!went_on(scene.run(OPTIONS, "./model")).output.contains('\0'), "known issue: the mark is shown");
+}

@@ -147,4 +147,14 @@ mod tests {
         new_lines(once, 1, &["warning"]);
         assert_eq!(new_lines(once, 2, &[TASKS_GO_ON, "warning"]), ["warning"], "known issue: it is dropped");
     }
+
+    /// They look like the lines of saved kernels.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_equal_lines_that_the_walk_began_to_print_after_the_save_are_shown_once() {
+        let once = &mut Once::default();
+        new_lines(once, 1, &["step 1", "step 2", "overflow", "step 3", "overflow"]);
+        let again = ["step 1", TASKS_GO_ON, "step 2", "overflow", "step 3", "overflow"];
+        assert!(new_lines(once, 2, &again).is_empty(), "known issue: they are shown again");
+    }
 }
