@@ -44,7 +44,7 @@ file counts as none: nothing tells a sign that steers the result from one that a
 
 ## Found after those fixes
 
-A model testing them found these. They are open, and no fix has been tried. The README names the tests, which cover `touch`, the hard link, `du`, the awaited file and the sanitizer.
+A model testing them found these. They are open, and no fix has been tried. The README names the tests, which cover `touch`, the hard link, `du` and the sanitizer.
 
 | how it shows | cause | left to try |
 | --- | --- | --- |
@@ -52,7 +52,10 @@ A model testing them found these. They are open, and no fix has been tried. The 
 | A changed variable is mixed in behind `def setting(k, env=os.environ)` | `is_plain_use` takes it for a child's environment | Make no such exception on a `def` line |
 | A new, unread file refuses a resume after SQLite, `flock`, `du` or `find` | Any open of a folder counts as a listing | Hear `fdopendir` instead, which would leave `du` and `find` |
 | An edited, unread file refuses the resume of a script with `getsize` | One such word dates every file that is looked at | Date only files that are opened too |
-| A file that was awaited with `try: open()` refuses a resume | The open that succeeds is dropped as a repeat of those that failed | Forget a record that became a miss |
 | A tool with its own `__asan_default_options` does not start | It hides the library's | Add to `ASAN_OPTIONS` |
 | A child under another account prints the loader's error | The state folder is private | Keep the library where all can read it |
 | With a space in the state's path and no home, `dict(os.environ)` can't resume | `LD_PRELOAD` holds the launcher's process id again | Leave it out of the comparison |
+
+One more is fixed. A file that a script awaited with `try: open()` refused a resume, since the open that succeeded was dropped as a repeat of those that failed.
+The library now forgets an open that missed, so each failed open costs its four system calls. A file that comes between the library's look and the open itself is still taken for missing.
+`a_file_that_was_opened_until_it_came_stops_no_resume` failed before.

@@ -258,8 +258,9 @@ unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {
     record[start..][..name.len()].copy_from_slice(name);
     record[0] = kind;
     let hash = record.iter().fold(0xcbf29ce484222325_u64, |hash, &it| (hash ^ it as u64).wrapping_mul(0x100000001b3));
+    let sent = &SENT[(hash >> 20) as usize % SENT.len()];
     // This also ends the calls that another preloaded library makes in answer to those below.
-    if SENT[(hash >> 20) as usize % SENT.len()].swap(hash, Relaxed) == hash {
+    if sent.swap(hash, Relaxed) == hash {
         return None;
     }
     let is_missing = || faccessat::NEXT.call([folder as usize, path, 0, 0, 0]) as c_int != 0;
@@ -275,6 +276,10 @@ unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {
     if pipe >= 0 {
         while write(pipe, record.as_ptr(), record.len()) < 0 && *__errno_location() == EINTR {}
         close(pipe);
+    }
+    // A program may try again until the file comes, and the open that succeeds is no repeat.
+    if matches!(kind, READS | UPDATES) && record[0] == MISSES {
+        sent.store(0, Relaxed);
     }
     Some(())
 }

@@ -561,16 +561,13 @@ fn known_issue_a_new_file_in_a_folder_that_was_only_measured_stops_no_resume() {
 
 /// Each node's shell fails to open a file, which a process that is not heard then makes.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_file_that_was_opened_until_it_came_stops_no_resume() {
+fn a_file_that_was_opened_until_it_came_stops_no_resume() {
     let elsewhere = tempfile::tempdir().unwrap();
     let wait = "until read rate <$file; do env -i /bin/sh -c \"echo 1 >$file\"; done";
     let scene = scene(&format!("file={}/forecast-$$\n{wait}", elsewhere.path().display()), &[]);
     kill(&scene, "./model");
     release(&scene);
-    let ended = scene.run(OPTIONS, "./model");
-    assert!(ended.code != Some(2), "known issue: the resume is refused");
-    went_on(ended);
+    went_on(scene.run(OPTIONS, "./model"));
 }
 
 #[test]
