@@ -109,9 +109,8 @@ pub enum Reply {
     NodeLog(Vec<(String, String)>),
     /// The run, and for each node its part of the results with the machines that hold it now.
     Results(Box<RunView>, Vec<(Blob, Vec<SocketAddr>)>),
-    /// What a run's nodes have exported while it went on, each part with the machines that hold it now. All sets but the
-    /// last are in doubt, and a piece in a later set replaces the same one in an earlier.
-    EarlyParts(Vec<Vec<(Blob, Vec<SocketAddr>)>>),
+    /// What a run's nodes have exported while it went on, each part with the machines that hold it now.
+    EarlyParts(Vec<(Blob, Vec<SocketAddr>)>),
     /// The names of the tiles whose owners have answered. A long one is cut short.
     Names(Vec<(TileId, String)>),
 }

@@ -210,11 +210,11 @@ impl Leader {
 
     pub(super) fn early_parts(&self, id: RunId) -> Result<Reply, String> {
         self.with_run(id, |live, _, run| {
-            let sets = run.doubted_parts.iter().map(|doubted| doubted & &run.early_parts).chain([run.sound_parts()]);
-            let locate = |parts: BTreeSet<_>| Vec::from_iter(parts.into_iter().map(|part| (part, live.sources(part))));
-            let held = Vec::from_iter(sets.map(locate));
+            let held = Vec::from_iter(
+                run.early_parts.iter().filter(|_| !run.has_spoilt_exports).map(|&part| (part, live.sources(part))),
+            );
             // A new leader learns who holds what only as the machines dial it.
-            if held.iter().flatten().any(|(part, sources)| sources.is_empty() && live.out_of_reach(*part).is_none()) {
+            if held.iter().any(|(part, sources)| sources.is_empty() && live.out_of_reach(*part).is_none()) {
                 return Ok(Reply::Later("a machine that may hold some of the run's exports has yet to answer".into()));
             }
             Ok(Reply::EarlyParts(held))

@@ -312,7 +312,7 @@ impl Live {
             started: run.started,
             ended: ending.map(|ending| ending.at),
             waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
-            resumable: ending.is_some_and(|ending| ending.resumable) && run.check_release().is_ok(),
+            resumable: ending.is_some_and(|ending| ending.resumable) && run.check_resumable().is_ok(),
             provenance: whole.then(|| run.spec.package.provenance.clone().into()),
             outcome: ending.map(|ending| ending.outcome.clone()),
             is_delivered: self.delivered(id, run).is_some(),

@@ -21,7 +21,7 @@ impl Leader {
     pub(super) async fn end_outdated_runs(&self) {
         let outdated = self.group.peek(|registry| {
             let live = registry.runs.iter().filter(|(_, run)| run.ending().is_none());
-            Vec::from_iter(live.filter_map(|(&id, run)| Some((id, run.check_release().err()?))))
+            Vec::from_iter(live.filter_map(|(&id, run)| Some((id, run.check_resumable().err()?))))
         });
         for (id, error) in outdated {
             let outcome = Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() };
@@ -40,7 +40,7 @@ impl Leader {
                     "run {id} ended under release {FIRST_RELEASE}, which deleted its saves: submit it again"
                 )),
                 Some(_) => {
-                    run.check_release()?;
+                    run.check_resumable()?;
                     live.size_on_resume(registry, id, run, nodes).map(Some)
                 }
                 None if nodes.is_some_and(|nodes| nodes != before) => Err(format!(

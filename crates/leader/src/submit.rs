@@ -129,7 +129,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
         last_view: None,
-        doubted_parts: Vec::new(),
+        has_spoilt_exports: false,
     };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)

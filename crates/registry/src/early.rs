@@ -81,21 +81,6 @@ mod tests {
     }
 
     #[test]
-    fn rot_puts_saved_and_unsaved_parts_in_doubt_and_removes_neither() {
-        let [saved, unsaved, later] = [1, 2, 3].map(|bytes| Blob { hash: [0; 32], bytes });
-        let mut registry = Registry::default();
-        registry.runs.insert(1, stopped_with(record_of_save(1)));
-        registry.edit(Edit::EarlyPart(1, saved));
-        registry.edit(Edit::Repair(1, record_of_save(2)));
-        registry.edit(Edit::EarlyPart(1, unsaved));
-        registry.edit(Edit::Spoilt(1));
-        registry.edit(Edit::EarlyPart(1, later));
-        let run = &registry.runs[&1];
-        assert_eq!(run.doubted_parts, [BTreeSet::from([saved, unsaved])]);
-        assert_eq!((run.early_parts.len(), run.sound_parts()), (3, BTreeSet::from([later])));
-    }
-
-    #[test]
     fn removed_parts_that_are_never_swept_stay_within_a_bound() {
         let mut registry = Registry::default();
         for id in 0..10 {

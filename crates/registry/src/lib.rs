@@ -274,13 +274,11 @@ impl Registry {
                 (&parts - &run.early_parts).into_iter().for_each(|part| early::EarlyParts::of(run).add(part));
             }
             Edit::Superfluous(id, parts) => {
-                // A part in doubt can't stand in for another.
-                let run = self.runs.get_mut(&id).filter(|run| run.doubted_parts.is_empty())?;
+                let run = self.runs.get_mut(&id)?;
                 (run.early_parts, run.unsaved_parts) = (&run.early_parts - &parts, &run.unsaved_parts - &parts);
             }
             Edit::EarlyPart(id, part) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
-                run.doubted_parts.iter_mut().for_each(|parts| _ = parts.remove(&part));
                 early::EarlyParts::of(run).add(part);
             }
             Edit::Redone(id, parts) => {
@@ -289,7 +287,7 @@ impl Registry {
             }
             Edit::Spoilt(id) => {
                 let run = self.runs.get_mut(&id)?;
-                run.doubted_parts.push(run.sound_parts());
+                run.has_spoilt_exports = !run.early_parts.is_empty();
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

@@ -80,13 +80,12 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
+    /// Whether it has failed for a damaged input after it had made some. Nothing says which of their pieces are sound.
+    #[serde(default)]
+    pub has_spoilt_exports: bool,
     /// How it was shown when it last ended, from when it is resumed until it starts again.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
-    /// For each time that it has failed for a damaged input, the parts that had come since the last. They are needed for
-    /// its saved tasks, and a later part has each of their other pieces again.
-    #[serde(default)]
-    pub doubted_parts: Vec<BTreeSet<Blob>>,
 }
 
 /// How far a run has got.
@@ -155,11 +154,6 @@ impl Ending {
 }
 
 impl Run {
-    /// The early parts that are not in doubt.
-    pub fn sound_parts(&self) -> BTreeSet<Blob> {
-        self.doubted_parts.iter().fold(self.early_parts.clone(), |parts, doubted| &parts - doubted)
-    }
-
     /// Whether it has left the queue, and has not ended.
     pub fn is_under_way(&self) -> bool {
         matches!(self.stage, Stage::Started(..))
@@ -189,9 +183,21 @@ impl Run {
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }
 
-    /// Refuses a run that can't go on rightly after an upgrade. A script gets each machine's module, whose values may differ
+    /// Refuses a run that can't go on rightly.
+    pub fn check_resumable(&self) -> Result<(), String> {
+        if self.has_spoilt_exports {
+            return Err(
+                "its early exports may have been computed from a damaged input, and a result could keep some of \
+                        that. Its saves stay untouched until `rm`: submit the run again"
+                    .into(),
+            );
+        }
+        self.check_release()
+    }
+
+    /// The same after an upgrade. A script gets each machine's module, whose values may differ
     /// from those in the saves and exports of an earlier one.
-    pub fn check_release(&self) -> Result<(), String> {
+    fn check_release(&self) -> Result<(), String> {
         let package = &self.spec.package;
         package.check_release()?;
         let has_old_work = |it: &Record| it.began_before_0_5() && (it.may_have_saves() || !self.early_parts.is_empty());

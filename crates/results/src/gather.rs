@@ -60,8 +60,8 @@ pub struct Intake {
     /// A hash of each piece that is in the folder, also from parts that were then given up.
     settled: Mutex<HashSet<u64>>,
     hasher: RandomState,
-    /// What the early parts hold, by set.
-    early: Mutex<BTreeMap<usize, Gathered>>,
+    /// What the early parts hold.
+    early: Mutex<Gathered>,
 }
 
 /// One node's part, once its pieces are in their files.
@@ -112,28 +112,7 @@ impl Intake {
     /// Like [`Intake::read`], for an early part that is known to be the run's. A run has any number, and those of work
     /// that was redone repeat pieces.
     pub fn read_early(&self, path: &Path, bytes: impl Read) -> Result<()> {
-        self.read_early_of(0, path, bytes)
-    }
-
-    /// Like [`Intake::read_early`], for a part whose pieces replace those of earlier sets, which must all have been read.
-    pub fn read_early_of(&self, set: usize, path: &Path, bytes: impl Read) -> Result<()> {
-        self.read(path, bytes).map(|part| self.early.lock().entry(set).or_default().add(part.contents))
-    }
-
-    /// What the early parts hold, without the pieces that have been replaced.
-    fn early(&self) -> Gathered {
-        let mut all = Gathered::default();
-        for set in self.early.lock().values() {
-            for (file, later) in &set.files {
-                let Some(earlier) = all.files.get_mut(file) else { continue };
-                let places = HashSet::<_>::from_iter(later.iter().map(|(span, _)| (span.offset, span.bytes)));
-                for (span, _) in earlier.extract_if(.., |(span, _)| places.contains(&(span.offset, span.bytes))) {
-                    self.settled.lock().remove(&self.hasher.hash_one((file, span)));
-                }
-            }
-            all.add(set.clone());
-        }
-        all
+        self.read(path, bytes).map(|part| self.early.lock().add(part.contents))
     }
 
     /// The staging folder.
@@ -159,7 +138,7 @@ impl Intake {
 
     /// The files of which the early parts have every byte, once.
     pub(crate) fn ready_files(&self) -> Vec<String> {
-        let mut early = self.early();
+        let mut early = self.early.lock().clone();
         early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
         early.files.keys().filter(|file| early.is_whole(file)).cloned().collect()
     }
@@ -169,7 +148,7 @@ impl Intake {
         parts.sort_by_key(|part| part.node);
         check_each_once("the part of node", parts.iter().map(|part| u32::from(part.node)), report.nodes)?;
 
-        let mut all = self.early();
+        let mut all = self.early.lock().clone();
         // Backwards, so that the lowest node's value of a field holds, whatever order the parts came in.
         parts.into_iter().rev().for_each(|part| all.add(part.contents));
         all.tiles.sort_unstable_by_key(|(tile, _)| *tile);

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,8 +25,7 @@ pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) 
         let intake = Arc::new(folder.intake());
         let (mut arrived, mut silence) = (HashSet::new(), FIRST_SILENCE);
         let trouble = loop {
-            let sound = sets_of(client, id).await?.pop().unwrap_or_default();
-            match get_set(client, (0, sound), &intake, &mut arrived, silence).await? {
+            match get_missing(client, id, &intake, &mut arrived, silence).await? {
                 Some(_) if silence < LONGEST_SILENCE => silence = LONGEST_SILENCE.min(2 * silence),
                 trouble => break trouble,
             }
@@ -46,32 +44,10 @@ pub(super) async fn get_missing(
     arrived: &mut HashSet<Blob>,
     silence: Duration,
 ) -> Result<Option<io::Error>> {
-    for set in sets_of(client, id).await?.into_iter().enumerate() {
-        // A later set writes over an earlier one's pieces, so it waits for that.
-        if let Some(trouble) = get_set(client, set, intake, arrived, silence).await? {
-            return Ok(Some(trouble));
-        }
-    }
-    Ok(None)
-}
-
-/// Some parts, and the machines that hold each.
-type Held = Vec<(Blob, Vec<SocketAddr>)>;
-
-async fn sets_of(client: &mut Client, id: RunId) -> Result<Vec<Held>> {
-    match call(client, &Request::EarlyParts(id)).await? {
-        Reply::EarlyParts(sets) => Ok(sets),
-        other => Err(unexpected(&other)),
-    }
-}
-
-async fn get_set(
-    client: &Client,
-    (set, mut held): (usize, Held),
-    intake: &Arc<Intake>,
-    arrived: &mut HashSet<Blob>,
-    silence: Duration,
-) -> Result<Option<io::Error>> {
+    let mut held = match call(client, &Request::EarlyParts(id)).await? {
+        Reply::EarlyParts(held) => held,
+        other => return Err(unexpected(&other)),
+    };
     held.retain(|(part, _)| !arrived.contains(part));
     // A machine may hold thousands of parts. Once it has kept one waiting, it is the last choice for the others.
     let (dialer, slow) = (client.dialer(), &RefCell::new(HashSet::new()));
@@ -88,7 +64,7 @@ async fn get_set(
             let held = ledgerline_blobs::read(dialer, &sources, part, silence, hold).await;
             slow.borrow_mut().extend(sources.first().copied().filter(|_| began.elapsed() >= silence));
             let take_in = move |file: io::Result<File>| {
-                anyhow::Ok(intake.read_early_of(set, Path::new("an early part of the results"), file?)?)
+                anyhow::Ok(intake.read_early(Path::new("an early part of the results"), file?)?)
             };
             match held {
                 Ok(file) => (part, Ok(tokio::task::spawn_blocking(move || take_in(file)).await)),

@@ -186,7 +186,7 @@ fn rot_on_a_machine_that_is_drained_fails_the_run() {
 }
 
 #[test]
-fn rot_stays_in_no_early_export_of_another_machine() {
+fn early_exports_that_may_have_rot_in_them_reach_no_result() {
     let scene = Scene::new();
     fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
     let (cluster, _) = run_on_rotten_rain(&scene, "replay");
@@ -198,12 +198,10 @@ fn rot_stays_in_no_early_export_of_another_machine() {
     fs::remove_dir(scene.path("signs/brake-3")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
     assert!(!is_shown());
-    // A save that no record names may have their tasks.
-    assert_ne!(cluster.json("ana", "ps 1 --json")["early_parts"], 0);
-    for command in ["resume 1", "fetch 1"] {
-        assert_eq!(sum_of(&scene, &cluster, command), 1 + 2 + 3 + 4);
-        assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
-    }
+    cluster.ask("ana", "resume 1").says(2, &["computed from a damaged input", "submit the run again"]);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["resumable"], false);
+    assert_eq!(sum_of(&scene, &cluster, "submit --nodes 2 ./model rain"), 1 + 2 + 3 + 4);
+    assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
 }
 
 #[test]
@@ -232,7 +230,7 @@ fn sum_after_rot_and_loss(recovery: &str) -> u64 {
 }
 
 fn sum_of(scene: &Scene, cluster: &StandIn, command: &str) -> u64 {
-    cluster.ask("ana", &format!("{command} --out out")).says(0, &[]);
+    cluster.ask("ana", &command.replacen(' ', " --out out ", 1)).says(0, &[]);
     u64::from_le_bytes(fs::read(scene.path("out/sum.bin")).unwrap().try_into().unwrap())
 }
 
