@@ -13,7 +13,7 @@ use super::Live;
 #[derive(Default)]
 pub struct KeptPorts {
     pub for_repair: Option<RunId>,
-    for_start: Option<RunId>,
+    pub for_start: Option<RunId>,
 }
 
 fn processes(run: &Run) -> u64 {

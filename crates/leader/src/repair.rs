@@ -135,7 +135,9 @@ impl Leader {
         let (mut busy, mut stalled) = (0, 0);
         for (id, active) in live.runs.iter().filter(|(_, active)| active.repairs) {
             *(if active.view.state == State::Stalled { &mut stalled } else { &mut busy }) += 1;
-            if !registry.runs.contains_key(id) || live.repairs.tries.get(id).is_some_and(Tries::is_due) {
+            let is_in_the_way = active.view.state == State::Stalled && live.kept_ports.for_start.is_some();
+            if is_in_the_way || !registry.runs.contains_key(id) || live.repairs.tries.get(id).is_some_and(Tries::is_due)
+            {
                 active.tell(Input::Cancel);
             }
         }
@@ -160,7 +162,8 @@ impl Leader {
         live.kept_ports.for_repair = None;
         for (need, id, record) in due.into_iter().filter(|_| has_machines) {
             let most_stalled = if need < Need::Doubtful { MOST_STALLED } else { MOST_STALLED / 2 };
-            if busy >= need.waits_from() || stalled >= most_stalled {
+            let gives_way = need >= Need::Doubtful && live.kept_ports.for_start.is_some();
+            if gives_way || busy >= need.waits_from() || stalled >= most_stalled {
                 continue;
             } else if live.kept_ports.for_repair.is_some() || !live.has_ports_for_repair(registry, id) {
                 // A hopeless repair, or a mere check, holds up no run.

@@ -95,3 +95,19 @@ fn a_large_machines_ports_are_not_all_kept_free() {
     hold_ports(&scene, &cluster, 1..=3);
     (1..=3).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved > 0));
 }
+
+#[test]
+fn a_hopeless_repair_gives_its_ports_to_a_run() {
+    let (scene, list) = (Scene::new(), List::ring(4, 64, 5));
+    let (mut cluster, _ports) = with_ports(&scene, &[4; 5]);
+    scene.model("old", &List::ring(10, 64, 1000), 100, "");
+    cluster.json("ana", "submit --nodes 10 --save-every 0.2 --stall-timeout 3600 ./old");
+    let saved = until(&cluster, 1, |now| now.tasks_saved >= 100 && now.short_of_copies == 0);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let machine_of =
+        |node: usize| cluster.machines.iter().position(|it| saved.nodes[node].machine.as_ref() == Some(&it.name));
+    cluster.kill(&[0, saved.nodes[0].backups[0]].map(|node| machine_of(node).unwrap()));
+    until_logged(&mut cluster, "copying the saves of run 1");
+    scene.model("model", &list, u64::MAX, "");
+    cluster.ask("ana", "submit --nodes 4 --out out ./model").right(&list);
+}
