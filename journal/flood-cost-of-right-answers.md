@@ -21,3 +21,14 @@ Release builds of ed59119 and 6d18003 ran alternately on 32 vCPUs of an AMD EPYC
 | | scheme 5 | 31.90, 30.90, 29.29 | 897, 896, 882 | 6,484 | 21.2 |
 | `river` | 0.4.0 | 14.12, 14.28, 14.11 | 347, 353, 350 | 44,513 | 7.5 |
 | | scheme 5 | 17.18, 16.98, 16.18 | 432, 429, 408 | 50,021 | 8.3 |
+
+After the fixes for the film, the edges and breaches, ed59119 and f661a22 ran in the same way. The later limit on steps while a storm builds is not in these.
+
+| flood | build | seconds | CPU seconds |
+| --- | --- | --- | --- |
+| `county` | 0.4.0 | 15.91, 13.41, 14.30 | 461, 389, 406 |
+| | f661a22 | 32.66, 28.20, 32.06 | 979, 847, 913 |
+| `river` | 0.4.0 | 14.00, 13.22, 13.78 | 348, 329, 344 |
+| | f661a22 | 18.94, 18.53, 19.01 | 481, 473, 482 |
+
+A tester counted up to 4.3 times 0.4.0's updates in light showers.

@@ -85,9 +85,12 @@ fn a_node_that_freezes_behind_a_wrapper_is_replaced_too() {
     let wrapper = run.until_saved(FREE).nodes[1].pid();
     let frozen =
         fs::read_to_string(format!("/proc/{wrapper}/task/{wrapper}/children")).unwrap().trim().parse().unwrap();
+    // On a busy machine its number can be given out again within seconds. An open file stays with the process.
+    let mut state = fs::File::open(format!("/proc/{frozen}/stat")).unwrap();
     signal(frozen, libc::SIGSTOP);
     run.until_recovered(1);
-    assert!(!is_alive(frozen));
+    let state = std::io::read_to_string(&mut state).unwrap_or_default();
+    assert!(state.rsplit_once(") ").is_none_or(|(_, fields)| fields.starts_with(['Z', 'X'])), "{state}");
     scene.release();
     run.wait().right(&list).says(0, &["stopped answering"]);
 }
