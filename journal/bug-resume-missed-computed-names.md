@@ -49,7 +49,7 @@ A model testing them found these. They are open, and no fix has been tried. The 
 | how it shows | cause | left to try |
 | --- | --- | --- |
 | A changed input elsewhere is mixed in after `touch` or `ln` | The path counts as made by the program, so later reads are dropped | Take `O_WRONLY` without `O_TRUNC` on an existing file for an update, and a link for a read of its source |
-| A changed variable is mixed in behind `def setting(k, env=os.environ)` | `is_plain_use` takes it for a child's environment | Make no such exception on a `def` line |
+| A changed variable is mixed in behind a default `env=os.environ` of a `lambda`, an `async def` or a signature's later line | `is_plain_use` takes it for a child's environment | Parse the script |
 | A new, unread file refuses a resume after SQLite, `flock`, `du` or `find` | Any open of a folder counts as a listing | Hear `fdopendir` instead, which would leave `du` and `find` |
 | An edited, unread file refuses the resume of a script with `getsize` | One such word dates every file that is looked at | Date only files that are opened too |
 | A tool with its own `__asan_default_options` does not start | It hides the library's | Add to `ASAN_OPTIONS` |
@@ -59,3 +59,5 @@ A model testing them found these. They are open, and no fix has been tried. The 
 One more is fixed. A file that a script awaited with `try: open()` refused a resume, since the open that succeeded was dropped as a repeat of those that failed.
 The library now forgets an open that missed, so each failed open costs its four system calls. A file that comes between the library's look and the open itself is still taken for missing.
 `a_file_that_was_opened_until_it_came_stops_no_resume` failed before.
+
+So is a default `env=os.environ` on the line of its `def`, which now makes every variable count. That case of `every_variable_counts_for_a_script_that_computes_a_name` failed before.

@@ -228,9 +228,13 @@ fn ledgerlines_own_marks_stop_no_resume() {
 
 #[test]
 fn every_variable_counts_for_a_script_that_computes_a_name() {
-    for (source, code) in
-        [("os.getenv('rain' + '_rate')", 2), ("os.environ[name]", 2), ("os.environ.get( 'DEPTH', 1)", 0)]
-    {
+    for (source, code) in [
+        ("os.getenv('rain' + '_rate')", 2),
+        ("os.environ[name]", 2),
+        ("os.environ.get( 'DEPTH', 1)", 0),
+        ("def setting(key, env=os.environ): return env['rain_' + key]", 2),
+        ("def go(): run(tool, env=os.environ)", 0),
+    ] {
         let scene = scene("", &[]);
         fs::write(scene.path("case.py"), source).unwrap();
         kill(&scene, "./model case.py");

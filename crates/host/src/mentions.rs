@@ -126,8 +126,9 @@ fn is_plain_use(before: &[u8], after: &[u8]) -> bool {
     if line.starts_with(b"#") || line.starts_with(b"from ") && !is_one_of(after, &["as "]) {
         return true;
     }
-    // A child that is handed the environment is heard itself.
-    if ["env=os.", "env={**os.", "env=dict(os."].iter().any(|it| line.ends_with(it.as_bytes())) {
+    // A child that is handed the environment is heard itself. A parameter's default is no such thing.
+    let is_default = line.starts_with(b"def ") && memchr::memmem::find(line, b"):").is_none();
+    if !is_default && ["env=os.", "env={**os.", "env=dict(os."].iter().any(|it| line.ends_with(it.as_bytes())) {
         return true;
     }
     let tested = line.strip_suffix(b"os.").unwrap_or(line).trim_ascii_end().strip_suffix(b" in");
