@@ -13,6 +13,6 @@ Asking for three ports a core would have mended only the first case, and giving 
 **My first fix starved others,** as a model testing it showed. Repairs too had to leave a machine's ports free, so on a busy cluster a save stayed short until a second loss took it. And a run that needed three ports
 watched 120 later ones take each two that came free. On unequal machines, leaving the largest one's ports free kept every run of one node waiting. Repairs now may use all ports, and those that come free are kept for whoever waits.
 
-A third tester then found a hopeless repair that held its ports while a run waited on an idle cluster. Such a repair now gives way.
+A third tester then found a hopeless repair that held its ports while a run waited on an idle cluster. Such a repair now gives way. That tester also found small repairs waiting behind a wide one, which they no longer do.
 
 **Tests.** They are in crates/cli/tests/standing/ports.rs.

@@ -165,7 +165,7 @@ impl Leader {
             let gives_way = need >= Need::Doubtful && live.kept_ports.for_start.is_some();
             if gives_way || busy >= need.waits_from() || stalled >= most_stalled {
                 continue;
-            } else if live.kept_ports.for_repair.is_some() || !live.has_ports_for_repair(registry, id) {
+            } else if !live.has_ports_for_repair(registry, id) {
                 // A hopeless repair, or a mere check, holds up no run.
                 live.kept_ports.for_repair = live.kept_ports.for_repair.or((need < Need::Doubtful).then_some(id));
             } else {
