@@ -15,4 +15,7 @@ watched 120 later ones take each two that came free. On unequal machines, leavin
 
 A third tester then found a hopeless repair that held its ports while a run waited on an idle cluster. Such a repair now gives way. That tester also found small repairs waiting behind a wide one, which they no longer do.
 
+**Open.** A repair of five processes with exactly five ports free did not end in five of six runs of a test. By the processes and folders that were left, a lost machine's node had taken the last port of a machine, so the node
+whose folder is there could not list it. What is left to try: start a machine's own nodes first. `known_issue_a_repair_starts_the_nodes_whose_folders_a_machine_has_before_newcomers` shows that order, and not the stall.
+
 **Tests.** They are in crates/cli/tests/standing/ports.rs.
