@@ -116,6 +116,8 @@ These are the parsers that the project wrote. Each target ran on one core of a l
 | `raster` | GeoTIFF, ASCII grids, WKT, `.prj` and `.aux.xml` | 150 | 189,005 | nothing |
 | `geojson` | lines and their `crs` | 150 | 16,862 | nothing |
 | `kept_state` | a kept state's files, which are then continued | 600 | 18,582 | a panic on a table with no times |
+| `raft_log` | a voter's log in formats 1 to 4, whose commands are then applied. It began from the released logs among the fixtures | 150 | 698,005 | nothing |
+| `slurm` | the answers of `scontrol`, `sinfo` and `srun` | 150 | 4,457,365 | nothing |
 
 Where something was found, the figures are from after the fix. The compiled list's decoder now returns an error. The best of 25 walks of a list then took 46.8 ns
 a task, against 44.7 before, in the development profile. The targets that open files or solve a flood are slow, so `geojson` and `kept_state` are tried only lightly.
@@ -126,4 +128,4 @@ A fuzzer sees panics, and not wrong numbers. So 100 single bits were flipped in 
 report already had each file's checksum, so the command now compares them before it continues, which serves older states too. A state that was copied without its
 report is checked only for its shape.
 
-Not fuzzed: the replay of Raft's log, which is private to its crate and derived by serde, the command's options, Slurm's answers, and the searches of a script's source.
+Not fuzzed: the command's options, and the searches of a script's source.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::bookmark::Bookmark;
+use crate::encoding::decode;
 use crate::file::{self, Job, Loaded, Writer};
 use crate::log::{Change, Log};
 use crate::{Entry, LogId, Machine, Membership, RaftId, Snapshot, Types, Vote};
@@ -85,6 +86,19 @@ impl State {
         };
         Ok(Self { machine, id, former_id, log, trust, written: false })
     }
+}
+
+/// Reads the state of a file of this format, and applies all its commands. The fuzzer enters here, behind the checksums.
+#[doc(hidden)]
+pub fn replay<M: Machine>(format: u8, bytes: &[u8]) -> io::Result<M> {
+    let State { log, .. } = State::read::<M>(&Loaded { format, bytes: bytes.to_vec(), ..Loaded::default() }, 0)?;
+    let mut machine = log.snapshot.map_or_else(|| Ok(M::default()), |(_, state)| decode(&state))?;
+    for entry in log.entries.values() {
+        if let EntryPayload::Normal(command) = &entry.payload {
+            machine.apply(decode(&command.0)?);
+        }
+    }
+    Ok(machine)
 }
 
 fn replaces_file(change: &Change) -> bool {

@@ -25,6 +25,7 @@ use ledgerline_wire::link::Dialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use disk::replay;
 pub use file::owner;
 pub use group::Group;
 

@@ -4,6 +4,8 @@
 //! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. When
 //! that input closes, as it does however the launcher ends, the agents stop and delete their folders.
 
+mod answers;
+
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
@@ -152,16 +154,10 @@ async fn ask(program: &str, words: &[&str]) -> Result<String> {
 /// The MiB that the job has on each machine, however it or the site's defaults asked for them.
 async fn memory_of(job: &str) -> Result<BTreeMap<String, u64>> {
     let shown = ask("scontrol", &["show", "job", "--details", job]).await?;
-    // One member's number shows all of an array's members.
-    let own = shown.split("\n\n").find(|record| record.starts_with(&format!("JobId={job} "))).unwrap_or_default();
     let mut memory = BTreeMap::new();
-    for line in own.lines().filter_map(|line| line.trim_start().strip_prefix("Nodes=")) {
-        let mut words = line.split(' ');
-        let (machines, mebibytes) = (words.next(), words.find_map(|word| word.strip_prefix("Mem=")?.parse().ok()));
-        if let (Some(machines), Some(mebibytes @ 1..)) = (machines, mebibytes) {
-            let names = ask("scontrol", &["show", "hostnames", machines]).await?;
-            memory.extend(names.lines().map(|name| (name.to_owned(), mebibytes)));
-        }
+    for (machines, mebibytes) in answers::memory(&shown, job) {
+        let names = ask("scontrol", &["show", "hostnames", machines]).await?;
+        memory.extend(names.lines().map(|name| (name.to_owned(), mebibytes)));
     }
     Ok(memory)
 }
@@ -171,7 +167,7 @@ async fn allocation() -> Result<BTreeMap<String, IpAddr>> {
     let machines = variable("SLURM_JOB_NODELIST")?;
     let listed = ask("sinfo", &["--all", "--noheader", "--Node", "--format=%N %o", "--nodes", &machines]).await?;
     let mut hosts = BTreeMap::new();
-    for (name, host) in listed.lines().filter_map(|line| line.trim().split_once(' ')) {
+    for (name, host) in answers::hosts(&listed) {
         let address = agent::one_address(&crate::connect::address(host).map_err(anyhow::Error::msg)?).await?;
         hosts.insert(name.to_owned(), address.ip());
     }
@@ -216,9 +212,8 @@ async fn brief(
     while addresses.len() < hosts.len() {
         let line = timeout(PATIENCE, lines.next_line()).await.ok().transpose()?.flatten();
         let Some(line) = line else { bail!("only {} of {} agents have started", addresses.len(), hosts.len()) };
-        // A site's prolog may print lines of its own.
-        if let [_label, name, port] = line.split_whitespace().collect::<Vec<_>>()[..]
-            && let (Some(&ip), Ok(port)) = (hosts.get(name), port.parse())
+        if let Some((name, port)) = answers::port(&line)
+            && let Some(&ip) = hosts.get(name)
         {
             addresses.insert(name.to_owned(), SocketAddr::new(ip, port));
         }
