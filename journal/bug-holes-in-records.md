@@ -23,8 +23,3 @@ logger can miss a whole shower. A lone last row far out is how people end a desi
 
 A second round of 90 files, written against the new rules, found three more ways to pass: dates months apart, daily totals that end as the run begins,
 and a few dated rates of rain that stop while it rains. They are refused, as `a_dated_record_must_tell_of_the_run` shows.
-
-## Still open
-
-A continued run refuses a missing value in rows before its start, though it runs without those rows. The past rows that are there are compared with the
-first run's, so a gap in them would have to be carried through that check. That was not built. The test is `test_known_issue_a_continued_run_refuses_a_missing_value_in_its_past`.

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, known_issue, solve, write_grid
+from floods import CLOSED, attempt, solve, write_grid
 
 DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
 INFLOW = "[[inflow]]\nx = 150\ny = 150\nm3_s = "
@@ -123,14 +123,26 @@ def test_a_bad_cell_of_a_raster_too_large_to_check_beforehand_exits_with_2(name)
     assert (failed.returncode, f"{name}.tif" in failed.stderr, "55555" in failed.stderr) == (2, True, True)
 
 
-@known_issue
-def test_known_issue_a_continued_run_refuses_a_missing_value_in_its_past():
-    rows = [f"{at * 600},1" for at in range(13)]
-    write_series("time_s,Flow (m3/s)", rows)
-    solve("first", 3600, f'keep_state = true\n{CLOSED}{INFLOW}"q.csv"')
-    keys = f'continue_from = "first"\n{CLOSED}{INFLOW}"q.csv"'
-    write_series("time_s,Flow (m3/s)", rows[6:])
-    solve("cut", 7200, keys)
-    write_series("time_s,Flow (m3/s)", [*rows[:2], "1200,", *rows[3:]])
-    second = attempt("second", 7200, keys)
-    assert second.returncode == 0, second.stderr
+@pytest.mark.parametrize("missing", [[2], [0], [1, 2, 3, 4, 5]])
+@pytest.mark.parametrize("key", ["inflow", "rain"])
+def test_a_continued_run_needs_no_value_of_its_past(key, missing):
+    def write(values, missing=()):
+        rows = [f"{at * 600},{'' if at in missing else value}" for at, value in enumerate(values)]
+        write_series("time_s,Flow (m3/s)" if key == "inflow" else "time_s,Rain (mm/h)", rows)
+
+    values, keys = (
+        [1, 3, 7, 2, 5, 4, 6, 2, 8, 1, 3, 2, 0],
+        CLOSED + (INFLOW if key == "inflow" else "rain_mm_h = ") + '"q.csv"',
+    )
+    write(values)
+    solve("first", 3600, f"keep_state = true\n{keys}")
+    whole = volume(solve("whole", 7200, keys))
+    keys = f'continue_from = "first"\n{keys}'
+    write(values, missing)
+    assert volume(solve("second", 7200, keys))[f"{key}_m3"] == pytest.approx(whole[f"{key}_m3"], rel=1e-9)
+    assert "differ from the run that was continued" not in Path("second/report.json").read_text()
+    # The rows that are there still show a forecast whose times count from the first run's end.
+    write(values[6:] + values[:6], missing)
+    assert "other values before 3600 s" in attempt("mistimed", 7200, keys).stderr
+    write(values, [6])
+    assert "the cell is empty" in attempt("needed", 7200, keys).stderr

@@ -27,4 +27,4 @@ pub use scenario::{
     Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member, Placement, Rain,
     Scenario, Section, Settings, Soil, SoilLaw, Weir,
 };
-pub use series::Series;
+pub use series::{Series, Times};

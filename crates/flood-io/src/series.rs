@@ -1,12 +1,22 @@
 //! Values that change with time.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A value that is linear between given times, and constant before the first and after the last. Cheap to clone.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Series {
     points: Arc<[(f64, f64)]>,
-    is_dated: bool,
+    times: Times,
+}
+
+/// What is known of a series' times, for a run that compares its past with another run's.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Times {
+    /// Whether they were given as dates, and not counted.
+    pub are_dated: bool,
+    /// The periods between two points, before the run begins, whose values are missing.
+    pub unknown_s: Vec<Range<f64>>,
 }
 
 impl Series {
@@ -16,16 +26,16 @@ impl Series {
     /// If there is no point, or the times go backwards.
     pub fn new(points: Vec<(f64, f64)>) -> Series {
         assert!(!points.is_empty() && points.is_sorted_by(|a, b| a.0 <= b.0), "a series needs times in order");
-        Series { points: points.into(), is_dated: false }
+        Series { points: points.into(), times: Times::default() }
     }
 
-    pub(crate) fn dated(self, is_dated: bool) -> Series {
-        Series { is_dated, ..self }
+    pub(crate) fn with_times(self, times: Times) -> Series {
+        Series { times, ..self }
     }
 
-    /// Whether its times were given as dates, and not counted.
-    pub fn is_dated(&self) -> bool {
-        self.is_dated
+    /// What is known of its times.
+    pub fn times(&self) -> &Times {
+        &self.times
     }
 
     /// The (seconds, value) points.

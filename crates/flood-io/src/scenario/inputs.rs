@@ -10,7 +10,7 @@ use super::document::{Document, RasterKeys};
 use crate::datums::VerticalDatum;
 use crate::raster::Source;
 use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Values};
-use crate::{Raster, Result, Series};
+use crate::{Raster, Result, Series, Times};
 
 /// Opens a scenario's files, and remembers them.
 pub(super) struct Inputs<'a> {
@@ -49,16 +49,19 @@ impl<'a> Inputs<'a> {
 
     /// A constant, a list of [time, value] pairs, or a table in a file.
     pub fn series(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Series> {
-        let (points, is_dated) = match value.get_ref() {
+        let (points, times) = match value.get_ref() {
             Value::String(written) => self.table(value, &Request::of_file(written), quantity)?,
             keys @ Value::Table(_) => self.table(value, &self.keys(value, keys, quantity.key)?, quantity)?,
-            given => (self.points(value, quantity)?, given.as_array().is_some_and(|pairs| are_dated(pairs))),
+            given => {
+                let are_dated = given.as_array().is_some_and(|pairs| are_dated(pairs));
+                (self.points(value, quantity)?, Times { are_dated, ..Times::default() })
+            }
         };
-        Ok(Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()).dated(is_dated))
+        Ok(Series::new(points.iter().map(|point| (point.time_s, point.value)).collect()).with_times(times))
     }
 
-    /// A file's points, and whether their times are dates. Its levels must be on the datum of the other heights.
-    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<(Vec<Point>, bool)> {
+    /// A file's points, and what is known of their times. Its levels must be on the datum of the other heights.
+    fn table(&mut self, at: &Spanned<Value>, request: &Request, quantity: &Quantity) -> Result<(Vec<Point>, Times)> {
         let table = table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
         if let Some((theirs, ours)) = table.datum.zip(self.datum).filter(|(theirs, ours)| theirs != ours) {
             let what = format!("its levels are on {}, and the scenario's other heights on {}", theirs.0, ours.0);
@@ -69,7 +72,7 @@ impl<'a> Inputs<'a> {
             return Err(self.document.error(at, format_args!("{what}. {fix}")));
         }
         self.datum = self.datum.or(table.datum);
-        Ok((table.points, table.is_dated))
+        Ok((table.points, table.times))
     }
 
     /// The points that the scenario itself holds.

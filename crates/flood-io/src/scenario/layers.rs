@@ -12,7 +12,7 @@ use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Measure, Source};
 use crate::table::RAIN;
-use crate::{Field, Raster, Result, Window};
+use crate::{Field, Raster, Result, Times, Window};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
@@ -114,15 +114,15 @@ impl Inputs<'_> {
 
     /// Rain is a series like any other, except that a rate in the scenario itself may be a raster. Also returns whether
     /// its times are dates.
-    pub fn rain(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<(Vec<Rain>, bool)> {
+    pub fn rain(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<(Vec<Rain>, Times)> {
         let Value::Array(pairs) = value.get_ref() else {
             let spell = |&(from_s, mm_h): &(f64, f64)| Rain { from_s, m_s: Field::Uniform(mm_h * MM_H) };
             let series = self.series(value, &RAIN)?;
-            return Ok((series.points().iter().map(spell).collect(), series.is_dated()));
+            return Ok((series.points().iter().map(spell).collect(), series.times().clone()));
         };
         let spells = self.pairs(value, pairs, RAIN.key)?.into_iter();
         let spell = |(from_s, rate)| Ok(Rain { from_s, m_s: self.field(value, rate, &RAIN_RATE, terrain)? });
-        Ok((spells.map(spell).collect::<Result<_>>()?, are_dated(pairs)))
+        Ok((spells.map(spell).collect::<Result<_>>()?, Times { are_dated: are_dated(pairs), ..Times::default() }))
     }
 
     fn field(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Field> {

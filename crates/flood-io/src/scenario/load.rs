@@ -103,7 +103,7 @@ impl Scenario {
             self.manning = inputs.manning(manning, &self.terrain)?;
         }
         if let Some(rain) = &keys.rain_mm_h {
-            (self.rain, self.is_rain_dated) = inputs.rain(rain, &self.terrain)?;
+            (self.rain, self.rain_times) = inputs.rain(rain, &self.terrain)?;
         }
         (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {

@@ -22,7 +22,7 @@ pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
 pub use members::Member;
 
-use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Window};
+use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Times, Window};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -33,8 +33,8 @@ pub struct Scenario {
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
     pub start: Option<String>,
-    /// Whether the times of its rain were given as dates, and not counted.
-    pub is_rain_dated: bool,
+    /// What is known of the times of its rain.
+    pub rain_times: Times,
     /// Manning's n.
     pub manning: Field,
     /// What water does at the edges of the grid and of nodata.
@@ -221,13 +221,18 @@ impl Scenario {
         self.rain.iter().any(|spell| !matches!(spell.m_s, Field::Uniform(0.0)))
     }
 
+    /// Whether any of its ground may take in water.
+    pub fn soaks(&self) -> bool {
+        self.soil.is_some() || self.infiltration_m_s > 0.0
+    }
+
     /// A dry scenario with free edges and n = 0.05, for programs that fill in the rest.
     pub fn new(terrain: Raster, duration_s: f64) -> Scenario {
         Scenario {
             terrain,
             duration_s,
             start: None,
-            is_rain_dated: false,
+            rain_times: Times::default(),
             manning: Field::Uniform(0.05),
             edges: Edges::Free,
             edges_are_stated: true,

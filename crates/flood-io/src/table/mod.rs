@@ -65,7 +65,7 @@ enum Mark {
 pub(crate) struct Table {
     /// In seconds and the quantity's unit.
     pub points: Vec<Point>,
-    pub is_dated: bool,
+    pub times: crate::Times,
     /// The datum that its levels are said to be on.
     pub datum: Option<VerticalDatum>,
 }

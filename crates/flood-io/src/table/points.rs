@@ -1,5 +1,7 @@
 //! The points of a series, checked for what can't be meant.
 
+use std::ops::Range;
+
 use super::{Fault, Quantity, Run, Totals};
 
 /// A series that begins this long after the start, and after the end too, counts its times from something else.
@@ -68,6 +70,16 @@ pub(super) fn needed<'a>(points: &'a [Point], run: &Run) -> (&'a [Point], &'a [P
     let first = points.partition_point(|point| point.time_s <= 0.0).saturating_sub(1);
     let last = points.partition_point(|point| point.time_s < run.duration_s).min(points.len() - 1);
     (&points[first..=last], &points[last + 1..])
+}
+
+/// Drops the missing values of which only an earlier run had need, and gives the periods that they leave unknown.
+pub(super) fn drop_missing_past(points: &mut Vec<Point>, run: &Run) -> Vec<Range<f64>> {
+    let past = points.partition_point(|point| point.time_s <= run.from_s).saturating_sub(1);
+    let known = Vec::from_iter((0..past).filter(|&at| !points[at].value.is_nan()).chain([past]));
+    let holes = known.array_windows().filter(|[from, to]| from + 1 < *to);
+    let unknown_s = holes.map(|&[from, to]| points[from].time_s..points[to].time_s).collect();
+    *points = known.into_iter().chain(past + 1..points.len()).map(|at| points[at]).collect();
+    unknown_s
 }
 
 /// Refuses a regular record of rain that stops in the run while it rains. Its last rate would hold to the run's end,

@@ -1,6 +1,7 @@
 //! From a table's cells to points in seconds and the quantity's unit, or to the keys that would settle a doubt.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use toml::Value;
 
@@ -135,7 +136,8 @@ impl Reading<'_> {
         self.check_gaps(&points, is_dated, values).map_err(|Fault { line, what, .. }| {
             Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
         })?;
-        Ok(Table { points: self.convert(points, column, unit)?, is_dated, datum })
+        let (points, unknown_s) = self.convert(points, column, unit)?;
+        Ok(Table { points, times: crate::Times { are_dated: is_dated, unknown_s }, datum })
     }
 
     fn check_gaps(&self, points: &[Point], is_dated: bool, values: Values) -> Result<(), Fault> {
@@ -190,8 +192,14 @@ impl Reading<'_> {
             || (sheet.separator != ',' && (is_continental || is_mixed(column) || is_mixed(time.columns[0])))
     }
 
-    /// Brings the points that the run needs to the quantity's unit, and refuses any that is missing.
-    fn convert(&self, mut points: Vec<Point>, column: usize, unit: Unit) -> Result<Vec<Point>, Fault> {
+    /// Brings the points that the run needs to the quantity's unit, and refuses any that is missing. Also gives the
+    /// periods of its past that are unknown.
+    fn convert(
+        &self,
+        mut points: Vec<Point>,
+        column: usize,
+        unit: Unit,
+    ) -> Result<(Vec<Point>, Vec<Range<f64>>), Fault> {
         let Reading { sheet, request, quantity, run, .. } = *self;
         blank_markers(&mut points, quantity, unit);
         let is_totals = unit.dimension != quantity.unit.dimension;
@@ -214,7 +222,8 @@ impl Reading<'_> {
         let (factor, offset) = (unit.size / quantity.unit.size, request.offset_m.unwrap_or(0.0));
         let convert = |point: &Point| Point { value: point.value * factor + offset, ..*point };
         let (needed, later) = points::needed(&points, run);
-        let points: Vec<Point> = needed.iter().map(convert).collect();
+        let mut points: Vec<Point> = needed.iter().map(convert).collect();
+        let unknown_s = points::drop_missing_past(&mut points, run);
         if let Some(missing) = points.iter().find(|point| point.value.is_nan()) {
             let row = sheet.rows.iter().find(|row| row.line == missing.line);
             let what = match row.map_or("", |row| row.cell(column)) {
@@ -238,7 +247,7 @@ impl Reading<'_> {
         // Later values count towards the series' peak, but a fault among them does no harm.
         let is_valid = |point: &Point| (quantity.range[0]..=quantity.range[1]).contains(&point.value);
         let later = later.iter().map(convert).filter(|point| !quantity.is_rain() && is_valid(point));
-        Ok(points.into_iter().chain(later).collect())
+        Ok((points.into_iter().chain(later).collect(), unknown_s))
     }
 
     /// The scenario's line that would settle a doubt. It guesses nothing.

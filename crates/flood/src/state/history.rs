@@ -1,7 +1,9 @@
 //! The rain, inflows and levels that a flood has had, and whether a scenario that continues it agrees with them.
 
+use std::ops::Range;
+
 use ledgerline::{Result, bad_input};
-use ledgerline_flood_io::{Scenario, Series};
+use ledgerline_flood_io::{Scenario, Series, Times};
 use serde::{Deserialize, Serialize};
 
 use super::forcing;
@@ -54,9 +56,9 @@ impl History {
     /// Returns the names of those that tell another past, or refuses one whose times may count from another moment.
     pub fn continue_with(&self, mut new: Self, scenario: &mut Scenario, end_s: f64) -> Result<(Self, Vec<String>)> {
         let mut changed = Vec::new();
-        let mut join = |name: String, is_dated: bool, own: Option<&Points>, all: &[&Points], new: &mut Points| {
-            let is_dated = is_dated && new[new.len() - 1].0 > end_s;
-            let repeats = |kept: &&Points| agrees(kept, new, known_until(kept, new, end_s));
+        let mut join = |name: String, times: &Times, own: Option<&Points>, all: &[&Points], new: &mut Points| {
+            let is_dated = times.are_dated && new[new.len() - 1].0 > end_s;
+            let repeats = |kept: &&Points| agrees(kept, new, &times.unknown_s, known_until(kept, new, end_s));
             if new[0].0 < end_s && !is_dated && !is_constant(new) && !all.iter().any(repeats) {
                 return Err(bad_input(format!(
                     "`continue_from`: {name} has other values before {end_s} s than the first run had, and that time \
@@ -64,7 +66,7 @@ impl History {
                      each. If they are right, begin the series at {end_s} s"
                 )));
             }
-            if own.is_none_or(|kept| !agrees(kept, new, end_s)) {
+            if own.is_none_or(|kept| !agrees(kept, new, &times.unknown_s, end_s)) {
                 changed.push(name);
             }
             if let Some(kept) = own {
@@ -73,9 +75,9 @@ impl History {
             Ok(())
         };
         // An inflow that is new had no water. A level that is new has no past.
-        let inflows = Vec::from_iter(scenario.inflows.iter().map(|inflow| inflow.m3_s.is_dated()));
-        let levels = Vec::from_iter(scenario.levels.iter().map(|level| level.level_m.is_dated()));
-        for (table, are_dated, kept, new, absent) in [
+        let inflows = Vec::from_iter(scenario.inflows.iter().map(|inflow| inflow.m3_s.times()));
+        let levels = Vec::from_iter(scenario.levels.iter().map(|level| level.level_m.times()));
+        for (table, times, kept, new, absent) in [
             ("inflow", inflows, &self.inflows, &mut new.inflows, Some(vec![(0.0, 0.0)])),
             ("level", levels, &self.levels, &mut new.levels, None),
         ] {
@@ -83,20 +85,14 @@ impl History {
             let mut left = Vec::from_iter(kept);
             for (number, (place, points)) in (1..).zip(new) {
                 let own = left.iter().position(|kept| kept.0 == *place).map(|at| &left.remove(at).1);
-                join(
-                    format!("[[{table}]] number {number}"),
-                    are_dated[number - 1],
-                    own.or(absent.as_ref()),
-                    &all,
-                    points,
-                )?;
+                join(format!("[[{table}]] number {number}"), times[number - 1], own.or(absent.as_ref()), &all, points)?;
             }
         }
         let (kept, rain) = (dry_from(0.0, &self.rain), &mut new.rain);
         if rain.first().is_none_or(|first| first.0 > end_s) {
             *rain = dry_from(end_s, rain);
         }
-        join(RAIN.to_owned(), scenario.is_rain_dated, Some(&kept), &[&kept], rain)?;
+        join(RAIN.to_owned(), &scenario.rain_times, Some(&kept), &[&kept], rain)?;
 
         let series = scenario.inflows.iter_mut().map(|inflow| &mut inflow.m3_s);
         let series = series.chain(scenario.levels.iter_mut().map(|level| &mut level.level_m));
@@ -126,8 +122,8 @@ fn known_until(kept: &Points, new: &Points, end_s: f64) -> f64 {
     if has_grown { last_s.min(end_s) } else { end_s }
 }
 
-/// Whether a new series has the kept one's values from its first time up to `to_s`.
-fn agrees(kept: &Points, new: &Points, to_s: f64) -> bool {
+/// Whether a new series has the kept one's values from its first time up to `to_s`, wherever its own are known.
+fn agrees(kept: &Points, new: &Points, unknown_s: &[Range<f64>], to_s: f64) -> bool {
     let from_s = new[0].0.max(0.0);
     let inside = kept.iter().chain(new).map(|point| point.0).filter(|time_s| (from_s..to_s).contains(time_s));
     let mut times = Vec::from_iter(inside.chain([from_s.min(to_s), to_s]));
@@ -135,7 +131,13 @@ fn agrees(kept: &Points, new: &Points, to_s: f64) -> bool {
     times.dedup();
     let (kept, new) = (Series::new(kept.clone()), Series::new(new.clone()));
     // Both are straight between two of the times.
-    let mut samples = times.array_windows().flat_map(|[a, b]| [0.25, 0.75].map(|share| a + share * (b - a)));
+    let samples = times.array_windows().flat_map(|[a, b]| [0.25, 0.75].map(|share| a + share * (b - a)));
+    let is_known = |time_s: &f64| {
+        unknown_s.get(unknown_s.partition_point(|hole| hole.end <= *time_s)).is_none_or(|hole| !hole.contains(time_s))
+    };
+    // A row between two holes is known at its own time alone.
+    let rims = unknown_s.iter().map(|hole| hole.start).filter(|time_s| (from_s..to_s).contains(time_s));
+    let mut samples = samples.filter(is_known).chain(rims);
     samples.all(|time_s| (kept.at(time_s) - new.at(time_s)).abs() <= 1e-9 * kept.at(time_s).abs())
 }
 

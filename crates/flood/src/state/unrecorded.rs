@@ -40,7 +40,7 @@ pub fn check(flow: &mut Flow, model: &Model, state: &KeptState) -> Result<()> {
     let changes = |(_, _, series, _): &(_, _, &Series, _)| !is_constant(series.points());
     for (table, number, series, has_its_volume) in inflows.chain(levels).filter(changes) {
         let (name, is_at_rest) = (format!("[[{table}]] number {number}"), series.at(0.0) == series.at(end_s));
-        check(&name, series.points()[0].0, series.is_dated(), has_its_volume, is_at_rest)?;
+        check(&name, series.points()[0].0, series.times().are_dated, has_its_volume, is_at_rest)?;
     }
 
     let rate = |time_s| match scenario.rain.iter().rfind(|spell| spell.from_s <= time_s).map(|spell| &spell.m_s) {
@@ -54,7 +54,7 @@ pub fn check(flow: &mut Flow, model: &Model, state: &KeptState) -> Result<()> {
         [first, ..] => {
             let has_its_volume = agree(rain_until(flow, model, end_s)?, rain_m3);
             let is_at_rest = rate(0.0).zip(rate(end_s)).is_none_or(|(first, last)| first == last);
-            check(RAIN, first.from_s, scenario.is_rain_dated, has_its_volume, is_at_rest)
+            check(RAIN, first.from_s, scenario.rain_times.are_dated, has_its_volume, is_at_rest)
         }
     }
 }
