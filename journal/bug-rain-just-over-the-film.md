@@ -48,11 +48,7 @@ after the rain has stopped. It is the basic step's own error. These settings wer
 So while a storm builds on smooth ground, no basic step is over 3 s. That figure is measured, not derived. It costs up to two thirds more steps in coarse cells, and
 nothing in those under 13 m. The test is `a_cloudburst_on_steep_paving_in_coarse_cells_peaks_as_in_short_steps`, whose first case was the known issue.
 
-## Still open: ground that soaks
-
-A model ran 200 showers of 1.1 to 3 mm with infiltration, before that limit. 16 were over 3% off, from 98% low to 7% high. All left under 1.5 mm, and peaked at 0.12 m³/s or less.
-The likely cause is that a face that was shut hardly moves for one step, and by then the soil has the water. With the limit, the one that I ran again is 11% high. No other fix
-was tried. The test is `test_known_issue_a_burst_that_only_just_wets_soaking_ground_peaks_by_the_step`.
+Ground that soaks has [its own page](bug-a-film-on-soaking-ground.md).
 
 ## Two older doubts
 

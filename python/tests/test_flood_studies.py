@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, known_issue, solve, write_grid
+from floods import CLOSED, attempt, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -176,15 +176,18 @@ def test_a_pit_behind_a_culvert_surges_as_a_surge_tank_does(cell_m):
     assert surge_m == pytest.approx(level_m, rel=0.06)
 
 
-@known_issue
-def test_known_issue_a_burst_that_only_just_wets_soaking_ground_peaks_by_the_step():
-    write_grid(31, 40, 30, lambda x, y: 250 + 0.4 * abs(y - 465) - 0.2 * x)
-    keys = """terrain = "dem.asc"
+@pytest.mark.parametrize(
+    ("slope", "mm_h", "soak_mm_h", "for_s"), [(0.2, 200, 100, 39.6), (0.02, 100, 50, 74.9), (0.2, 200, 50, 24.7)]
+)
+def test_a_burst_that_only_just_wets_soaking_ground_peaks_as_in_short_steps(slope, mm_h, soak_mm_h, for_s):
+    write_grid(31, 40, 30, lambda x, y: 250 + 2 * slope * abs(y - 465) - slope * x)
+    # The flow falls by a tenth in half a second, so rarer readings would miss the short steps' peak.
+    keys = f"""terrain = "dem.asc"
         manning = 0.03
-        rain_mm_h = [[0, 200], [39.6, 0]]
-        infiltration_mm_h = 100
-        output_every_s = 1
-        section = [{ name = "s", line = [[1050, 0], [1050, 930]] }]\n"""
+        rain_mm_h = [[0, {mm_h}], [{for_s}, 0]]
+        infiltration_mm_h = {soak_mm_h}
+        output_every_s = 0.1
+        section = [{{ name = "s", line = [[1050, 0], [1050, 930]] }}]\n"""
     runs = solve("usual", 100, keys), solve("short", 100, keys + "[solver]\nmax_dt_s = 0.1")
     usual_m3_s, short_m3_s = (max(map(abs, column(out / "sections.csv", "s"))) for out in runs)
     assert usual_m3_s == pytest.approx(short_m3_s, rel=0.02)

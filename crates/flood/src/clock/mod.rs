@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline::{Arg, Error, Result};
-use ledgerline_flood_io::{Breach, Cell, Scenario};
+use ledgerline_flood_io::{Breach, Cell, Field, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::Model;
@@ -37,6 +37,9 @@ const AFTER_BREAKING: Range<f64> = 1.2..1.5;
 const SHORT_BATCHES: usize = 4;
 /// The steps of this many batches before a stop are made equal, so that none of them is very short.
 const BATCHES_EVENED: usize = 2;
+/// A face hardly moves in the step after it opens. If the rain has eased by then, the soil may take its water first. So
+/// on ground that soaks, steps also end so long before that.
+const LAST_STEPS_S: [f64; 3] = [2.5, 1.0, 0.25];
 
 /// Equal steps from one time to another.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -87,6 +90,17 @@ pub enum Verdict {
     Broken,
 }
 
+/// The longest step that suits a signal.
+fn longest_s(model: &Model, m_s: f64) -> f64 {
+    (model.settings.alpha * model.cell_m() / m_s.min(MOST_SIGNAL_M_S)).min(model.settings.max_dt_s)
+}
+
+/// Those of the [`LAST_STEPS_S`] that a flood needs. Each is within one step of the change, so that a run which
+/// continues another has yet to take it.
+pub fn last_steps_s(model: &Model) -> impl Iterator<Item = f64> {
+    LAST_STEPS_S.into_iter().filter(|&ahead_s| model.scenario.soaks() && ahead_s < longest_s(model, LEAST_SIGNAL_M_S))
+}
+
 /// Plans the batches of a run.
 pub struct Clock {
     model: Arc<Model>,
@@ -113,6 +127,13 @@ impl Clock {
         let scenario = &model.scenario;
         let mut stops = vec![scenario.duration_s];
         stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
+        for ahead_s in last_steps_s(model) {
+            let may_ease = scenario.rain.array_windows().filter(|[spell, next]| match (&spell.m_s, &next.m_s) {
+                (Field::Uniform(m_s), Field::Uniform(next_m_s)) => next_m_s < m_s,
+                _ => true,
+            });
+            stops.extend(may_ease.map(|[_, next]| next.from_s - ahead_s));
+        }
         // Every face is due at a batch's end, so none that waits can miss a breach.
         stops.extend(scenario.breaches().flat_map(Breach::stairs_s));
         stops.retain(|&time_s| time_s <= scenario.duration_s);
@@ -235,8 +256,7 @@ impl Clock {
     }
 
     fn for_signal(&self, m_s: f64) -> f64 {
-        let settings = &self.model.settings;
-        (settings.alpha * self.model.cell_m() / m_s.min(MOST_SIGNAL_M_S)).min(settings.max_dt_s)
+        longest_s(&self.model, m_s)
     }
 
     /// The longest that the next few steps can last.

@@ -1,7 +1,7 @@
 //! Judging cells by their newest flows: the signal that limits Δt, the level of each, and its greatest speed.
 
 use fearless_simd::prelude::*;
-use ledgerline_flood_io::{Scenario, SoilLaw};
+use ledgerline_flood_io::SoilLaw;
 
 use super::records::{self, HAZARD2, SPEED2};
 use super::schedule::{Beat, LEVELS, Schedule, Spot, Timer};
@@ -9,7 +9,7 @@ use super::sheet::{Shape, Sheet, TIMER};
 use super::soil::{self, SOAKED};
 use super::vector::{all, apart, larger, load, mask, smaller, store};
 use super::{Constants, DEPTH, DRAINED_M, FILM_M};
-use crate::clock::Batch;
+use crate::clock::{Batch, last_steps_s};
 use crate::ground::{Ground, OUTSIDE};
 use crate::{GRAVITY, Model};
 
@@ -61,15 +61,14 @@ impl Pace {
             steps if steps * dt_s > LONGEST_WAIT_S => -1.0,
             steps => (most_m_s / steps) as f32,
         };
-        let soaks = model.scenario.soil.is_some() || model.scenario.infiltration_m_s > 0.0;
-        let still_m = if soaks { 0.0 } else { FILM_M };
+        let still_m = if model.scenario.soaks() { 0.0 } else { FILM_M };
         Self {
             signals: std::array::from_fn(signal),
             deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
             most_m_s: most_m_s as f32,
             still_m: if rains { -1.0 } else { still_m },
             // The last step's rain may have opened faces, which have yet to find their speed.
-            clinging: if is_turn(&model.scenario, batch.start_s) { 1e20 } else { CLINGING_MARGIN },
+            clinging: if is_turn(model, batch.start_s) { 1e20 } else { CLINGING_MARGIN },
         }
     }
 
@@ -80,9 +79,11 @@ impl Pace {
     }
 }
 
-/// Whether the rain changes at a time, or may change for a run that goes on from there.
-pub fn is_turn(scenario: &Scenario, time_s: f64) -> bool {
-    time_s == scenario.duration_s || scenario.rain.binary_search_by(|spell| spell.from_s.total_cmp(&time_s)).is_ok()
+/// Whether the rain changes at a time, or [a few steps](last_steps_s) later, or may for a run that goes on from there.
+pub fn is_turn(model: &Model, time_s: f64) -> bool {
+    let scenario = &model.scenario;
+    let changes = |ahead_s: f64| scenario.rain.binary_search_by(|it| (it.from_s - ahead_s).total_cmp(&time_s)).is_ok();
+    time_s == scenario.duration_s || changes(0.0) || last_steps_s(model).any(changes)
 }
 
 /// What judging needs of a task.
