@@ -21,21 +21,30 @@ The first try had only the search. It left the tip standing:
 At 60° the gap is only three cells across, and passes 0.56 of the law for that width. A gap 10 m from the tip of 30° passes 0.12, through a wedge of that
 order of width.
 
-**Test.** `test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends`. Its case of 30° was an expected failure before.
+## A throat was left inside sharp corners
 
-## Still open
+Those angles passed, but 30° by chance. From 40° to 70° the flow was 0.54 to 0.68 of the law for the line between the gap's ends, and 0.30 in cells of 1 m. The
+gap's ends move to the corners of cells, which tilts that line, and the cut through the bend then ran into an arm. A cut along the line that halves the corner helped
+a gap that is centred on the tip, and harmed one that only just turns it.
 
-Those three angles pass, but 30° does so by chance. From 40° to 70° the flow is 0.54 to 0.68 of the law for the line between the gap's ends, and at 20° it is 1.23.
-Finer cells are worse: 0.30 at 60° in cells of 1 m. The gap's ends move to the corners of cells, which tilts that line, and the cut through the bend then runs
-into an arm. A narrow throat is left inside the corner.
+No one direction is right, so the choice is gone. Each face cuts along every direction that is square to some face of its gap, if that gets down to the floor without
+crossing a weir. A straight gap has one such direction, as before. The last column is the same weir with no bank in the terrain, which is the most that a notch can give.
 
-I tried a cut along the line that halves the corner. It helps a gap that is centred on the tip, and harms one that only just turns it, so it was not kept.
+| flow over the law's, in cells of 2 m | before | now | with no bank |
+| --- | --- | --- | --- |
+| 40° to 70°, centred | 0.54 to 0.68 | 0.80 to 0.95 | 0.94 to 1.22 |
+| 40° to 90°, turned by 12° or 22° | 0.49 to 0.76 | 0.65 to 0.99 | 0.70 to 1.11 |
+| 40° to 90°, turned by 15°, with 0.5 m of the gap past the tip | 0.31 to 0.54 | 0.39 to 0.70 | 0.45 to 0.81 |
+| 60°, in cells of 1 m | 0.30 | 0.82 | 0.90 |
+| 20°, in cells of 1 m | 0.64 | 0.91 | 1.41 |
+| 170° | 0.84 | 0.84 | 0.88 |
 
-| flow over the law's, in cells of 2 m | as it is | along the halving line |
-| --- | --- | --- |
-| 40° to 70°, centred | 0.54 to 0.68 | 0.80 to 0.96 |
-| 30°, centred | within the test's limits | 1.17 |
-| 40° to 90°, turned by 12° or 22° | 0.51 to 0.87 | 0.53 to 0.80 |
-| 40° to 90°, turned by 15°, with 0.5 m of the gap past the tip | 0.34 to 0.53 | 0.29 to 0.41 |
+In the third row the law itself is too high: the water must pass the wedge between the arms, which is narrower than the line between the gap's ends.
 
-The test is `test_known_issue_a_breach_at_a_sharp_corner_misses_the_weir_law`.
+**Test.** `test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends`.
+
+## Still open: a gap under two cells across
+
+At 20° and 30° the gap's ends are 2.1 and 3.1 m apart, and cells of 2 m make that 4 m. The flow is 1.22 and 1.17 of the law. At 30° the old throat had hidden that.
+No notch can mend it, since the weir alone passes more still. The weir's law could count only the line between the gap's ends, but a bent crest that falls only part
+of the way does spill along all its length. The test is `test_known_issue_a_corners_gap_under_two_cells_across_passes_too_much`.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
+use std::f64::consts::{FRAC_PI_2, FRAC_PI_4};
 
 use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
 use super::notches::Cut;
-use super::plane::{Point, ahead};
+use super::plane::Point;
 use crate::{Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
@@ -85,45 +86,44 @@ impl Survey {
     }
 
     /// At a bend, the slopes that are `square` to the arms part on the outside. Inside they cross, and may run along the
-    /// other arm or over it. This gives the slope straight `through` the bend if that gets down to the floor, or else the
-    /// one that gets lowest between the arms. `None` if no other is needed.
+    /// other arm or over it. This gives all slopes that turn no further than the gap's `bend`, and get down to the floor
+    /// between the arms. If there is none, it gives the one that gets lowest there, if any is needed.
     fn out_of_corner(
         &mut self,
         (pass, side): (&Pass, usize),
         square: &Slope,
-        through: Option<Point>,
+        bend: [f64; 2],
         floor_m: f64,
         network: &Network<'_>,
-    ) -> Result<Option<Slope>> {
-        let barred = |slope: &Slope| {
-            slope.array_windows().position(|[from, to]| network.bars([from.0, to.0], floor_m, pass.heading))
-        };
+    ) -> Result<Vec<Slope>> {
+        let is_barred =
+            |slope: &Slope| slope.array_windows().any(|[from, to]| network.bars([from.0, to.0], floor_m, pass.heading));
         let depth = |slope: &Slope| slope[slope.len() - 1].1.max(floor_m);
-        let is_open = |slope: &Slope| barred(slope).is_none() && depth(slope) <= floor_m + NEAR_M;
-        let (first, away) = (pass.face.between()[side], away(pass, side));
-        if let Some(through) = through {
-            let slope =
-                self.slope(first, through.map(|part| part * ahead([0.0; 2], through, away).signum()), floor_m)?;
-            if is_open(&slope) {
-                return Ok(Some(slope));
-            }
-        }
-        if is_open(square) {
-            return Ok(None);
+        let is_open = |slope: &Slope| !is_barred(slope) && depth(slope) <= floor_m + NEAR_M;
+        let (first, [east, south]) = (pass.face.between()[side], away(pass, side));
+        let turns = (0..TURNS).flat_map(|turn| [1.0, -1.0].map(|sign| sign * f64::from(turn))).skip(1);
+        let angles = turns.map(|turn| turn / f64::from(TURNS) * FRAC_PI_2);
+        let mut turned = |angle: f64| {
+            let (sin, cos) = libm::sincos(angle);
+            self.slope(first, [cos * east - sin * south, cos * south + sin * east], floor_m)
+        };
+        let fan = angles.clone().filter(|angle| (bend[0]..=bend[1]).contains(angle)).map(&mut turned);
+        let mut fan: Vec<Slope> = fan.collect::<Result<_>>()?;
+        fan.retain(is_open);
+        if !fan.is_empty() {
+            return Ok(fan);
         }
         let (mut best, mut is_corner) = (vec![square[0]], false);
-        for turn in (0..TURNS).flat_map(|turn| [1.0, -1.0].map(|sign| sign * f64::from(turn))) {
-            let (sin, cos) = libm::sincos(turn / f64::from(TURNS) * std::f64::consts::FRAC_PI_2);
-            let way = [0, 1].map(|axis| cos * away[axis] + sin * pass.heading[axis]);
-            let slope = self.slope(first, way, floor_m)?;
-            match barred(&slope) {
-                Some(_) => is_corner |= sin.abs() <= cos,
-                None if depth(&slope) < depth(&best) => best = slope,
-                None => {}
+        for angle in angles {
+            let slope = turned(angle)?;
+            if is_barred(&slope) {
+                is_corner |= angle.abs() <= FRAC_PI_4;
+            } else if depth(&slope) < depth(&best) {
+                best = slope;
             }
         }
-        let is_better = barred(square).is_some() || depth(&best) < depth(square) - BANK_M;
-        Ok((is_corner && is_better).then_some(best))
+        let is_better = is_barred(square) || depth(&best) < depth(square) - BANK_M;
+        Ok(Vec::from_iter((is_corner && is_better).then_some(best)))
     }
 
     /// The height of the ground at a face, and that of the higher of its two feet. Both are NaN beside nodata.
@@ -163,20 +163,19 @@ impl Survey {
         cells_cut: usize,
     ) -> Result<Result<Vec<Cut>, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
-        let through = gaps::through_bend(gap).filter(|_| !is_whole);
-        for piece in gap {
+        for (piece, bend) in gap.iter().zip(gaps::bends(gap)) {
             let Some(square) = self.slopes(&piece.pass, floor_m)? else { continue };
-            let mut slopes = square.clone();
+            let (mut slopes, mut others) = (square.clone(), square.to_vec());
             // All of a weir opens wherever it can.
             for (side, slope) in slopes.iter_mut().enumerate().filter(|_| !is_whole) {
-                if let Some(turned) = self.out_of_corner((&piece.pass, side), slope, through, floor_m, network)? {
-                    *slope = turned;
-                }
+                let turned = self.out_of_corner((&piece.pass, side), slope, bend, floor_m, network)?;
+                turned.first().inspect(|first| slope.clone_from(first));
+                others.extend(turned);
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
-            let (to_m, slopes) = (foot_m.max(floor_m), [square, slopes].concat());
-            let cells = || slopes.iter().flat_map(|slope| slope.iter().take_while(|(_, height_m)| *height_m > to_m));
+            let to_m = foot_m.max(floor_m);
+            let cells = || others.iter().flat_map(|slope| slope.iter().take_while(|(_, height_m)| *height_m > to_m));
             let from_m = cells().map(|&(_, height_m)| height_m).fold(crest_m, f64::max);
             for &([col, row], _) in cells() {
                 let cut = cuts.entry([row, col]).or_insert(Cut { cell: [row, col], from_m, to_m });

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::Laid;
 use super::faces::Pass;
 use super::joints::{MEET, ends};
-use super::plane::{Point, ahead, direction, distance, nearest};
+use super::plane::{Point, ahead, distance, nearest};
 use crate::Grid;
 
 /// The share of a gap that a weir beside it may shut.
@@ -32,13 +32,17 @@ impl Piece {
     }
 }
 
-/// The direction that is square to the straight line from one end of a gap to the other, unless the gap is straight
-/// or its ends meet.
-pub fn through_bend(gap: &[Piece]) -> Option<Point> {
-    let run_m = |piece: &Piece| if piece.is_backward { -piece.length_m() } else { piece.length_m() };
-    let chord = [0, 1].map(|axis| gap.iter().map(|piece| run_m(piece) * piece.pass.heading[axis]).sum::<f64>());
-    let [east, south] = direction([0.0; 2], chord);
-    gap.iter().any(|piece| is_at_an_angle(piece.pass.heading, [east, south])).then_some([-south, east])
+/// For each piece of a gap, the least and the greatest angle by which any piece is turned from it, clockwise.
+pub fn bends(gap: &[Piece]) -> Vec<[f64; 2]> {
+    let ahead = |piece: &Piece| piece.pass.heading.map(|part| if piece.is_backward { -part } else { part });
+    let turns = gap.array_windows().map(|pair| {
+        let [from, to] = pair.each_ref().map(ahead);
+        libm::atan2(from[0] * to[1] - from[1] * to[0], from[0] * to[0] + from[1] * to[1])
+    });
+    let mut angles = vec![0.0];
+    turns.for_each(|turn| angles.push(angles[angles.len() - 1] + turn));
+    let ends = [f64::min, f64::max].map(|end| angles.iter().copied().fold(0.0, end));
+    angles.iter().map(|angle| ends.map(|end| end - angle)).collect()
 }
 
 fn is_at_an_angle(one: Point, other: Point) -> bool {
