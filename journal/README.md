@@ -138,7 +138,10 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
 
+- [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
+- [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
+- [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)
 - [A line lay a cell from where PROJ puts it](bug-a-seas-shift-placed-lines.md)
@@ -240,6 +243,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
 - [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
+- [Rain ponded in narrow gullies beside a river's mouth](bug-rain-ponded-in-narrow-gullies.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
 - [A raster's factor, feet, projection or spheroid was passed over](bug-raster-labels-passed-over.md)
 - [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)

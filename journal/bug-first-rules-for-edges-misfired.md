@@ -33,12 +33,6 @@ The tests are `a_sill_dams_no_flat_valley_that_begins_at_a_hillside` and `test_r
 A bank within 16 cells of the edge tilts the fit outward, and so opens those faces, as it did in 0.4.0. With one 10 cells in, the pond behind it is 0.15 m deep at
 the edge, and 1.85 m with a closed `[[boundary]]`. No fix was built: within the fit, it looks like a hillside above an outlet. The test is `known_issue_a_bank_near_an_edge_opens_it`.
 
-## Still open: two polders behind one weir
-
-The search for the sea takes a breach to lower all of its weir. So a second polder is walled from then on, and rain stands 0.67 m deep in it, for 0.22 m if it has a
-weir of its own. 0.4.0 walled it either way. Lowering only the gap's faces in `Works::of` should mend it, and was not tried. The test is
-`test_known_issue_a_breach_walls_another_polder_behind_the_same_weir`.
-
 ## Still open: a drowned bank that goes at once
 
 Water keeps its depth as a breach lowers the ground, so the bank leaves a hollow, whose collapse splashes 1.6 m above a still lake. 0.4.0 had water in the notch

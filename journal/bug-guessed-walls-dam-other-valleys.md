@@ -29,9 +29,6 @@ falls outward. It expects the refusal, and then runs with an inflow in both.
 
 **The cost.** A run may be refused part-way, and once more for each further valley that gets wet.
 
-## Still open
-
-- Rain ponds in gullies under six cells wide on a river's wall, until it spills along the wall. One of four cells is 1.26 m deep, and 0.06 m with a free
-  `[[boundary]]`, in `known_issue_rain_ponds_in_a_narrow_gully_beside_a_mouth`. Stopping for those too is the second try above.
+Gullies under six cells wide were left out at first. They [stop the run too](bug-rain-ponded-in-narrow-gullies.md) now.
 
 Sills, seas and buildings have [their own page](bug-walls-and-openings-in-the-wrong-places.md).

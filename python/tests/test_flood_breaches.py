@@ -100,14 +100,16 @@ def share_at_a_corner(degrees, cell_m=2):
     return m3_s / (1.705 * 12 * sin * 2**1.5)
 
 
-@pytest.mark.parametrize("degrees", [30, 90, 120])
-def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees):
-    assert 0.75 < share_at_a_corner(degrees) < 1.1
+@pytest.mark.parametrize(
+    ("degrees", "cell_m"), [(20, 1), (60, 1), (40, 2), (50, 2), (60, 2), (70, 2), (90, 2), (120, 2)]
+)
+def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees, cell_m):
+    assert 0.75 < share_at_a_corner(degrees, cell_m) < 1.1
 
 
 @known_issue
-@pytest.mark.parametrize("degrees", [20, 60])
-def test_known_issue_a_breach_at_a_sharp_corner_misses_the_weir_law(degrees):
+@pytest.mark.parametrize("degrees", [20, 30])
+def test_known_issue_a_corners_gap_under_two_cells_across_passes_too_much(degrees):
     assert 0.75 < share_at_a_corner(degrees) < 1.1
 
 
@@ -166,23 +168,39 @@ def test_a_sea_fills_the_polder_behind_its_breached_dike():
     assert column(solve("out", 10800, keys) / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.02)
 
 
-def test_level_water_that_a_breach_will_let_a_river_into_is_in_doubt():
+def lake_behind_a_levee():
     def ground(x, y):
         return np.where(abs(x - 200) < 20, 16, 10 - 0.002 * x + 0.001 * abs(y - 50) - (x < 200) * 0.01 * (100 - y))
 
     write_grid(10, 80, 10, ground)
     write_grid(10, 80, 10, lambda x, y: np.maximum(9.5 - ground(x, y), 0) * (x > 200), "lake.asc")
-    keys = """terrain = "dem.asc"
+    return """terrain = "dem.asc"
         initial_depth = "lake.asc"
         inflow = [{ x = 5, y = 55, m3_s = 20 }]
         boundary = [{ edge = "south", kind = "free", from = 100, to = 180 }]
         [[weir]]
         line = [[200, 0], [200, 100]]
         crest_m = 16.1\n"""
+
+
+def test_level_water_that_a_breach_will_let_a_river_into_is_in_doubt():
+    keys = lake_behind_a_levee()
     whole = attempt("whole", 60, keys)
     assert whole.returncode == 0, whole.stderr
     breached = attempt("breached", 60, keys + "breach = { time_s = 30, x = 200, y = 50, width_m = 40, crest_m = 9.7 }")
     assert "may be a lake or a river's outlet" in breached.stderr
+
+
+@pytest.mark.parametrize("edges", ["", 'edges = "free"\n'])
+def test_a_lake_stays_one_until_a_breach_lets_a_river_in(edges):
+    keys = f"{edges}rain_mm_h = 30\n{lake_behind_a_levee()}"
+    breach = "breach = { time_s = 3700, x = 200, y = 50, width_m = 40, crest_m = 9.7 }"
+    later = solve("later", 3600, keys + breach)
+    assert (cells(later / "depth.tif") + cells("dem.asc"))[5, 70] == pytest.approx(9.5, abs=0.02)
+    assert_same(later, solve("plain", 3600, keys))
+    if edges:
+        # By then the river has drawn it down to its own depth.
+        assert cells(solve("breached", 9000, keys + breach) / "depth.tif")[5, 70] < 0.5
 
 
 @known_issue
@@ -233,8 +251,7 @@ def test_rain_that_ponds_where_a_breach_lets_only_a_high_tide_stops_the_run(time
     assert cells(stated / "depth.tif")[40, 76] < 0.45
 
 
-@known_issue
-def test_known_issue_a_breach_walls_another_polder_behind_the_same_weir():
+def test_a_breach_walls_no_other_polder_behind_the_same_weir():
     def ground(x, y):
         return np.where(y < 150, -2, 0.003 * (y - 150) + 0.8 - 0.001 * x + 3 * np.exp(-(((x - 255) / 40) ** 2)))
 
@@ -246,3 +263,5 @@ def test_known_issue_a_breach_walls_another_polder_behind_the_same_weir():
 
     write_grid(80, 80, 10, ground)
     assert pond_m("one", [(0, 800)]) == pytest.approx(pond_m("two", [(255, 800), (0, 255)]), abs=0.05)
+    assert cells("one/depth.tif")[62, 72] < 0.25
+    assert (cells("one/depth.tif") + cells("dem.asc"))[60, 5] == pytest.approx(1.5, abs=0.03)

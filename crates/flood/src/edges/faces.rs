@@ -52,8 +52,8 @@ pub enum Law {
 #[derive(Clone, Copy)]
 pub struct Pool {
     depth_m: f32,
-    /// Whether it may be a river's, which a current then draws down. Otherwise it is a lake.
-    gives_way: bool,
+    /// The time from which it may be a river's, which a current draws down. Until then it is a lake.
+    gives_way_s: f64,
 }
 
 impl Pool {
@@ -137,24 +137,24 @@ impl Opening {
         faces.into_iter().zip(self.has_flanks).filter_map(|(face, is_there)| is_there.then_some(face))
     }
 
-    /// The face's velocity and its discharge per unit width, with the signs of the water tile's.
+    /// The face's velocity and its discharge per unit width in a batch that starts at a time, with the signs of the water tile's.
     ///
     /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
     /// by the water in line with the face alone.
-    pub fn flow(&self, water: Beside) -> (f32, f32) {
+    pub fn flow(&self, water: Beside, time_s: f64) -> (f32, f32) {
         let sign = if outward(self.facing) < (0, 0) { -1.0 } else { 1.0 };
         // Water that clings to the film follows the same law, with all its speeds less by one share.
         let (inner_velocity, passing_m_s) =
             (sign * water.inner_velocity / water.freed, water.passing_m_s / water.freed);
         let (water, sign) = (Beside { inner_velocity, passing_m_s, ..water }, sign * water.freed);
-        let in_line = self.leaving_m_s(Beside { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..water });
+        let in_line = self.leaving_m_s(Beside { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..water }, time_s);
         let passes = !matches!(self.law, Law::Inlet(_));
         // A shut face has a velocity of +0.
-        (sign * in_line + 0.0, if passes { sign * self.leaving_m_s(water) * water.depth } else { 0.0 })
+        (sign * in_line + 0.0, if passes { sign * self.leaving_m_s(water, time_s) * water.depth } else { 0.0 })
     }
 
     /// The speed outward, given an inner velocity that is positive outward too.
-    fn leaving_m_s(&self, water: Beside) -> f32 {
+    fn leaving_m_s(&self, water: Beside, time_s: f64) -> f32 {
         let (depth, arriving) = (water.depth, water.inner_velocity);
         let uniform = |slope: f32| libm::cbrtf(depth * depth) * slope.max(0.0).sqrt() / self.manning;
         let (critical, fed) = ((GRAVITY as f32 * depth).sqrt(), arriving + water.piped_m2_s / depth);
@@ -182,7 +182,7 @@ impl Opening {
         let least = if is_due { free.min(UNCARRIED * critical) } else { 0.0 };
         match self.pool {
             None => carried.max(least),
-            Some(pool) if pool.gives_way => carried.max(least.min(pool.takes_m_s(depth))),
+            Some(pool) if time_s >= pool.gives_way_s => carried.max(least.min(pool.takes_m_s(depth))),
             Some(pool) => carried.max(least).min(pool.takes_m_s(depth)),
         }
     }
@@ -222,7 +222,7 @@ impl<'a> Judge<'a> {
         {
             // A depth that was rounded down would be a notch in the lake outside.
             let depth_m = (depth_m + (body.level_m - level_m).max(0.0)) as f32;
-            return Ok(Some(Pool { depth_m, gives_way: body.is_fed }));
+            return Ok(Some(Pool { depth_m, gives_way_s: body.fed_s }));
         }
         // A river that is level on its way inward may run along the edge, and has nothing to leave by until it runs.
         let mut is_level = depth_m > 0.0;
@@ -232,7 +232,7 @@ impl<'a> Judge<'a> {
             }
             is_level &= (self.land.surface_m(inner)? - level_m).abs() <= AT_REST_M;
         }
-        Ok(is_level.then_some(Pool { depth_m: depth_m as f32, gives_way: true }))
+        Ok(is_level.then_some(Pool { depth_m: depth_m as f32, gives_way_s: 0.0 }))
     }
 
     /// That of an [`Opening`] on a side.

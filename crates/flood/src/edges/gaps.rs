@@ -18,8 +18,6 @@ use crate::tally::Tally;
 
 /// Another valley is not the river's if it is this far above the river's bed.
 const APART_M: f64 = 10.0;
-/// A narrower dip is a gully in the river's own hillside. Nearly every terrain has some.
-const LEAST_CELLS: usize = 6;
 /// Water that is this deep against a gap's wall has gathered there.
 pub const GATHERED_M: f32 = 0.5;
 
@@ -78,8 +76,7 @@ pub fn of(faces: &Walls) -> Vec<Gap> {
     let mut places = Vec::from_iter(faces.iter().map(|&(row, col, side)| (side, place(ALL[side], Cell { row, col }))));
     places.sort_unstable();
     places.dedup();
-    let runs =
-        places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1).filter(|run| run.len() >= LEAST_CELLS);
+    let runs = places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1);
     runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1, is_sea: false }).collect()
 }
 

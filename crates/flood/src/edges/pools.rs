@@ -42,8 +42,8 @@ pub struct Body {
     /// The step to which its depths are rounded, or 0.
     step_m: f64,
     is_puddle: bool,
-    /// Whether the water of an inflow or a level runs into it.
-    pub is_fed: bool,
+    /// The time from which the water of an inflow or a level runs into it, or infinity.
+    pub fed_s: f64,
 }
 
 impl Body {
@@ -78,7 +78,12 @@ pub fn of(scenario: &Scenario, edges: &Edges, outline: &Outline<'_>) -> Result<(
             bodies.extend(survey(&mut land, post.cell, &mut unseen)?);
         }
     }
-    feed(scenario, edges, &ways_out, &mut bodies)?;
+    let mut times_s = Vec::from_iter(scenario.breaches().map(|breach| breach.during_s.start).chain([0.0]));
+    times_s.sort_by(f64::total_cmp);
+    times_s.dedup();
+    for time_s in times_s {
+        feed(scenario, edges, &ways_out, time_s, &mut bodies)?;
+    }
     let refusal = refusal(scenario, &bodies, &shore);
     Ok((bodies, refusal))
 }
@@ -110,8 +115,8 @@ fn survey(land: &mut Land<'_>, first: Cell, unseen: &mut HashSet<(usize, usize)>
     }
     let deepest_m = soundings.iter().map(|it| it.depth_m).fold(0.0, f64::max);
     let is_puddle = deepest_m < PUDDLE.0 || soundings.len() < PUDDLE.1 && deepest_m < LEVEL_M;
-    let body =
-        |rise_m| Body { area, band_m: [first_m, band_m], level_m: first_m + rise_m, step_m, is_puddle, is_fed: false };
+    let fed_s = f64::INFINITY;
+    let body = |rise_m| Body { area, band_m: [first_m, band_m], level_m: first_m + rise_m, step_m, is_puddle, fed_s };
     Ok(rest_m(&mut soundings, band_m).map(body))
 }
 
@@ -157,19 +162,25 @@ fn rest_m(soundings: &mut [Sounding], band_m: f64) -> Option<f64> {
     (is_rounding && tilt_m2 < 0.25 * scatter_m2).then_some(median_m)
 }
 
-/// Finds the bodies that a source's water runs into. A level's goes wherever the ground is under its peak. An inflow's
-/// takes the lowest way out, and spreads there as high as a bank.
-fn feed(scenario: &Scenario, edges: &Edges, ways_out: &HashSet<(usize, usize)>, bodies: &mut [Body]) -> Result<()> {
+/// Finds the bodies that a source's water runs into, through the breaches that have begun by a time. A level's goes
+/// wherever the ground is under its peak. An inflow's takes the lowest way out, and spreads there as high as a bank.
+fn feed(
+    scenario: &Scenario,
+    edges: &Edges,
+    ways_out: &HashSet<(usize, usize)>,
+    time_s: f64,
+    bodies: &mut [Body],
+) -> Result<()> {
     let inflows = edges.inflows.iter().map(|inlets| (Vec::from_iter(inlets.iter().map(|it| it.cell())), None));
     let levels = edges.levels.iter().zip(&scenario.levels).map(|(cells, level)| {
         let cells = Vec::from_iter(cells.iter().map(|&(row, col)| Cell { row, col }));
         (cells, Some(level.level_m.peak() + LEAST_BAND_M))
     });
-    let (works, held) =
-        (Works::of(scenario, |_| true), HashSet::<&(usize, usize)>::from_iter(edges.levels.iter().flatten()));
+    let works = Works::of(scenario, |breach| breach.during_s.start <= time_s);
+    let held = HashSet::<&(usize, usize)>::from_iter(edges.levels.iter().flatten());
     let mut land = Land::new(scenario, &works.terrain);
     for (cells, mut top_m) in inflows.chain(levels) {
-        let (mut walk, mut unfed) = (Walk::default(), bodies.iter().filter(|body| !body.is_fed).count());
+        let (mut walk, mut unfed) = (Walk::default(), bodies.iter().filter(|body| body.fed_s > time_s).count());
         for cell in cells {
             walk.offer(cell, land.surface_m(cell)?);
         }
@@ -178,26 +189,29 @@ fn feed(scenario: &Scenario, edges: &Edges, ways_out: &HashSet<(usize, usize)>, 
             if ways_out.contains(&key) || held.contains(&key) {
                 top_m = top_m.or(Some(height_m + BANK_M));
                 let (is_wet, level_m) = (land.depth_m(cell)? > 0.0, land.surface_m(cell)?);
-                for body in bodies.iter_mut().filter(|body| is_wet && !body.is_fed && body.has(cell, level_m)) {
-                    (body.is_fed, unfed) = (true, unfed - 1);
+                for body in bodies.iter_mut().filter(|body| is_wet && body.fed_s > time_s && body.has(cell, level_m)) {
+                    (body.fed_s, unfed) = (time_s, unfed - 1);
                 }
             }
             for (next, crest_m) in works.onward(&mut land.beds, cell)? {
                 walk.offer(next, land.surface_m(next)?.max(crest_m));
             }
         }
-        bodies.iter_mut().for_each(|body| body.is_fed |= walk.is_too_long());
+        bodies.iter_mut().filter(|_| walk.is_too_long()).for_each(|body| body.fed_s = body.fed_s.min(time_s));
     }
     Ok(())
 }
 
-/// Why a scenario has to say what a body is: it is fed, more than a puddle, and at an edge that is only free by default.
+/// Why a scenario has to say what a body is: it is fed within the run, more than a puddle, and at an edge that is only
+/// free by default.
 fn refusal(scenario: &Scenario, bodies: &[Body], shore: &[(Post, f64)]) -> Option<String> {
     if scenario.edges_are_stated {
         return None;
     }
     let unsaid = || shore.iter().filter(|(post, _)| stated(scenario, post.side, post.cell).is_none());
-    let is_in = |body: &Body, (post, depth_m): &(Post, f64)| body.is_fed && body.has(post.cell, post.bed_m + depth_m);
+    let is_in = |body: &Body, (post, depth_m): &(Post, f64)| {
+        body.fed_s < scenario.duration_s && body.has(post.cell, post.bed_m + depth_m)
+    };
     let (body, deepest) =
         unsaid().find_map(|wet| Some((bodies.iter().find(|body| !body.is_puddle && is_in(body, wet))?, wet.0)))?;
     let is_alike = |other: &&Body| (other.level_m - body.level_m).abs() <= LEAST_BAND_M;

@@ -132,16 +132,20 @@ pub struct Works {
 impl Works {
     /// With the breaches that pass a test fully open.
     pub fn of(scenario: &Scenario, is_open: impl Fn(&Breach) -> bool) -> Self {
-        let (mut crests_m, mut time_s) = (Vec::from_iter(scenario.weirs.iter().map(|weir| weir.crest_m)), 0.0_f64);
+        let (mut gaps, mut time_s) = (vec![Vec::new(); scenario.weirs.len()], 0.0_f64);
         for breach in scenario.breaches().filter(|breach| is_open(breach)) {
             time_s = time_s.max(breach.during_s.end.next_up());
-            for &(weir, _) in &breach.stretches {
-                crests_m[weir] = crests_m[weir].min(breach.crest_m.unwrap_or(f64::NEG_INFINITY));
-            }
+            let to_m = breach.crest_m.unwrap_or(f64::NEG_INFINITY);
+            breach.stretches.iter().for_each(|(weir, along_m)| gaps[*weir].push((along_m, to_m)));
         }
         let mut works = Self { terrain: scenario.terrain_at(time_s), crests_m: HashMap::new(), ends: HashMap::new() };
-        for (weir, own_m) in scenario.weirs.iter().zip(crests_m) {
+        for (weir, gaps) in scenario.weirs.iter().zip(gaps) {
+            let mut end_m = 0.0;
             for face in &weir.faces {
+                let start_m = end_m;
+                end_m += face.length_m;
+                let over = gaps.iter().filter(|(along_m, _)| along_m.start < end_m && start_m < along_m.end);
+                let own_m = over.map(|&(_, to_m)| to_m).fold(weir.crest_m, f64::min);
                 let crest_m = works.crests_m.entry(face.between()).or_insert(own_m);
                 *crest_m = crest_m.max(own_m);
             }

@@ -203,7 +203,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             soaked_m: &mut self.soaked_m,
             taken: taken as u32,
             time_s: batch.time_s(step + 1),
-            is_turn: step + 1 == batch.steps && is_turn(&self.model.scenario, batch.end_s),
+            is_turn: step + 1 == batch.steps && is_turn(self.model, batch.end_s),
         };
         self.effort.cells += balance.update(self.simd, &self.constants, spots);
         if boundary.gauges.any_in(&rows) || boundary.sections.any_in(&rows) || boundary.openings.any_in(&rows) {
@@ -299,7 +299,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 let (face, inner_face, inner) =
                     (at(opening.face(row)), at(opening.inner_face(row)), opening.inner(row));
                 let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(row, opening.col));
-                let (velocity, discharge) = opening.flow(Beside {
+                let beside = Beside {
                     depth,
                     inner_depth: sheet.depth(inner.0, inner.1),
                     inner_velocity: sheet.water[inner_face],
@@ -309,7 +309,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                         .fold(0.0, f32::max),
                     piped_m2_s: (piped_m3_s / self.model.cell_m()) as f32,
                     freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
-                });
+                };
+                let (velocity, discharge) = opening.flow(beside, self.work.batch.start_s);
                 let most = depth - DRAINED_M;
                 (sheet.water[face], sheet.flux[face]) =
                     (velocity, (discharge.abs() * self.constants.spread).min(most).copysign(discharge));

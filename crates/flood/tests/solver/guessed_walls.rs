@@ -51,8 +51,7 @@ fn a_pond_in_a_low_valley_beside_a_mouth_stops_the_run_until_its_edge_is_stated(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rain_ponds_in_a_narrow_gully_beside_a_mouth() {
+fn a_pond_in_a_narrow_gully_beside_a_mouth_stops_the_run_too() {
     let turned = Turned::each(60, 20, 10.0)[0];
     let bed = |x: f64, y: f64| match y {
         10.0..110.0 => -0.002 * x,
@@ -61,13 +60,10 @@ fn known_issue_rain_ponds_in_a_narrow_gully_beside_a_mouth() {
     };
     let mut scenario = turned.scenario(3600.0, 0.035, bed);
     (scenario.inflows, scenario.rain) = (vec![turned.point(0.0, 50.0, 20.0)], vec![rain(0.0, 100.0)]);
-    let pond_m = |scenario: &Scenario| turned.map(&Run::of(scenario), "depth.tif")(5.0, 165.0);
-    let walled_m = pond_m(&scenario);
+    assert!(refusal(&scenario).contains("kind = \"free\"\nfrom = 10.00\nto = 50.00"));
     let cells = ledgerline_flood::io::Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 185.0)]);
     scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.start, cells, kind: Edges::Free }];
-    let free_m = pond_m(&scenario);
-    assert!(free_m < 0.2, "{free_m}");
-    assert!(walled_m < 0.2, "known issue: {walled_m} m deep for {free_m}");
+    assert!(turned.map(&Run::of(&scenario), "depth.tif")(5.0, 165.0) < 0.2);
 }
 
 #[test]
