@@ -16,7 +16,7 @@ kernel's line would have spoilt it.
 The lines of later tasks passed for those of the saved ones: about half of 300 warnings were shown.
 
 A node that has restored tasks now writes a mark into its output before it runs another, and the host takes it out. What comes before the mark is the
-walk's, and is matched as before. A line that first comes after it, and has been shown more than once, is always shown. So a redone task's line may show twice.
+walk's, and is matched as before. A line that first comes after it, and has been shown more than once, is matched only with those that were shown after the save.
 
 | instead | why not |
 | --- | --- |
@@ -32,16 +32,7 @@ While most voters' disks were full, a run got 1 KiB of output a second, to spare
 
 ## What stays
 
-A line that was shown just once looks like that of a redone task. A text that both the walk and kernels print counts as the walk's. Behind a pipe there is no mark.
-To tell these apart each line would need its place in the list, and a program's own buffers hide that. Output on full disks can't be unbounded, since
-`cancel` and `rm` need the same room. The README lists the tests that are expected to fail.
+[The mark's own faults](bug-faults-of-the-restart-mark.md) has the cases that are left, and why no rule can cover them.
 
 **Tests.** `a_long_log_stays_in_order_through_a_resume`, `equal_lines_of_kernels_are_all_shown_after_a_resume` and
 `logs_has_every_line_that_was_printed_on_full_disks` were expected failures. `a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file` is new.
-
-## Faults of the mark
-
-A model testing this fix found two that it had caused. Both are open, with tests that are expected to fail. No fix has been tried.
-
-- **A script's equal lines come twice.** `Once::count` takes a repeated text that is first heard after the mark for a kernel's. But the script printed on between the save and the kill: 149 lines for 99. A C program's buffered lines also come after the mark. Left to try: `fflush(NULL)` before the mark, and keeping with each save how often each text had been shown.
-- **The mark is shown.** `relay_stdout` cuts lines at 64 KiB, and looks for the mark within one piece. Left to try: hold back a tail that could begin the mark.

@@ -173,6 +173,43 @@ def test_a_program_that_traps_floating_point_errors_meets_none_of_the_librarys(s
     assert report["saves"] > 0 and report["recoveries"] == 0
 
 
+PRINTS = r"""
+#include <signal.h>
+#include <stdio.h>
+
+/* What the status says of saved tasks. */
+static int saved(void) {
+    return system(LEDGERLINE " status --state out --json | grep -Eq '\"tasks_saved\": ?[1-9]'") == 0;
+}
+
+static int add(const ll_view *views, size_t count, const void *arg) {
+    int step = *(const int *)arg;
+    *(int *)views[0].data += 1;
+    if (step > 10 && step < 200 && access(".killed", F_OK) && !saved()) sleep(1);
+    if (step == 350 && access(".killed", F_OK) && !fclose(fopen(".killed", "w"))) raise(SIGKILL);
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_tile sum = ll_declare(flow, "sum", sizeof(int), 0, NULL, NULL, 0);
+    for (int step = 0; step < 400; step++) {
+        ll_task(flow, "add", add, &(ll_access){sum, LL_UPDATE}, 1, &step, sizeof step);
+        printf("step %d\n----------\n%s", step, step > 340 ? "it overflows\n" : "");
+    }
+    return ll_close(flow);
+}
+"""
+
+
+def test_each_line_is_shown_once_and_whole_although_node_0_is_killed(scene, built):
+    made = program(built, f'#define LEDGERLINE "{COMMAND}"\n{PRINTS}')
+    words = [COMMAND, "run", "--nodes", "2", "--save-every", "3", "--out", "out", made]
+    lines = (f"step {step}\n----------\n" + "it overflows\n" * (step > 340) for step in range(400))
+    assert subprocess.check_output(words, text=True) == "".join(lines)
+    assert json.loads(Path("out/report.json").read_text())["recoveries"] == 1
+
+
 COUNTS_IN_A_GLOBAL = r"""
 static int calls;
 

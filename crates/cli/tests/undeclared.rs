@@ -592,10 +592,12 @@ fn known_issue_the_preloaded_library_disturbs_no_tool_with_sanitizer_options_of_
 
 /// The host cuts lines at 64 KiB, and the mark lies across the cut.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_restarted_nodes_mark_is_not_shown_after_a_long_unfinished_line() {
-    let scene = scene("printf %65520s .", &[]);
-    kill(&scene, "./model");
-    release(&scene);
-    assert!(!went_on(scene.run(OPTIONS, "./model")).output.contains('\0'), "known issue: the mark is shown");
+fn a_restarted_nodes_mark_is_not_shown_after_a_long_unfinished_line() {
+    for width in [65_510, 65_520, 65_536, 65_550] {
+        let scene = scene(&format!("printf %{width}s ."), &[]);
+        kill(&scene, "./model");
+        release(&scene);
+        let output = went_on(scene.run(OPTIONS, "./model")).output;
+        assert!(!output.contains('\0') && output.contains(&(" ".repeat(width - 1) + ".")), "at a width of {width}");
+    }
 }

@@ -32,7 +32,7 @@ use crate::disk;
 /// A report can name every tile of a node.
 const REPORT_BYTES: usize = 1 << 30;
 /// A longer line of output is passed on in pieces.
-const LINE_BYTES: u64 = 64 << 10;
+const LINE_BYTES: usize = 64 << 10;
 /// How far the program may get ahead of a slow reader of its output, and how often it then looks again.
 const UNSHOWN_BYTES: usize = 16 << 20;
 const UNSHOWN_POLL: Duration = Duration::from_millis(10);
@@ -289,16 +289,23 @@ impl Node {
 
     async fn relay_stdout(&self, shown: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
         let Some(mut shown) = shown.map(BufReader::new) else { return };
-        let mut line = Vec::new();
-        while (&mut shown).take(LINE_BYTES).read_until(b'\n', &mut line).await.is_ok() && !line.is_empty() {
-            // The mark may come in the middle of one of the program's lines.
-            if let Some(start) = line.strip_suffix(b"\n").and_then(|line| line.strip_suffix(TASKS_GO_ON.as_bytes())) {
+        let (mut line, mark) = (Vec::new(), format!("{TASKS_GO_ON}\n"));
+        loop {
+            // The mark may come anywhere in a line, so a piece goes only when there is room for one behind it.
+            let room = LINE_BYTES + mark.len() - line.len();
+            if !line.ends_with(b"\n") {
+                _ = (&mut shown).take(room as u64).read_until(b'\n', &mut line).await;
+            }
+            if let Some(start) = line.strip_suffix(mark.as_bytes()) {
                 line.truncate(start.len());
                 (self.sink)(Event::Output(self.instance, TASKS_GO_ON.into()));
                 continue;
+            } else if line.is_empty() {
+                return;
             }
-            log.push(&line);
-            (self.sink)(Event::Output(self.instance, std::mem::take(&mut line)));
+            let piece = Vec::from_iter(line.drain(..line.len().min(LINE_BYTES)));
+            log.push(&piece);
+            (self.sink)(Event::Output(self.instance, piece));
             while self.setup.unshown.load(Ordering::Relaxed) > UNSHOWN_BYTES && !dead.load(Ordering::Relaxed) {
                 sleep(UNSHOWN_POLL).await;
             }

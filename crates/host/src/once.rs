@@ -1,8 +1,8 @@
 //! Shows each line of a program's output once, though a restarted node prints its walk's lines again.
 //!
-//! Lines are matched by content, since a restart skips the lines of the kernels that it doesn't rerun. Those must not
-//! hide the equal lines of later kernels. So a line that has been shown several times is taken for the walk's only if
-//! the restarted node prints it before [`TASKS_GO_ON`]. In doubt, a line is shown twice.
+//! Lines are matched by their text, and counted. A restarted node prints all of them again, but for those of the kernels
+//! in its save, which must not hide the equal lines of later kernels. So a repeated text that it has not printed before
+//! [`TASKS_GO_ON`] is matched only with the lines that came after the save.
 
 use std::collections::{HashMap, HashSet};
 
@@ -22,17 +22,32 @@ pub struct Once {
     shown: HashMap<u64, u64>,
     /// How often each process has printed each line. A replaced process's lines can arrive among its successor's.
     heard: HashMap<(Instance, u64), u64>,
-    /// The processes that have gone past lines which will never be heard from them.
-    ahead: HashSet<Instance>,
+    /// How many of node 0's tasks are saved, and how often each line has been shown since they were.
+    saved_tasks: u64,
+    unsaved: HashMap<u64, u64>,
+    /// The processes that have gone past lines which will never be heard from them, each with those that it will repeat.
+    ahead: HashMap<Instance, HashMap<u64, u64>>,
 }
 
 impl Once {
     /// Past this many different lines a restart may repeat some, rather than memory growing with the output.
     const LINES: usize = 1 << 20;
 
-    /// Notes the [`fingerprint`] of a line that an earlier driver of the run has shown.
-    pub fn was_shown(&mut self, line: u64) {
+    /// Notes the [`fingerprint`] of a line that an earlier driver of the run has shown, and if that was after the save.
+    pub fn was_shown(&mut self, line: u64, is_unsaved: bool) {
         *self.shown.entry(line).or_default() += 1;
+        if is_unsaved {
+            *self.unsaved.entry(line).or_default() += 1;
+        }
+    }
+
+    /// Notes how many of node 0's tasks are saved, and says whether that has changed.
+    pub fn note_save(&mut self, tasks: u64) -> bool {
+        let is_new = std::mem::replace(&mut self.saved_tasks, tasks) != tasks;
+        if is_new {
+            self.unsaved.clear();
+        }
+        is_new
     }
 
     /// Of the output that a machine has kept, and may have sent before, the lines that are yet to be shown.
@@ -42,13 +57,13 @@ impl Once {
         let (mut new, mut latest) = (Vec::new(), Vec::new());
         for (source, line) in output {
             if line == TASKS_GO_ON || lacks_start && !known.contains(&source) {
-                self.ahead.insert(source);
+                self.ahead.entry(source).or_default();
             }
             let key = (source, fingerprint(line.as_bytes()));
-            if self.ahead.contains(&source) && !before.contains_key(&key) {
+            if self.ahead.contains_key(&source) && !before.contains_key(&key) {
                 latest.push(key);
             }
-            if line != TASKS_GO_ON && self.count(key, false) {
+            if line != TASKS_GO_ON && self.count(key, 0) {
                 new.push(line);
             }
         }
@@ -63,24 +78,31 @@ impl Once {
     /// Whether `line`, which `source` has printed, is yet to be shown.
     pub fn is_new(&mut self, source: Instance, line: &[u8]) -> bool {
         if line == TASKS_GO_ON.as_bytes() {
-            self.ahead.insert(source);
+            self.ahead.insert(source, self.unsaved.clone());
             return false;
         }
-        self.count((source, fingerprint(line)), self.ahead.contains(&source))
+        let line = fingerprint(line);
+        let skipped = match (self.ahead.get(&source), self.shown.get(&line)) {
+            (Some(repeated), Some(&shown @ 2..)) => shown - repeated.get(&line).unwrap_or(&0),
+            _ => 0,
+        };
+        self.count((source, line), skipped)
     }
 
-    fn count(&mut self, (source, line): (Instance, u64), is_ahead: bool) -> bool {
+    /// `skipped` is how many such lines the process has gone past, if this is its first.
+    fn count(&mut self, (source, line): (Instance, u64), skipped: u64) -> bool {
         if self.shown.len() >= Self::LINES && !self.shown.contains_key(&line) {
             return true;
         }
         if self.heard.len() >= 2 * Self::LINES {
             self.heard.retain(|(other, _), _| *other == source);
         }
-        let shown = self.shown.entry(line).or_default();
-        let heard = self.heard.entry((source, line)).or_insert(if is_ahead && *shown > 1 { *shown } else { 0 });
+        let heard = self.heard.entry((source, line)).or_insert(skipped);
         *heard += 1;
-        let is_new = heard > shown;
-        *shown += u64::from(is_new);
+        let is_new = *heard > self.shown.get(&line).copied().unwrap_or(0);
+        if is_new {
+            self.was_shown(line, true);
+        }
         is_new
     }
 }
@@ -123,6 +145,7 @@ mod tests {
     fn after_a_save_equal_lines_of_kernels_are_shown_and_those_of_the_walk_are_not_repeated() {
         let once = &mut Once::default();
         new_lines(once, 1, &["step", "warning", "step", "warning", "step", "task 3"]);
+        once.note_save(1);
         let again = ["step", "step", TASKS_GO_ON, "step", "task 3", "step", "warning", "warning"];
         assert_eq!(new_lines(once, 2, &again), ["step", "warning", "warning"]);
         let kept = again.map(|line| (Instance { epoch: 1, node: 0, incarnation: 2 }, line.to_owned()));
@@ -133,28 +156,44 @@ mod tests {
     #[test]
     fn a_new_leader_shows_the_next_equal_lines_of_a_process_whose_first_ones_it_never_hears() {
         let once = &mut Once::default();
-        ["step", "warning"].repeat(5).iter().for_each(|line| once.was_shown(fingerprint(line.as_bytes())));
+        ["step", "warning"].repeat(5).iter().for_each(|line| once.was_shown(fingerprint(line.as_bytes()), true));
         let kept = (Instance { epoch: 1, node: 0, incarnation: 1 }, "step".to_owned());
         assert!(once.catch_up(std::iter::repeat_n(kept, 2), true).is_empty());
         assert_eq!(new_lines(once, 1, &["step", "warning"]), ["step", "warning"]);
     }
 
-    /// It looks like the line of a task that is done again.
+    /// It looks like a line of a walk that was ahead of its tasks.
     #[test]
     #[should_panic(expected = "known issue")]
     fn known_issue_a_line_that_one_saved_kernel_has_printed_is_shown_for_the_next_one() {
         let once = &mut Once::default();
         new_lines(once, 1, &["warning"]);
+        once.note_save(1);
         assert_eq!(new_lines(once, 2, &[TASKS_GO_ON, "warning"]), ["warning"], "known issue: it is dropped");
     }
 
-    /// They look like the lines of saved kernels.
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_equal_lines_that_the_walk_began_to_print_after_the_save_are_shown_once() {
+    fn equal_lines_that_the_walk_began_to_print_after_the_save_are_shown_once() {
         let once = &mut Once::default();
-        new_lines(once, 1, &["step 1", "step 2", "overflow", "step 3", "overflow"]);
-        let again = ["step 1", TASKS_GO_ON, "step 2", "overflow", "step 3", "overflow"];
-        assert!(new_lines(once, 2, &again).is_empty(), "known issue: they are shown again");
+        new_lines(once, 1, &["step 1"]);
+        once.note_save(1);
+        new_lines(once, 1, &["step 2", "overflow", "step 3", "overflow"]);
+        for incarnation in [2, 3] {
+            once.note_save(1);
+            let again = ["step 1", TASKS_GO_ON, "step 2", "overflow", "step 3", "overflow"];
+            assert!(new_lines(once, incarnation, &again).is_empty());
+        }
+        assert_eq!(new_lines(once, 3, &["overflow"]), ["overflow"]);
+    }
+
+    #[test]
+    fn each_task_has_one_line_whichever_were_saved_or_done_again() {
+        let once = &mut Once::default();
+        assert_eq!(new_lines(once, 1, &["warning"; 5]).len(), 5);
+        once.note_save(1);
+        assert_eq!(new_lines(once, 1, &["warning"; 3]).len(), 3);
+        new_lines(once, 2, &[TASKS_GO_ON]);
+        once.note_save(2);
+        assert_eq!(new_lines(once, 2, &["warning"; 7]).len(), 4);
     }
 }

@@ -109,7 +109,9 @@ pub fn launch(
     idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));
     let view = coordinator.view(now);
     let mut once = Once::default();
-    run.log.fingerprints().for_each(|line| once.was_shown(line));
+    let saved = record.map_or(0, Record::saved_by_node_0);
+    once.note_save(saved);
+    run.log.fingerprints(saved).for_each(|(line, is_unsaved)| once.was_shown(line, is_unsaved));
     let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
     let places_nodes = record.is_none() || changes_count || repairs;
     let collection = Arc::new(Collection::new(leader.clone(), id, run));
@@ -352,6 +354,9 @@ impl Runner {
                     self.persisting = Some(self.commit(Edit::Repair(self.id, record)));
                 }
                 Step::Persist(record) => {
+                    if self.once.note_save(record.saved_by_node_0()) {
+                        self.log.note_save(record.saved_by_node_0());
+                    }
                     self.changes_count = resume::changes_count(&record, &self.spec.options);
                     let redone = OptionFuture::from(self.early.redone_by(&record).map(|edit| self.commit(edit)));
                     let persist = self.commit(Edit::Record(self.id, record));

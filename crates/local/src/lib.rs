@@ -274,6 +274,7 @@ impl Launcher {
                     Step::ToAll(command) => self.hosts.iter_mut().for_each(|host| host.obey(&command)),
                     Step::Persist(record) => {
                         self.early.mend(record.save());
+                        self.once.note_save(record.saved_by_node_0());
                         let path = self.record.clone();
                         self.persisting =
                             Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));

@@ -56,6 +56,7 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
     process.spawn("listen", SMALL_STACK, || process.listen(listener));
     process.take_turns(&mut None);
     let (walk, walker) = process.lock().node.begin_walk();
+    printing::flush_each_line();
     if let Some(pipe) = process.launch.shown_pipe.filter(|_| process.lock().node.engine().counters().tasks_done > 0) {
         process.mark.pipe.get_or_init(|| pipe);
     }

@@ -17,6 +17,9 @@ pub struct Log {
     /// The fingerprints of the first printed lines that are gone, which a restarted node will print again.
     #[serde(default)]
     pub(crate) gone: Vec<u64>,
+    /// How many of node 0's tasks are known to be saved, and how many lines had come by then.
+    #[serde(default)]
+    saved: Option<(u64, u64)>,
 }
 
 impl Log {
@@ -35,10 +38,22 @@ impl Log {
         self.bytes
     }
 
-    /// Those of all the printed lines that it has, or remembers.
-    pub fn fingerprints(&self) -> impl Iterator<Item = u64> {
-        let printed = self.lines.iter().filter(|line| line.printed);
-        self.gone.iter().copied().chain(printed.map(|line| fingerprint(line.text.as_bytes())))
+    /// Those of all the printed lines that it has, or remembers, each with whether it is known to have followed the
+    /// save of that many `tasks`.
+    pub fn fingerprints(&self, tasks: u64) -> impl Iterator<Item = (u64, bool)> {
+        let first = self.saved.filter(|saved| saved.0 == tasks).map_or(u64::MAX, |saved| saved.1);
+        let printed = self.lines.iter().zip(self.dropped..).filter(|(line, _)| line.printed);
+        let kept = printed.map(move |(line, number)| (fingerprint(line.text.as_bytes()), number >= first));
+        self.gone.iter().map(|&line| (line, false)).chain(kept)
+    }
+
+    /// The lines that are added from now on follow a save of that many of node 0's tasks.
+    pub fn note_save(&mut self, tasks: u64) {
+        self.saved = Some((tasks, self.count()));
+    }
+
+    fn count(&self) -> u64 {
+        self.dropped + self.lines.len() as u64
     }
 
     /// Adds a line, and drops the oldest that no longer fit.
@@ -61,6 +76,7 @@ impl Log {
 
     /// Adds a later log. If that has dropped lines, these go too, so that there is no gap.
     pub(crate) fn append(&mut self, more: Log) {
+        self.saved = more.saved.map(|(tasks, before)| (tasks, self.count() + before)).or(self.saved);
         if more.dropped > 0 {
             (0..self.lines.len()).for_each(|_| self.drop_oldest());
             self.dropped += more.dropped;
@@ -85,6 +101,7 @@ impl Log {
         }
         let mut log = Self { dropped: self.dropped, ..Self::default() };
         kept.into_iter().for_each(|line| log.push(line));
+        log.saved = self.saved.map(|(tasks, before)| (tasks, before.min(log.count())));
         log
     }
 }
@@ -103,12 +120,30 @@ mod tests {
             log.append(more);
         }
         assert!(log.bytes() <= Log::BYTES && log.gone.len() <= Log::GONE_LINES);
-        log.fingerprints().eq(texts.iter().map(|text| fingerprint(text.as_bytes())))
+        log.fingerprints(0).eq(texts.iter().map(|text| (fingerprint(text.as_bytes()), false)))
     }
 
     #[test]
     fn dropped_lines_are_remembered_however_they_came() {
         assert!([100, 20_000, 60_000].into_iter().all(|batch| remembers(60_000, batch)));
+    }
+
+    #[test]
+    fn a_new_leader_knows_which_lines_followed_the_save() {
+        let line = || Line { at: std::time::UNIX_EPOCH, printed: true, text: "warning".into() };
+        let mut log = Log::default();
+        for batch in 0..3 {
+            let mut more = Log::default();
+            more.push(line());
+            if batch == 1 {
+                more.note_save(1);
+            }
+            more.push(line());
+            log.append(more);
+        }
+        let unsaved = |tasks| Vec::from_iter(log.fingerprints(tasks).map(|(_, is_unsaved)| is_unsaved));
+        assert_eq!(unsaved(1), [false, false, false, true, true, true]);
+        assert_eq!(unsaved(2), [false; 6]);
     }
 
     #[test]
