@@ -227,6 +227,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
 - [Keepers and repairs ran out of ports](bug-nobody-counted-ports.md)
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
+- [One call of `np.empty` hid differing data in every work array](bug-np-empty-hid-differing-data.md)
 - [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
 - [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
@@ -299,6 +300,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Numbers were a thousand times off](bug-thousands-by-separators.md)
 - [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
 - [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
+- [A model's timer was taken for a slice's start](bug-timer-taken-for-a-slices-start.md)
 - [Times were read in whichever way met the run](bug-times-read-to-fit-the-run.md)
 - [The checks' reruns disturbed correct Python scripts](bug-trials-disturbed-the-script.md)
 - [True records were doubted, and any two absent machines then stopped the run](bug-true-records-were-doubted.md)

@@ -38,13 +38,21 @@ To catch a draw before a save has it, the stand-in was first used in mid-run, at
 | scripts written against it | A cached object that the script fills itself was refused. Freeing a stand-in's result removed the script's folder |
 | a model testing the fix | The stand-in read on in an open file, so later steps got later records, **with exit code 0**. Every tile was copied while a cache stayed unused |
 
-Leaving out kernels that reach an open file cured that script, but not one that reads from a bare descriptor, or calls a library with a state of its own. Python can't see those effects, so no cached function is called again before the end.
+Leaving out kernels that reach an open file cured that script, but not one that reads from a bare descriptor, or calls a library with a state of its own. Python can't see those effects, so such a function is not called again before the end.
 Only looking at a cache in mid-run can't tell a draw that counts from a start time that is only logged.
 
 The same model found that two cached closures of one factory had one name, so each is now numbered.
 
-**Tests:** those that name a cache in `test_trials.py` and `test_look_alikes.py`, and two expected failures in `test_restarts.py`.
+## The second form, by looking and by harmless calls
+
+A node now notes each new result after the task that made it, for a cache's first 256 misses. Saves keep the notes, so a stale cache that is filled anew after a stop is refused.
+The results are read through the garbage collector, since asking a bounded cache would change what it drops next.
+
+A function that names a clock or a generator is called again at its first use, if it reaches only plain values, NumPy and Python's own arithmetic. If its results vary, and a kept task gives other tiles with a new one, the run fails.
+That is the end's verdict, made before a save can hide it. Any other function may have effects, and the attempt above shows what calling it does.
+
+**Tests:** those that name a cache in `test_trials.py`, `test_look_alikes.py` and `test_restarts.py`, which has one expected failure.
 
 **Cost.** At the end, one more run of each kept task whose cache may be stale, and a digest of up to 256 results of each cache.
 
-**What is left.** A cache that only tasks from before a restart used. Results are compared only for positional arguments that are numbers, text, or objects whose attributes the kernel reads.
+**What is left.** A draw from a file or a library that only tasks from before a restart used. Results are compared only for positional arguments that are numbers, text, or objects whose attributes the kernel reads.

@@ -20,7 +20,10 @@ A model testing the fix found that a bound method was missed, as its pickle has 
 which took quadratic time. Code is now told apart by its name and its code object.
 
 It refused correct scripts, too: for what an argument's `__str__` or `copy` read, and for a seeded draw from a subclass of a distribution. So an argument's text forms and its methods with an array's names
-are not followed, nor a base class's generator.
+were not followed, nor is a base class's generator.
+
+That let `float(str(member))` read a differing global. No name tells `h.sum()` from `member.sum()`, or shows what an f-string calls. So all nodes now watch those methods' variables, which count once a node
+sees a task call the method. It traces calls in its first 16 tasks and in 8 for each doubling, and only while such a method with variables is yet to be seen.
 
 **Tests:** `test_code_that_is_an_argument_is_checked` and `test_what_a_librarys_base_class_reads_is_compared` in `python/tests/test_look_alikes.py`.
 

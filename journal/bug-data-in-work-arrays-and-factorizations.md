@@ -9,7 +9,7 @@ Two known issues, shown by a model testing the Python client.
 ## Work arrays
 
 At a work array's first trial, `_work_arrays.py` has the nodes compare the items that no task has changed: all together, and the first and the last alone, each under its indices.
-Unused items of `np.empty` may differ, so nothing is compared if the script's source calls that or its like. Nor is an array in a library's object, one with addresses, or one in which earlier tasks may have left something.
+Unused items of `np.empty` [are now zeros](bug-np-empty-hid-differing-data.md). Nothing is compared of an array in a library's object, one with addresses, or one in which earlier tasks may have left something.
 
 **The first fix was taken back.** It ran a task with those items nudged, to find the ones that count, and so could allow `np.empty`. A model testing it showed that a float is a mark as often as a whole number is an index.
 With a rim of -9999.25 for -9999, a correct Numba loop ran off its array, a NumPy loop never ended, and a kernel's own file kept nudged numbers. No check may run a task on values that the script never made.
@@ -22,9 +22,19 @@ Reading every compiled object's attributes was rejected: a getter may read a fil
 has no attributes at all. Two scripts that differ only in the bytes behind it look the same to Python, so only running one task on two nodes could tell them apart.
 The reads that this takes would change the list, and so keep every earlier save from resuming.
 
-**Tests:** `python/tests/test_work_arrays.py`, with an expected failure for `np.empty` and one for a handle. Two of its correct scripts let a draw stand for `np.empty`, and now call that.
+An attempt digested the allocation behind a handle, less the words that point into mapped memory. Each case ran in six processes:
 
-**Cost.** An array that is drawn without a seed, or that a library leaves unset, is refused even if tasks read only what they have written. Use `np.zeros`.
+| behind the handle | should be | was |
+| --- | --- | --- |
+| a process id | different | different |
+| the same, one pointer further | different | **alike** |
+| a constant text, a half-filled table, an open `FILE` | alike | **different**, by their unused bytes |
+| a table from `calloc` | alike | alike |
+| a pointer into a table | alike | **a crash**, since a pointer has no size |
+
+**Tests:** `python/tests/test_work_arrays.py`, with an expected failure for a handle.
+
+**Cost.** An array that is drawn without a seed is refused even if tasks read only what they have written. Use `np.zeros`.
 One solve for each factorization on each node, and the last is kept in memory until another is met. At first every call solved again.
 
-**What is left.** Scripts that call `np.empty`, arrays of over 64 MiB, and a node whose tasks changed nothing in the array.
+**What is left.** Arrays of over 64 MiB, and a node whose tasks changed nothing in the array.

@@ -16,6 +16,4 @@ The last changes the list's hash for such arguments, so the few that happened to
 
 ## Still refused
 
-- An attribute that differs between nodes and that no kernel uses, if a kernel reads another object's of the same name, as `self.start` and `block[0].start`. To tell them apart would change which
-  values the saves' hash covers, and so keep correct scripts from resuming. It was not tried.
 - `spsolve` on a matrix with unsorted indices that the block reads too. The task really changes the matrix, and with it the order of later sums. Call `sum_duplicates()` first.

@@ -15,4 +15,11 @@ The search that finds a kernel's variables would have been shorter, but matches 
 
 A function that names `objmode` is left out. The first version refused what its callbacks read, which is not frozen.
 
-**Tests:** those that name Numba or freezing in `python/tests/test_look_alikes.py`. The methods of a `jitclass` had the same gap, and are compared too. Its properties are not, nor a function that is compiled for an argument whose type's name holds an address, such as another compiled function.
+**Tests:** those that name Numba or freezing in `python/tests/test_look_alikes.py`. The methods of a `jitclass` had the same gap, and are compared too.
+
+## Properties and fields
+
+A `jitclass`'s properties and static methods were not followed. Nor were two nodes' versions of a function compared if an argument's type had an address in its name. The address is now left out.
+
+Testing that showed a wider gap: an object's fields were not compared at all, so `Soil(np.random.rand())` passed. The numbers and arrays that a kernel reads are now variables like any other.
+A field that the kernel assigns is left out, since 0.4.0 allowed such work space. So are the arrays beside it: a trial would empty a table, and leave the flag that says it is full.

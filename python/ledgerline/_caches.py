@@ -1,8 +1,9 @@
 """Has the nodes compare what the script's caches hold, so that none is stale on a node that used it only once.
 
-It is for the list's end. To call a cached function again any earlier could move a file on, and so change the results.
+Until the list's end it only looks. To call a cached function again could move a file on, and so change the results.
 """
 
+import collections
 import contextlib
 import enum
 import functools
@@ -44,6 +45,10 @@ class Caches:
         self._names: dict[int, tuple[weakref.ref[Any], str]] = {}
         # What stand-ins have made, and must not free: its clean-up may remove a folder that the script's own uses.
         self._kept: list[object] = []
+        # Each cache's misses at the last look, and what has been noted of it by its arguments' digests.
+        self._misses: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
+        self._noted: dict[str, dict[int, int]] = collections.defaultdict(dict)
+        self._looks: collections.Counter[str] = collections.Counter()
 
     def meet(self, caches: list[Any], outers: Iterable[Outer]) -> None:
         """A call has them in its reach."""
@@ -55,17 +60,36 @@ class Caches:
                     forget = functools.partial(self._names.pop, id(value))
                     self._names[id(value)] = weakref.ref(value, forget), f"{name}, {number} of call {Watch.now()}"
 
-    def note_results(self, caches: list[Any]) -> None:
-        """Notes what each holds, by its arguments. That counts only once a node has shown that it must be alike."""
+    def note_news(self, caches: list[Any]) -> bool:
+        """Notes what a task has added, so that a save of its work has that too. Says whether one has its first."""
+        has_first = False
         for cache in caches:
-            info, digests = cache.cache_info(), {}
-            for args in itertools.islice(_remembered_arguments(cache), _MOST_RESULTS):
-                with contextlib.suppress(Exception):
-                    if key := self._key((cache, args)):
-                        digests[_digest(key)] = _digest(cache(*args))
-            # One that has dropped a result may rightly have another for the same arguments.
-            cleared = ANY_READER if info.currsize == info.maxsize and info.misses > info.currsize else None
-            self._session.note_variable(_what(cache), digests=digests, cleared=cleared)
+            misses, before = cache.cache_info().misses, self._misses.get(cache)
+            if misses and misses != before:
+                self._misses[cache] = misses
+                self._looks[_what(cache)] += 1
+                looks = self._looks[_what(cache)]
+                results = list(remembered(cache).items()) if looks <= _MOST_RESULTS else []
+                self._note(cache, results[-max(misses - (before or 0), 1) :])
+                has_first |= looks == 1
+        return has_first
+
+    def note_results(self, caches: list[Any]) -> None:
+        """Notes what each holds at the end. That counts only once a node has shown that it must be alike."""
+        for cache in caches:
+            self._note(cache, list(remembered(cache).items()))
+
+    def _note(self, cache: Any, results: list[tuple[tuple[Any, ...], object]]) -> None:
+        info, noted, digests = cache.cache_info(), self._noted[_what(cache)], {}
+        for args, result in results[:_MOST_RESULTS]:
+            with contextlib.suppress(Exception):
+                if key := self._key((cache, args)):
+                    digests[digest_of(key)] = digest_of(result)
+        # Tasks change work space. And one that has dropped a result may rightly have another for the same arguments.
+        may_differ = any(noted.setdefault(key, digest) != digest for key, digest in digests.items())
+        may_differ |= info.currsize == info.maxsize and info.misses > info.currsize
+        if digests or may_differ:
+            self._session.note_variable(_what(cache), digests=digests, cleared=ANY_READER if may_differ else None)
 
     def try_stand_ins(self, subject: Subject, args: tuple[Any, ...], _: Gate) -> None:
         """Runs a kept task with an empty stand-in for each cache that may be stale, to see what its function gives."""
@@ -74,7 +98,7 @@ class Caches:
                 calls = self._calls_without(subject, cache, args)
                 with contextlib.suppress(Exception):
                     # A temporary folder is another each time, and tasks change work space. Those may differ.
-                    if any(_digest(cache(*call.args, **call.keywords)) != call.digest for call in calls):
+                    if any(digest_of(cache(*call.args, **call.keywords)) != call.digest for call in calls):
                         self._session.note_variable(_what(cache), cleared=ANY_READER)
                     elif calls:
                         self._session.note_variable(_what(cache), readers={ANY_READER: END})
@@ -89,7 +113,7 @@ class Caches:
             with contextlib.suppress(Exception):
                 self._kept += _with_clean_ups(result)
                 if len(calls) < _MOST_CALLS:
-                    calls.append(_Call(given, keywords, _digest(result)))
+                    calls.append(_Call(given, keywords, digest_of(result)))
             return result
 
         stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
@@ -103,7 +127,7 @@ class Caches:
         varying = [outer for outer in subject.read if outer.variable.trail.varies() and not outer.variable.changer]
         if not varying:
             return False
-        given = [("", arg) for args in _remembered_arguments(cache)[:_MOST_RESULTS] for arg in args if is_record(arg)]
+        given = [("", arg) for args in list(remembered(cache))[:_MOST_RESULTS] for arg in args if is_record(arg)]
         reach = Reach({}).explore({}, [("", cache.__wrapped__), *given])
         read = {(id(place.owner if place.keys else place.root), place.key()) for place in reach.places.values()}
         return (
@@ -129,15 +153,22 @@ class Caches:
             parts = [self._key(part) for part in value]
             return None if None in parts else repr(parts)
         if value is None or isinstance(value, (*SCALARS, enum.Enum, np.dtype)):
-            return f"{type(value).__name__} {_digest(value)}"
+            return f"{type(value).__name__} {digest_of(value)}"
         return self._name(value)
 
 
-def _remembered_arguments(cache: Any) -> list[tuple[Any, ...]]:
+def remembered(cache: Any) -> dict[tuple[Any, ...], object]:
     """A cache shows its table only to the garbage collector. Keywords follow a mark, which has no name on any node."""
-    tables = [it for it in gc.get_referents(cache) if type(it) is dict and it is not vars(cache)]
-    keys = list(tables[-1]) if tables and len(tables[-1]) == cache.cache_info().currsize else []
-    return [key if isinstance(key, tuple) else (key,) for key in keys]
+    parts, info = gc.get_referents(cache), cache.cache_info()
+    tables = [it for it in parts if type(it) is dict and it is not vars(cache)]
+    table = dict(tables[-1]) if tables and len(tables[-1]) == info.currsize else {}
+    if info.maxsize is not None and table:
+        # A bounded one shows each key, its result and the type of their link.
+        link = type(next(iter(table.values())))
+        threes = zip(parts, parts[1:], parts[2:], strict=False)
+        results = {id(key): result for key, result, after in reversed(list(threes)) if after is link}
+        table = {key: results[id(key)] for key in table if id(key) in results}
+    return {key if isinstance(key, tuple) else (key,): result for key, result in table.items()}
 
 
 def _with_clean_ups(value: object) -> list[object]:
@@ -160,5 +191,6 @@ def _what(cache: Any) -> str:
     return f"what `{cache.__name__}` (line {line}) has remembered for the same arguments"
 
 
-def _digest(value: object) -> int:
+def digest_of(value: object) -> int:
+    """For nodes to compare."""
     return Slot(value, [], Trail()).digest()

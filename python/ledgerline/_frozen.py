@@ -2,6 +2,7 @@
 
 import contextlib
 import dis
+import re
 import types
 from collections.abc import Iterator
 from typing import Any
@@ -33,15 +34,14 @@ class Frozen:
     def note_since(self, versions: int) -> None:
         """A task has run since it had that many."""
         for kinds in list(self._dispatcher.overloads)[versions:] if self.versions() > versions else ():
-            # The name of a method's own class has an address in it.
-            if isinstance(kinds, tuple) and kinds and self._dispatcher in getattr(kinds[0], "jit_methods", {}).values():
-                kinds = kinds[1:]
+            # The types of compiled functions and objects have an address in their names.
+            shown = re.sub(r"(#| at 0x)[0-9a-f]+", "", str(kinds))
             values: dict[str, list[object]] = {}
             for name, value in _outer_values(self._dispatcher.py_func, set()):
                 if isinstance(value, (*SCALARS, tuple, np.ndarray)) and not may_be_address(value):
                     values.setdefault(name, []).append(value)
             for name, same_named in values.items():
-                what = f"the variable `{name}`, as Numba has compiled it into {self._name} for {kinds}"
+                what = f"the variable `{name}`, as Numba has compiled it into {self._name} for {shown}"
                 digest = Slot(same_named, [], Trail()).digest()
                 self._session.note_variable(what, digests={0: digest}, readers={ANY_READER: END})
 

@@ -81,6 +81,12 @@ def names_in_code(code: types.CodeType) -> Names:
     return names_of(step for part in nested(code) for step in dis.get_instructions(part))
 
 
+def finds_names_in_text(code: types.CodeType) -> bool:
+    """Whether it may reach a variable or an attribute that no instruction names."""
+    names, ways = names_in_code(code), {"locals", "query", "attrgetter", "methodcaller", "__self__"}
+    return not (names.globals | names.attributes).isdisjoint(ALL_ATTRIBUTES | _GLOBALS_IN_TEXT | ways)
+
+
 @functools.lru_cache(maxsize=4096)
 def assigned_on_globals(code: types.CodeType) -> list[tuple[str, str]]:
     """Each global of which a function assigns an attribute, and that attribute."""

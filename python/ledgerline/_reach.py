@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from . import _compiled_classes, _receivers
 from ._contents import CONTAINERS, fields, is_generator, is_own, is_record, items_of
 from ._libraries import is_data_of_a_base
 from ._names import (
@@ -31,11 +32,11 @@ from ._names import (
     used_by_bases,
 )
 from ._native import Kernel
+from ._seldom import SELDOM_MEANT
 from ._source import inner, nested
+from ._unset import may_be_unset
 
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
-# An argument's methods that are not followed: a kernel that names one of an array's most likely calls it on a tile.
-_SELDOM_MEANT = {"__str__", "__format__", "__del__", *(name for name in dir(np.ndarray) if name[0] != "_")}
 
 
 class Place(NamedTuple):
@@ -50,6 +51,8 @@ class Place(NamedTuple):
     name: str
     # Whether its numbers and text are compared at the first call, or else with the arrays, at the end.
     is_compared_at_once: bool = True
+    # What a bound method calls it, if it is that method's object.
+    parameter: str = _receivers.ANY
 
     def key(self) -> str:
         """The last key, if it has any."""
@@ -95,6 +98,8 @@ class Reach:
         # Whether it follows what a library's base classes use, and whether it has met an object with such a base.
         self._into_bases = self.has_met_a_base = False
         self._seen: dict[int, object] = {}
+        # The names under which it has met each of the script's objects.
+        self._aliases: dict[int, set[str]] = {}
 
     def explore(
         self,
@@ -115,7 +120,7 @@ class Reach:
                 self._follow(label, value)
             for code, is_itself in (given or {}).items():
                 self._follow(code.__name__, code) if is_itself else self._class(
-                    code, is_named=False, left_out=_SELDOM_MEANT
+                    code, is_named=False, left_out=SELDOM_MEANT
                 )
         return self
 
@@ -123,6 +128,13 @@ class Reach:
         """Whether any of the code may use the value of a variable or an attribute with this name."""
         naming = self.naming(name)
         return not naming or any(name not in only_written(code, code.co_filename) for code in naming)
+
+    def passes_by(self, place: Place) -> bool:
+        """Whether it is an object's attribute, and the code reads only those of that name that other objects have."""
+        names = self._aliases.get(id(place.owner))
+        return bool(names) and not _receivers.may_read(
+            type(place.owner), names or set(), place.name, self.codes, self.attributes
+        )
 
     def naming(self, name: str) -> list[types.CodeType]:
         """The code that names such a variable or attribute."""
@@ -176,6 +188,7 @@ class Reach:
             return
         is_function = isinstance(value, Kernel | types.FunctionType)
         if not is_function:
+            self._aliases.setdefault(id(value), set()).add(place.name if place.keys else place.parameter)
             if not self._is_new(value):
                 return
             self._class(kind, is_named=False)
@@ -204,7 +217,8 @@ class Reach:
 
     def _follow(self, label: str, value: Any) -> None:
         if isinstance(value, types.MethodType):
-            self._held(f"self (a {type(value.__self__).__name__})", value.__self__)
+            owner, parameter = f"self (a {type(value.__self__).__name__})", _receivers.first_parameter(value.__func__)
+            self._variable(owner, _held(owner, value.__self__)._replace(parameter=parameter))
             self._follow(label, value.__func__)
         elif isinstance(value, functools.partial):
             for name, held in [*enumerate(value.args), *value.keywords.items()]:
@@ -229,6 +243,30 @@ class Reach:
         else:
             self._class(type(value), is_named=False)
             self._library_object(label, value)
+            if self._into_bases:
+                self._compiled_fields(label, value)
+
+    def _compiled_fields(self, label: str, value: object) -> None:
+        """Those of a `jitclass` that the code reads, and assigns only in a new object."""
+        plain = _compiled_classes.fields(value)
+        named = plain.keys() & self.attributes
+        names = {name for name in named if plain[name]}
+        for code in (code for code in self.codes if names and code.co_name != "__init__"):
+            names -= names_in_code(code).assigned_attributes
+        for name in sorted(names):
+            field = f"{label}.{name}"
+            if not isinstance(found := getattr(value, name), np.ndarray):
+                self._variable(field, Place(value, (name,), value, found, name))
+            # Another field may say what tasks have left in an array, and a trial could not undo that too.
+            elif names == named:
+                self._compiled_array(field, name, found)
+
+    def _compiled_array(self, label: str, name: str, found: object) -> None:
+        """Each look may give another view of it, so the first is kept."""
+        if f"{label} (its array)" not in self._inside:
+            self._inside[f"{label} (its array)"] = [] if may_be_unset(found) else [found]
+        for array in self._inside[f"{label} (its array)"]:
+            self._variable(label, _held(name, array))
 
     def _library_object(self, label: str, value: Any) -> None:
         self.libraries.add(str(getattr(value if inspect.isroutine(value) else type(value), "__module__", "builtins")))
@@ -292,9 +330,9 @@ class Reach:
         return names_of(step for part in nested(code) if part not in skipped for step in dis.get_instructions(part))
 
     def _class(self, kind: type, is_named: bool, left_out: Container[str] = ()) -> None:
-        by_bases, compiled = used_by_bases(kind), _compiled_methods(kind)
+        by_bases, compiled = used_by_bases(kind), _compiled_classes.methods(kind)
         self.has_met_a_base |= bool(by_bases or compiled)
-        for name, method in compiled.items() if self._into_bases else ():
+        for name, method in compiled if self._into_bases else ():
             if name in self.attributes or name.startswith("__"):
                 self._follow(name, method)
         for base in kind.__mro__:
@@ -376,12 +414,6 @@ def _held(label: str, value: object) -> Place:
 
 def _below(place: Place, key: str, value: object) -> Place:
     return Place(place.root, (*place.keys, key), place.value, value, key)
-
-
-def _compiled_methods(kind: type) -> dict[str, object]:
-    """Those of a `jitclass`, or of the class of its objects."""
-    compiled = vars(kind).get("class_type", vars(kind).get("_numba_type_"))
-    return dict(getattr(compiled, "jit_methods", {}))
 
 
 def _dispatcher_of(value: object) -> object:

@@ -16,7 +16,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from . import _caches, _process, _processor, _tasks, _trials, _work_arrays
+from . import _caches, _draws, _process, _processor, _seldom, _tasks, _trials, _work_arrays
 from ._contents import CONTAINERS, OWN_PACKAGES, is_own
 from ._frozen import Frozen
 from ._native import Error, Session, Slot, Watch
@@ -124,11 +124,14 @@ class State:
                     other.twins.append(variable)
         return outer
 
-    def note_named(self, outer: Outer, compare: bool) -> None:
+    def note_named(self, outer: Outer, compare: bool, is_passed_by: bool) -> None:
         """A function names the place. The first time, its numbers and text are compared if `compare` is set."""
         variable, was_named = outer.variable, outer.variable.is_named
         variable.is_named = True
         if compare and not was_named and not variable.twins and outer.place.is_compared_at_once:
+            if is_passed_by:
+                self.session.note_unread_value(variable.what, *outer.slot.digests_for_saves())
+                return
             self.session.compare_value(variable.what, *outer.slot.digests_for_saves())
             if not isinstance(outer.place.value, np.ndarray):
                 variable.note_first_arrays(outer.slot.digests_of_arrays())
@@ -206,6 +209,9 @@ class Watcher:
         self._outers: dict[Slot, Outer] = {}
         self._frozen: list[Frozen] = []
         self._caches: list[Any] = []
+        # The places of each seldom meant method that no task has been seen to call, and the tasks since one was new.
+        self._uncalled: dict[types.CodeType, list[Outer]] = {}
+        self._watched_runs = 0
         self._subject = Subject("", body, [], [], [], [])
 
     def _at_call(self, calls: int) -> int:
@@ -240,6 +246,7 @@ class Watcher:
             self._function.calls += 1
             self._function.is_pure |= self._pure
             self._function.latest = self
+        self._watched_runs *= not self._given.has_news
         self._given.has_news = False
         is_first = not calls and self._function.calls == 1
         self._discover(compare=is_first and _process.ON_NODE)
@@ -263,16 +270,18 @@ class Watcher:
         roots, made = [(name_of(self._source), self._source)], state.made_by_tasks()
         # Saves' hashes cover what the function itself names. The rest is compared at the end.
         named = reach = Reach(state.inside, made=made).explore({}, roots)
-        if self._given.latest or named.has_met_a_base:
-            reach = Reach(state.inside, made=made).explore({}, roots, dict(self._given.latest.values()))
+        given = dict(self._given.latest.values())
+        if given or named.has_met_a_base:
+            reach = Reach(state.inside, made=made).explore({}, roots, given)
         state.reads.task_code |= reach.codes
         outers, read = [], []
         for key, place in (named.places | reach.places).items():
-            reads = reach.reads(place.name)
-            is_library = type(place.root) is dict and not is_own(place.root.get("__name__"))
+            is_passed_by = reach.passes_by(place)
+            reads = reach.reads(place.name) and not is_passed_by
+            is_library = _is_librarys(place)
             outers.append(outer := state.outer(key[0], place, is_library))
             if key in named.places:
-                state.note_named(outer, compare and named.reads(place.name) and not is_library)
+                state.note_named(outer, compare and named.reads(place.name) and not is_library, is_passed_by)
             outer.met = outer.met or (Watch.now(), len(outers))
             if reads:
                 read.append(outer)
@@ -281,6 +290,14 @@ class Watcher:
                     outer.slot.settle(False)
                     function.doubtful_runs = 1 if outer.variable.changer else function.doubtful_runs
                 refuse_overwritten(outer.variable)
+        self._uncalled = {}
+        for method in _seldom.methods(given, reach.attributes) if _process.ON_NODE else ():
+            wider = Reach(state.inside, made=made).explore({}, [*roots, (method.__name__, method)], given)
+            for key, place in wider.places.items():
+                if key not in reach.places and wider.reads(place.name) and not wider.passes_by(place):
+                    outer = state.outer(key[0], place, _is_librarys(place))
+                    self._uncalled.setdefault(method.__code__, []).append(outer)
+        outers += dict.fromkeys(outer for some in self._uncalled.values() for outer in some if outer not in outers)
         self._outers = {outer.slot: outer for outer in outers}
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
         self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities)
@@ -323,12 +340,29 @@ class Watcher:
                 if _is_power(function.doubtful_runs):
                     _try_changes(self._subject, args, self._state.gate, is_kept=False)
                 function.doubtful_runs += 1
-        returned = self._subject.body(*args)
+        returned = self._run_watching_calls(args) if self._uncalled else self._subject.body(*args)
         for frozen, count in versions:
             frozen.note_since(count)
         if due:
             for slot in Watch.after(due):
                 self._changed_by_a_task(self._outers[slot])
+        if self._caches and not self._pure and self._state.caches.note_news(self._caches):
+            for witness in function.witnesses[-1:]:
+                witness.try_again(self._state.gate, _draws.try_drawn_caches)
+        return returned
+
+    def _run_watching_calls(self, args: tuple[Any, ...]) -> Any:
+        uncalled, self._watched_runs = self._uncalled, self._watched_runs + 1
+        if self._watched_runs != _next_mark(self._watched_runs - 1):
+            return self._subject.body(*args)
+        with _seldom.calls_of(uncalled) as called:
+            returned = self._subject.body(*args)
+        for variable in (outer.variable for code in called for outer in uncalled.pop(code, ())):
+            if not variable.trail.has_only_addresses():
+                variable.note_readers({self._function.name: END})
+            if self._function.name not in variable.readers:
+                variable.readers.append(self._function.name)
+            refuse_overwritten(variable)
         return returned
 
     def _wants_a_witness(self, run: int) -> bool:
@@ -443,6 +477,10 @@ def _for_the_script(variable: Variable) -> Finding:
         f"{variable.changer} changes {variable.shown}, which the script reads. {OWN_SHARE}. Write the value to a "
         "tile, and use `flow.read` or a reduction"
     )
+
+
+def _is_librarys(place: Place) -> bool:
+    return type(place.root) is dict and not is_own(place.root.get("__name__"))
 
 
 def _owner(array: Any) -> object:

@@ -170,7 +170,7 @@ def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> Non
             remembered = outcome_of(subject, args)
             cache.cache_clear()
             if (fresh := outcome_of(subject, args)) != remembered and not _may_miss_a_file(fresh):
-                raise _for_a_cache(subject, cache)
+                raise for_a_cache(subject, cache)
 
 
 def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, object] = {}) -> object:
@@ -181,7 +181,7 @@ def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, o
         return _tasks.outcome(subject.body, args)
 
 
-def _for_a_cache(subject: Subject, cache: Any) -> Finding:
+def for_a_cache(subject: Subject, cache: Any) -> Finding:
     """For a task that gives other bytes with an empty cache."""
     return Finding(
         f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "

@@ -10,8 +10,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _script, _values
+from . import _values
 from ._trials import Subject, may_be_address
+from ._unset import may_be_unset
 
 
 def compare_data(subject: Subject) -> None:
@@ -21,10 +22,11 @@ def compare_data(subject: Subject) -> None:
         if not baseline or not baseline.is_to_compare or baseline.value is not outer.slot.value():
             continue
         baseline.is_to_compare = False
-        if baseline.has_library_objects or _script.makes_unset_arrays():
+        if baseline.has_library_objects:
             continue
         for index, (array, first) in enumerate(baseline.small_arrays()):
-            if array.dtype.kind in "biufc" and array.shape == first.shape and _is_numpys(array):
+            is_comparable = array.dtype.kind in "biufc" and array.shape == first.shape and _is_numpys(array)
+            if is_comparable and not may_be_unset(array):
                 # Nodes speak of the same array only if the same call gave it to the same place.
                 key = *outer.met, outer.slot.since(), index
                 outer.variable.note_data({hash((*key, items)): digest for items, digest in _facts(first, array)})

@@ -43,8 +43,23 @@ EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
         ("@numba.extending.register_jitable\ndef g(): return rain\nf = numba.njit(lambda: g())", "h += f()", "rain"),
         (JITCLASS, "h += Soil().get()", "rain"),
         (JITCLASS + "soil = Soil()", "h += soil.get()", "rain"),
+        (JITCLASS + "    @property\n    def wet(self): return rain\n", "h += Soil().wet", "rain"),
+        (JITCLASS + "    @staticmethod\n    def fixed(): return rain\n", "h += Soil.fixed()", "rain"),
+        (JITCLASS + "soil = Soil()\nf = numba.njit(lambda it: rain)", "h += f(soil)", "rain"),
+        ("g = numba.njit(lambda: 0)\nf = numba.njit(lambda it: it() + rain)", "h += f(g)", "rain"),
     ],
-    ids=["a module's", "vectorize", "guvectorize", "jitable", "a class", "an object"],
+    ids=[
+        "a module's",
+        "vectorize",
+        "guvectorize",
+        "jitable",
+        "a class",
+        "an object",
+        "a property",
+        "a static method",
+        "takes an object",
+        "takes a function",
+    ],
 )
 def test_nodes_may_not_freeze_different_values(scene, before, body, name):
     Path("settings.py").write_text("rain = 0.0")
@@ -55,6 +70,52 @@ def test_nodes_may_not_freeze_different_values(scene, before, body, name):
 def test_a_compiled_class_may_read_a_constant(scene):
     before = f"rain = 2.0\n{JITCLASS}soil = Soil()" + kernel("h += soil.get() + Soil().get()")
     assert (scene.run("--nodes", 2, program(scene, before, STEPS))["y"] == 20).all()
+
+
+FIELDS = """
+import numba.experimental
+@numba.experimental.jitclass([(name, numba.f8) for name in ("k", "began", "last")] + [
+    (name, numba.f8[:]) for name in ("given", "own", "work", "never")] + [("name", numba.types.string)])
+class Soil:
+    def __init__(self, k, given, own):
+        self.k, self.given, self.own, self.work = k, given, own + np.zeros(1), np.{}(50)
+    @property
+    def rate(self): return self.k + self.given[0] + self.own[0] + limit
+    def step(self, h):
+        self.last = self.work[0] = h[0]
+        h[0] = (self.last + self.work[0]) / 2 + self.rate + len(self.never)
+"""
+
+
+@pytest.mark.parametrize("name", ["limit", "soil.k", "soil.given", "soil.own"])
+def test_what_a_compiled_objects_property_reads_is_compared(scene, name):
+    limit, k, given, own = ("np.random.rand()" if name.endswith(it) else "1.0" for it in ("limit", "k", "given", "own"))
+    before = f"{FIELDS.format('zeros')}limit = {limit}\nsoil = Soil({k}, np.full(1, {given}), {own})"
+    assert f"`{name}`" in scene.fail("--nodes", 2, program(scene, before + kernel("h += soil.rate"), STEPS))
+
+
+@both_ways
+@pytest.mark.parametrize("work", ["zeros", "empty"])
+def test_a_compiled_object_may_have_work_space_and_unused_or_unset_fields(scene, work, way):
+    before = f"{FIELDS.format(work)}limit = 1.0\nsoil = Soil(0.0, np.ones(1), 1.0)\nsoil.began = time.time()"
+    block = "for t in range(20):\n    soil.k = t\n    step.map(y)"
+    assert (scene.run(*way.split(), program(scene, before + kernel("soil.step(h)"), block))["y"] == 250).all()
+
+
+@both_ways
+def test_it_may_fill_a_table_when_that_is_first_needed(scene, way):
+    before = """
+import numba.experimental
+@numba.experimental.jitclass([("is_ready", numba.b1), ("table", numba.f8[:])])
+class Law:
+    def __init__(self): self.table = np.zeros(2)
+    def rate(self):
+        if not self.is_ready:
+            self.table[:], self.is_ready = 3, True
+        return self.table[1]
+law = Law()
+"""
+    assert (scene.run(*way.split(), program(scene, before + kernel("h += law.rate()"), STEPS))["y"] == 15).all()
 
 
 def test_an_attribute_is_not_taken_for_a_global_that_numba_freezes(scene):
@@ -139,10 +200,66 @@ def test_one_task_may_draw_from_a_distribution_only_if_it_is_seeded(scene):
     assert scene.run("--nodes", 2, "--fresh", script)["y"][0] == np.random.RandomState(1).rand()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are followed by their names alone")
-def test_known_issue_an_unused_attribute_is_compared_if_a_kernel_reads_another_objects_of_that_name(scene):
+def test_an_unused_attribute_may_differ_although_a_kernel_reads_another_objects_of_that_name(scene):
     before = "timer = types.SimpleNamespace(start=time.time(), rate=1)" + kernel("h += slice(2, 3).start * timer.rate")
     assert (scene.run("--nodes", 2, program(scene, before, "step.map(y)"))["y"] == 2).all()
+
+
+TIMED = """
+def start_of(it): return it.start
+def passing(method): return lambda *args: args[0].start
+class Model:
+    def __init__(self): self.start, self.k = time.time(), 2
+    def fill(self, tile, block): tile[:] = block[0].start * self.rate() + {}
+    def rate(it): return it.k
+    def age(it): return it.start
+    def me(self): return self
+    @passing
+    def wrapped(self): pass
+    began = property(lambda it: it.start)
+    kept = functools.cached_property(lambda it: it.start)
+model = Model()
+twin, box = model, types.SimpleNamespace(model=model)
+"""
+FILLED = "y = flow.array('z', 6, tile=1, init=model.fill)"
+
+
+def test_so_may_the_timer_of_a_model_whose_method_takes_a_slices_start(scene):
+    assert scene.run("--nodes", 2, program(scene, TIMED.format(0), FILLED))["y"].tolist() == [0, 2, 4, 6, 8, 10]
+
+
+READS = "self.start self.age() self.me().start self.wrapped() self.began self.kept start_of(self) twin.start"
+READS += " box.model.start [it.start\tfor\tit\tin[self]][0] eval('model.start') (lambda:self.start)() Model.age(twin)"
+
+
+@pytest.mark.parametrize("read", READS.split(" "))
+def test_but_not_if_it_is_read_in_any_way(scene, read):
+    error = scene.fail("--nodes", 2, program(scene, TIMED.format(read), FILLED))
+    assert ".start`" in error and "differs between nodes" in error
+
+
+MEMBER = """
+began = time.time()
+class Member:
+    def label(self): return str(began)
+    def __str__(self): return self.label()
+    def __format__(self, _): return str(began)
+    def __repr__(self): return str(began)
+    def sum(self): return began
+    def max(self): return 1
+    size = property(lambda self: began)
+"""
+
+
+@pytest.mark.parametrize("read", ["str(x)", "f'{x}'", "repr(x)", "x.sum()", "x.size"])
+def test_what_an_arguments_text_form_reads_is_compared(scene, read):
+    before = MEMBER + kernel(f"h += float({read})", parameters="h: ll.Update, x")
+    assert "`began`, which step reads" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Member())"))
+
+
+def test_but_only_if_a_task_calls_it(scene):
+    before = MEMBER + kernel("h += x.max() * h.size + 0 * float(str(h.sum()))", parameters="h: ll.Update, x")
+    assert (scene.run("--nodes", 2, program(scene, before, "print(Member())\nstep.map(y, Member())"))["y"] == 1).all()
 
 
 TABLE = "import pandas as pd\nlimit = np.random.rand()\ntable = pd.DataFrame({'v': np.zeros(6)})\n"

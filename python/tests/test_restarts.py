@@ -134,19 +134,33 @@ def test_nor_is_one_that_a_last_trial_has_failed(stopped):
     assert "the run can't be resumed" in stopped.refusal(2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cache is tried only at the end, on a task of that start"
-)
-def test_known_issue_a_cached_draw_that_only_saved_tasks_used(stopped):
-    stopped.begin("@functools.cache\ndef draw(): return time.time()" + kernel("h += draw()"), "step.map(y)")
+@pytest.mark.parametrize("draw", ["time.time()", "np.random.default_rng().random(1)"])
+def test_a_cached_draw_is_refused_before_a_save_can_hide_it(scene, draw):
+    before = f"@functools.cache\ndef draw(): return {draw}" + kernel("h += draw()")
+    block = "step.map(y)\nflow.read(y)\nraise SystemExit('the tasks may be saved by now')"
+    assert "what `draw` has remembered" in scene.fail("--nodes", 2, program(scene, before, block))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to call it again might move a file on")
+def test_known_issue_a_cached_draw_from_a_file_that_only_saved_tasks_used(stopped):
+    before = "@functools.cache\ndef draw(): return np.frombuffer(open('/dev/urandom', 'rb').read(4), 'u4')"
+    stopped.begin(before + kernel("h += draw()"), "step.map(y)")
     assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes compare their caches only at the end")
-def test_known_issue_a_stale_cache_that_is_filled_anew_after_a_stop(stopped):
-    before = "@functools.cache\ndef rate(): return n" + kernel("h += rate()")
+@pytest.mark.parametrize("cache", ["cache", "lru_cache"])
+@pytest.mark.parametrize("value", ["n", "np.full(1, n)"])
+def test_a_stale_cache_that_is_filled_anew_after_a_stop_is_refused(stopped, cache, value):
+    before = f"@functools.{cache}\ndef rate(): return {value}" + kernel("h += rate()")
     stopped.begin(before, "n = 1\nstep.map(y)", last="n = 2\nstep.map(y)")
-    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
+    assert "what `rate`" in stopped.refusal(2)
+
+
+def test_a_cached_time_that_no_tile_gets_and_a_seeded_draw_may_outlast_a_stop(stopped):
+    before = "@functools.cache\ndef began(): return time.time()\n"
+    before += "@functools.lru_cache\ndef draw(k): return np.random.default_rng(k).random()"
+    stopped.begin(before + kernel("print(time.time() - began())\nh += draw(1) < 1"), "step.map(y)", last="step.map(y)")
+    assert (stopped.result(2) == 2).all()
 
 
 @layouts

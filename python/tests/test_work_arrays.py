@@ -54,6 +54,8 @@ DIFFERENT = {
     "one side of a rim": ("pad = np.zeros((30, 30))\npad[5:9, -1] = np.random.rand()", BLUR),
     "a rim that is unset": (f"pad = np.random.rand(30, 30) * {FIRST}", BLUR),
     "whole numbers": ("pad = np.array([-1, os.getpid()])", "pad[0] = h[0]\nh[:] = pad.sum()"),
+    "beside unset items": ("pad = np.empty(9)\npad[1] = np.random.rand()", "pad[0] = 1\nh[:] = pad[:2].sum()"),
+    "all of an unset array": ("pad = np.empty(2)\npad[:] = np.random.rand(2)", "pad[0] = h[0]\nh[:] = pad.sum()"),
     "in a list": ("pad = [1, np.random.rand(2)]", "pad[1][0] = h[0]\nh[:] = pad[1].sum()"),
 }
 
@@ -65,13 +67,20 @@ def test_data_that_differs_in_a_work_array_is_named(scene, case):
     assert "the part of the variable `pad` that no task writes" in error and "differs between nodes" in error
 
 
+# It gets the memory that a draw has just left.
+UNSET = "np.random.random({0})\npad = np.empty({0})\n"
 # What is set up, and a kernel that adds 1.
-UNSET = "pad = np.empty({0})\npad[...] = np.random.random({0})\n"
 ALIKE = {
     "room to spare": (UNSET.format(500) + "pad[0] = 1", "pad[1:9] = h\nh[:] = pad[0] + pad[8]"),
     "unset corners": (
         UNSET.format((30, 30)) + "pad[1:-1, [0, -1]] = pad[[0, -1], 1:-1] = 1",
         "pad[1:-1, 1:-1] = h\nh[:] = pad[1, 1] + (pad[1:-1, 0].sum() + pad[-1, 1:-1].sum()) / 56",
+    ),
+    "an unset array that no task writes": (UNSET.format(50), "h += 1 if h[0] >= 0 else pad[0]"),
+    "an unset array from another thread": (
+        "from concurrent.futures import ThreadPoolExecutor\n"
+        "pad = ThreadPoolExecutor().submit(lambda: (np.random.random(50).size, np.empty(50))[1]).result()",
+        "pad[1] = h[0]\nh[:] = pad[1] + 1",
     ),
     "a rim that ends a search": (
         "pad = np.full(3, -9999.0)",
@@ -119,12 +128,6 @@ def test_a_factorization_is_compared(scene, made, seed):
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("what is unset and unused can't be told from data, without running a task on values that the script never made")
-def test_known_issue_data_that_differs_in_a_work_array_of_a_script_that_uses_empty(scene):
-    before = UNSET.format(2) + kernel("pad[0] = h[0]\nh[:] = pad.sum()")
-    assert "`pad`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y)"))
 
 
 @known("Python can't see what a handle points to")

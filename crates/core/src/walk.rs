@@ -158,7 +158,7 @@ pub(crate) struct Reached {
     pub hash: u64,
     pub list_hash: Option<u64>,
     /// What a save's hash may differ by, since earlier releases covered less of the values.
-    pub lacking: [u64; 6],
+    pub lacking: [u64; 8],
     pub tasks: u64,
     pub tiles: u32,
     pub ended: bool,
@@ -270,6 +270,8 @@ pub struct Walk {
     /// Of what [`Walk::note_value`] was given, or 0.
     values_hash: u64,
     earlier_values_hash: u64,
+    /// The same with what [`Walk::note_unread_value`] was given.
+    wider_values_hash: u64,
     next_stop: Position,
     read_bytes: usize,
     saved_walked: Position,
@@ -331,6 +333,7 @@ impl Walk {
             earlier_data_hash: 0,
             values_hash: 0,
             earlier_values_hash: 0,
+            wider_values_hash: 0,
             next_stop: 1,
             read_bytes: 0,
             saved_walked: restored.map_or(0, |cut| cut.walked),
@@ -530,6 +533,12 @@ impl Walk {
     /// Like [`Walk::note_data`], for a value that older saves don't cover, or cover by the digest `earlier`.
     pub fn note_value(&mut self, digest: u64, earlier: u64) {
         self.values_hash = absorb(self.values_hash, digest);
+        self.note_unread_value(digest, earlier);
+    }
+
+    /// For a value that only older saves cover, since no task reads it. Nodes don't compare it.
+    pub fn note_unread_value(&mut self, digest: u64, earlier: u64) {
+        self.wider_values_hash = absorb(self.wider_values_hash, digest);
         self.earlier_values_hash = absorb(self.earlier_values_hash, earlier);
     }
 
@@ -707,11 +716,11 @@ impl Walk {
     }
 
     /// Release 0.2.0 saved no hash of the values, and the saves of 0.3.0 have the earlier one. Up to 0.4.0, a lone
-    /// node saved no hash of first values.
-    fn lacking(&self) -> [u64; 6] {
+    /// node saved no hash of first values, and the hash took in some unread values.
+    fn lacking(&self) -> [u64; 8] {
         let (values, first) = (self.values_hash, self.data_hash ^ self.earlier_data_hash);
-        let earlier = values ^ self.earlier_values_hash;
-        [0, values, earlier, first, first ^ values, first ^ earlier]
+        let (earlier, wider) = (values ^ self.earlier_values_hash, values ^ self.wider_values_hash);
+        [0, values, earlier, wider, first, first ^ values, first ^ earlier, first ^ wider]
     }
 
     fn publish<K>(&self, batch: &mut Batch<K>) {

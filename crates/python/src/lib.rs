@@ -13,6 +13,7 @@ mod session;
 mod tiles;
 mod total;
 mod trail;
+mod unset;
 mod value;
 mod views;
 mod walker;
@@ -41,6 +42,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<watch::Slot>()?;
     module.add_class::<trail::Trail>()?;
     module.add_class::<watch::Watch>()?;
+    module.add_function(wrap_pyfunction!(unset::clear_new_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(own::without_mirror, module)?)?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)
 }

@@ -379,6 +379,13 @@ impl Session {
         })
     }
 
+    fn note_unread_value(&self, what: &str, digest: u64, earlier: u64) -> PyResult<()> {
+        self.walker.quickly(|flow| {
+            flow.note_unread_value(what, digest, earlier);
+            Ok(())
+        })
+    }
+
     /// A new one, for the variable with this description.
     fn trail(&self, what: String) -> Trail {
         self.variable_log.map_or_else(Trail::default, |log| Trail::noted_in(log, what))

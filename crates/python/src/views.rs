@@ -95,7 +95,7 @@ pub fn lend(body: impl for<'py> FnOnce(&mut Loan<'py>) -> PyResult<()>) -> Resul
     keep_thread_state();
     Python::attach(|py| {
         let mut loan = Loan { py, arrays: SmallVec::new(), output_lists: Vec::new(), checks: Vec::new() };
-        body(&mut loan).and_then(|()| loan.settle()).map_err(|error| traceback(py, error))
+        crate::unset::as_a_task(|| body(&mut loan)).and_then(|()| loan.settle()).map_err(|error| traceback(py, error))
     })
 }
 

@@ -58,6 +58,11 @@ impl Flow {
         self.compared.add(what.into(), digest);
     }
 
+    /// In its place, for a value that no task reads. Saves up to 0.4.0 may cover it all the same.
+    pub fn note_unread_value(&mut self, what: &str, digest: u64, earlier: u64) {
+        self.walk.note_unread_value(what.fold(digest), what.fold(earlier));
+    }
+
     /// On a node, where to note what is learnt of the program's variables. Saves keep all that was noted before their
     /// tasks ended, and the run judges it once all tasks have.
     pub fn variable_log(&self) -> Option<VariableLog> {
