@@ -222,6 +222,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Markers of missing values passed in other units](bug-markers-in-other-units.md)
 - [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
 - [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
+- [Three narrowed checks passed wrong results, and a reused solver was refused](bug-narrowed-checks-and-a-reused-solver.md)
 - [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
 - [New checks on series misfired](bug-new-checks-on-series-misfired.md)
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
@@ -284,6 +285,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A sequential run took another run's results for its own](bug-sequential-run-let-go-of-its-folder.md)
 - [Rows, rain and a stated unit were dropped from series](bug-series-rows-and-units-dropped.md)
 - [A changed shared input passed when the agents were restarted in turn](bug-shared-input-through-restarts.md)
+- [An object that an argument held twice reached the kernel as two](bug-shared-objects-in-an-argument.md)
 - [A result that was another's sidecar failed the next run](bug-sidecars-moved-twice.md)
 - [A drowned weir at a slant dammed a river](bug-slanting-drowned-weir-dams-a-river.md)
 - [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)

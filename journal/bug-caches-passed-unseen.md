@@ -55,4 +55,4 @@ That is the end's verdict, made before a save can hide it. Any other function ma
 
 **Cost.** At the end, one more run of each kept task whose cache may be stale, and a digest of up to 256 results of each cache.
 
-**What is left.** A draw from a file or a library that only tasks from before a restart used. Results are compared only for positional arguments that are numbers, text, or objects whose attributes the kernel reads.
+**What is left.** A draw from a file or a library that only tasks from before a restart used. Results are compared only for arguments that are numbers, text, or objects whose attributes the kernel reads.

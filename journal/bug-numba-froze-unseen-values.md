@@ -13,7 +13,7 @@ A ufunc's dispatcher counts like any other, and each has a number.
 
 The search that finds a kernel's variables would have been shorter, but matches attributes by name, and so takes `p.dt` for `params.dt`.
 
-A function that names `objmode` is left out. The first version refused what its callbacks read, which is not frozen.
+An `objmode` block is left out. The first version refused what its callbacks read, which is not frozen.
 
 **Tests:** those that name Numba or freezing in `python/tests/test_look_alikes.py`. The methods of a `jitclass` had the same gap, and are compared too.
 

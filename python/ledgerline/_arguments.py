@@ -1,27 +1,35 @@
 """Pickles a task's arguments, and refuses a random generator or an iterator from which several tasks draw."""
 
+import collections
+import contextlib
+import datetime
+import enum
 import functools
 import io
+import itertools
 import os
 import pickle
 import random
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import PurePath
 from typing import Any
 
 import numpy as np
 
 from . import _libraries
-from ._contents import is_own
+from ._contents import SCALARS, is_own, is_record, items_of
 from ._native import without_mirror
 
 _BY_NAME: Any = (type, types.FunctionType, type(functools.cache(int)))
+# It makes no difference whether two of these are one object.
+_VALUES: Any = (*SCALARS, *_BY_NAME, types.NoneType, types.BuiltinFunctionType, types.MethodType, np.ufunc, np.dtype)
+_VALUES += (tuple, frozenset, range, slice, enum.Enum, PurePath, datetime.date, datetime.timedelta)
 
 
 class _Pickler(pickle.Pickler):
-    """Pickles without the memo, so that the bytes don't depend on which parts happen to be the same object.
+    """Pickles without the memo, so that the bytes don't depend on which texts happen to be the same object.
 
     Bytes that are `for_hash` leave out the noise: what libraries' objects hold that is no data, and differs by process.
     """
@@ -53,6 +61,50 @@ class _Pickler(pickle.Pickler):
         data = [] if is_numpy and _is_unseeded(value) else _libraries.data_of_argument(value)
         self.has_noise |= data is not None
         return (list, ([type(value).__name__, data],)) if data is not None and self._for_hash else NotImplemented
+
+
+class _LinkingPickler(_Pickler):
+    """Gives the number of an object that can change, when it meets that again. Its bytes are only for the hash."""
+
+    def __init__(self, value: object, for_hash: bool = False) -> None:
+        self._met: dict[int, tuple[int, object]] = {}
+        super().__init__(value, for_hash)
+
+    def persistent_id(self, value: object) -> int | None:
+        if id(value) in self._met:
+            return self._met[id(value)][0]
+        if not isinstance(value, _VALUES):
+            self._met[id(value)] = len(self._met), value
+        return None
+
+
+def _pickler_of(value: object, for_hash: bool = False) -> _Pickler:
+    if not _holds_an_object_twice(value):
+        # A library's object may have a cycle inside it.
+        with contextlib.suppress(ValueError, RecursionError):
+            return _Pickler(value, for_hash)
+    return _LinkingPickler(value, for_hash)
+
+
+def _holds_an_object_twice(value: object) -> bool:
+    """In the script's own containers and objects."""
+    found, met = [value], set()
+    for item in found:
+        if not isinstance(item, _VALUES):
+            if id(item) in met:
+                return True
+            met.add(id(item))
+        if isinstance(item, dict):
+            parts: Collection[Any] = [*item, *item.values()]
+        elif isinstance(item, list | tuple | set | frozenset | collections.deque):
+            parts = item
+        else:
+            is_open = not isinstance(item, _VALUES) and is_record(item)
+            parts = [part for _, part in items_of(item)] if is_open else ()
+        while (kinds := {*map(type, parts)}) == {tuple}:
+            parts = list(itertools.chain.from_iterable(parts))
+        found += () if kinds <= {int, float, str} else parts
+    return False
 
 
 def _is_unseeded(generator: object) -> bool:
@@ -110,7 +162,7 @@ class Generators:
     def check_for(self, copy: object) -> Callable[[], None]:
         """What to call when a kernel has had `copy`."""
         shared = any(use.may_not_be_drawn_from() for use in self._uses)
-        found = zip(self._uses, _Pickler(copy).generators, strict=False) if shared else ()
+        found = zip(self._uses, _pickler_of(copy).generators, strict=False) if shared else ()
         before = [(generator, _state(generator)) for use, generator in found if use.may_not_be_drawn_from()]
 
         def check() -> None:
@@ -126,9 +178,11 @@ class Generators:
 
 def pickle_argument(value: object) -> tuple[bytes, bytes, Generators | None, dict[object, bool] | None]:
     """The bytes of the kernel's copy of an argument, those for the walk's hash, and its generators and code."""
-    pickler = _Pickler(value)
-    hashed = _Pickler(value, for_hash=True).data if pickler.has_noise else pickler.data
-    return pickler.data, hashed, Generators(pickler.generators) if pickler.generators else None, pickler.code or None
+    pickler = _pickler_of(value)
+    hashed = type(pickler)(value, for_hash=True).data if pickler.has_noise else pickler.data
+    is_flat = type(value) is np.ndarray and not value.dtype.hasobject
+    copy = pickler.data if is_flat else pickle.dumps(value, protocol=5)
+    return copy, hashed, Generators(pickler.generators) if pickler.generators else None, pickler.code or None
 
 
 def pickle_as_submitted(value: object) -> bytes | None:
@@ -154,4 +208,4 @@ def pickle_as_submitted(value: object) -> bytes | None:
 
     file = io.BytesIO()
     Finder(file, protocol=5).dump(value)
-    return _Pickler(Replacer(io.BytesIO(file.getvalue())).load(), for_hash=True).data if paths else None
+    return _pickler_of(Replacer(io.BytesIO(file.getvalue())).load(), for_hash=True).data if paths else None

@@ -152,13 +152,16 @@ class Caches:
         if isinstance(value, tuple):
             parts = [self._key(part) for part in value]
             return None if None in parts else repr(parts)
+        # The mark before keywords, and the types in a typed cache's keys.
+        if type(value) is object or isinstance(value, type):
+            return getattr(value, "__qualname__", "keywords")
         if value is None or isinstance(value, (*SCALARS, enum.Enum, np.dtype)):
             return f"{type(value).__name__} {digest_of(value)}"
         return self._name(value)
 
 
 def remembered(cache: Any) -> dict[tuple[Any, ...], object]:
-    """A cache shows its table only to the garbage collector. Keywords follow a mark, which has no name on any node."""
+    """A cache shows its table only to the garbage collector. Keywords and their values follow a mark."""
     parts, info = gc.get_referents(cache), cache.cache_info()
     tables = [it for it in parts if type(it) is dict and it is not vars(cache)]
     table = dict(tables[-1]) if tables and len(tables[-1]) == info.currsize else {}

@@ -53,9 +53,13 @@ def _names_if_harmless(cache: Any) -> set[str] | None:
 
 
 def _varies(cache: Any) -> bool:
-    for args, result in list(remembered(cache).items())[:1]:
+    for key, result in list(remembered(cache).items())[:1]:
+        mark = next((index for index, part in enumerate(key) if type(part) is object), len(key))
+        args, named = key[:mark], key[mark + 1 :]
         with contextlib.suppress(Exception):
-            return _is_plain((args, result)) and len({digest_of(cache.__wrapped__(*args)) for _ in range(3)}) > 1
+            keywords = dict(zip(named[::2], named[1::2], strict=True))
+            again = (cache.__wrapped__(*args, **keywords) for _ in range(3))
+            return _is_plain((args, named, result)) and len(set(map(digest_of, again))) > 1
     return False
 
 

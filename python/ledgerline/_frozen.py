@@ -1,5 +1,6 @@
 """Numba freezes a function's outer variables when it compiles it, which each node does at its own first use."""
 
+import ast
 import contextlib
 import dis
 import re
@@ -11,7 +12,7 @@ import numpy as np
 
 from ._contents import SCALARS, is_own
 from ._native import Session, Slot, Trail, Watch
-from ._source import nested
+from ._source import names_in, nested, nodes_around
 from ._trials import may_be_address
 from ._variables import ANY_READER, END
 
@@ -49,9 +50,6 @@ class Frozen:
 def _outer_values(function: types.FunctionType, seen: set[object]) -> Iterator[tuple[str, object]]:
     """What a function loads from outside, also through modules and the plain functions that are compiled with it."""
     seen.add(function)
-    # What runs in `objmode` reads its variables at each call.
-    if "objmode" in function.__code__.co_names:
-        return
     cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
     for code in nested(function.__code__):
         name = ""
@@ -65,7 +63,18 @@ def _outer_values(function: types.FunctionType, seen: set[object]) -> Iterator[t
                     name, value = step.argval, cells[step.argval].cell_contents
             elif step.opname in ("LOAD_ATTR", "LOAD_METHOD") and isinstance(owner, types.ModuleType):
                 name, value = f"{name}.{step.argval}", vars(owner).get(step.argval)
+            if value is None or _is_in_objmode(code, step):
+                continue
             if not isinstance(value, types.FunctionType):
                 yield name, value
             elif value not in seen and is_own(value.__module__):
                 yield from _outer_values(value, seen)
+
+
+def _is_in_objmode(code: types.CodeType, step: dis.Instruction) -> bool:
+    """What runs there reads its variables at each call. Without the source, any step might."""
+    if "objmode" not in code.co_names:
+        return False
+    around = nodes_around(code, (step.positions and step.positions.lineno) or 0)
+    opened = (item for node in around if isinstance(node, ast.With) for item in node.items)
+    return not around or any(name == "objmode" for item in opened for name, _ in names_in(item))

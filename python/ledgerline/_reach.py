@@ -342,11 +342,12 @@ class Reach:
             if issubclass(base, enum.Enum):
                 members = Place(base, ("_member_map_",), base, base._member_map_, "_member_map_", False)
                 self.places[base.__name__, id(base)] = members
-            for name, value in [item for item in vars(base).items() if item[0] not in left_out]:
+            for name, value in list(vars(base).items()):
                 is_special, is_used = name.startswith("__"), name in self.attributes or name in self._assigned
                 is_used |= self._into_bases and name in by_bases and not is_special
                 if hasattr(type(value), "__get__"):
-                    if is_used or (is_special and (is_named or not HOUSEKEEPING.fullmatch(name))):
+                    is_used |= is_special and (is_named or not HOUSEKEEPING.fullmatch(name))
+                    if is_used and name not in left_out:
                         self._follow(name, value)
                         if id(value) in self.caches:
                             place = Place(base, (name,), base, value, name, is_compared_at_once=False)

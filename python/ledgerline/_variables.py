@@ -2,8 +2,10 @@
 
 import contextlib
 import dataclasses
+import io
 import pickle
 import types
+from collections.abc import Callable
 
 import numpy as np
 
@@ -112,7 +114,7 @@ class Baseline(Snapshot):
         self.arrays = [] if is_plain else slot.digests_of_arrays()
         # A library's object may hold its data where a snapshot doesn't reach.
         self.digest = slot.digest() if self.has_library_objects and not self.is_partial else None
-        self.pickled = None if self.digest is None else _pickled(self.value)
+        self.copy = None if self.digest is None else _copier(self.value)
 
 
 class Outer:
@@ -154,8 +156,8 @@ class Outer:
         self.put_back(self.scripts)
         if self.scripts.digest in (None, self.slot.digest()):
             return True
-        if self.scripts.pickled and self.place.keys:
-            self.assign(pickle.loads(self.scripts.pickled))
+        if self.scripts.copy and self.place.keys:
+            self.assign(self.scripts.copy())
             return True
         return False
 
@@ -180,11 +182,28 @@ class Outer:
             kind.__setattr__(owner, key, value)
 
 
-def _pickled(value: object) -> bytes | None:
+def _copier(value: object) -> Callable[[], object] | None:
+    """What makes copies of it as it is now. They share its functions, since not all of those can be pickled."""
+    functions: list[object] = []
+
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, item: object) -> int | None:
+            if not (isinstance(item, types.FunctionType) or type(item).__name__ == "fortran"):
+                return None
+            functions.append(item)
+            return len(functions) - 1
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, index: int) -> object:
+            return functions[index]
+
     # Any exception can come out of pickling, and all mean that there is no copy.
     with contextlib.suppress(Exception):
         sizes: list[int] = []
-        rest = pickle.dumps(value, protocol=5, buffer_callback=lambda data: sizes.append(data.raw().nbytes))
-        if len(rest) + sum(sizes) <= LARGEST_ARRAY:
-            return pickle.dumps(value, protocol=5) if sizes else rest
+        file = io.BytesIO()
+        Pickler(file, protocol=5, buffer_callback=lambda data: sizes.append(data.raw().nbytes)).dump(value)
+        if file.tell() + sum(sizes) <= LARGEST_ARRAY:
+            if sizes:
+                Pickler(file := io.BytesIO(), protocol=5).dump(value)
+            return lambda: Unpickler(io.BytesIO(file.getvalue())).load()
     return None

@@ -47,6 +47,7 @@ EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
         (JITCLASS + "    @staticmethod\n    def fixed(): return rain\n", "h += Soil.fixed()", "rain"),
         (JITCLASS + "soil = Soil()\nf = numba.njit(lambda it: rain)", "h += f(soil)", "rain"),
         ("g = numba.njit(lambda: 0)\nf = numba.njit(lambda it: it() + rain)", "h += f(g)", "rain"),
+        ("@numba.njit\ndef f(h):\n    h += rain\n    with numba.objmode():\n        time.time()", "f(h)", "rain"),
     ],
     ids=[
         "a module's",
@@ -59,6 +60,7 @@ EACH_ONCE = "for tile in (0, 5):\n    {} = tile + 1.0\n    step(y[tile])"
         "a static method",
         "takes an object",
         "takes a function",
+        "beside objmode",
     ],
 )
 def test_nodes_may_not_freeze_different_values(scene, before, body, name):
@@ -255,6 +257,75 @@ class Member:
 def test_what_an_arguments_text_form_reads_is_compared(scene, read):
     before = MEMBER + kernel(f"h += float({read})", parameters="h: ll.Update, x")
     assert "`began`, which step reads" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Member())"))
+
+
+def test_so_is_its_class_attribute_with_an_arrays_name(scene):
+    before = "class Soil: base = time.time()" + kernel("h += x.base", parameters="h: ll.Update, x")
+    assert "`Soil.base`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Soil())"))
+
+
+@pytest.mark.parametrize(("cache", "given"), [("cache", "n=4"), ("lru_cache(typed=True)", "4")])
+def test_a_stale_cache_is_found_however_it_is_called(scene, cache, given):
+    before = f"@functools.{cache}\ndef weights(n): return dt / n" + kernel(f"h += weights({given})")
+    assert "what `weights`" in scene.fail("--nodes", 2, program(scene, before, EACH_ONCE.format("dt")))
+
+
+SOLVER = "from scipy.integrate import ode\nsolver = ode(lambda t, y: 1 + 0 * y).set_integrator({!r})\n"
+
+
+@both_ways
+@pytest.mark.parametrize("method", ["dopri5", "lsoda", "vode"])
+def test_a_solver_that_each_task_starts_anew_is_work_space(scene, method, way):
+    before = SOLVER.format(method) + kernel("solver.set_initial_value(h.copy(), 0)\nh[:] = solver.integrate(1)")
+    assert scene.run(*way.split(), program(scene, before, STEPS))["y"] == pytest.approx(5)
+
+
+@pytest.mark.parametrize("method", ["dopri5", "lsoda", "vode"])
+def test_one_that_goes_on_from_the_last_task_is_not(scene, method):
+    before = SOLVER.format(method) + "solver.set_initial_value([0.0], 0)"
+    script = program(scene, before + kernel("h[:] = solver.integrate(solver.t + 1)"), STEPS)
+    assert "`solver`" in scene.fail("--sequential", script)
+
+
+NETWORK = """
+class Reach:
+    def __init__(self, flow, down=None): self.flow, self.down, self.up = flow, down, []
+outlet = Reach(1)
+middle = Reach(2, outlet)
+reaches = [Reach(3, middle), Reach(4, middle), middle, outlet]
+"""
+ROUTE = "for reach in x[:-1]:\n    reach.down.flow += reach.flow\nh += x[-1].flow"
+# What is set up, and a kernel that adds 10.
+SHARED = {
+    "a network": (NETWORK + "given = reaches", ROUTE),
+    "with cycles": (NETWORK + "given = reaches\nfor it in given[:-1]: it.down.up.append(it)", ROUTE),
+    "an array": ("given = [np.zeros(1)] * 2", "x[0] += 10\nh += x[1]"),
+    "in a library's object": (
+        "import collections\ngiven = collections.ChainMap(*[{}] * 2)",
+        "x[0] = 10\nh += x.maps[1][0]",
+    ),
+    "a cycle in one": (
+        "import collections\ngiven = collections.UserDict(a=10)\ngiven['me'] = given",
+        "h += x['a'] * (x['me'] is x)",
+    ),
+    "a generator": ("given = [np.random.default_rng(1)] * 2", "h += 10 * (x[0].random() != x[1].random())"),
+}
+
+
+@both_ways
+@pytest.mark.parametrize("case", SHARED)
+def test_an_object_that_an_argument_holds_twice_is_one_in_the_kernels_copy(scene, case, way):
+    before, body = SHARED[case]
+    script = program(scene, before + kernel(body, parameters="h: ll.Update, x"), "step(y[5], given)")
+    assert scene.run(*way.split(), script)["y"][5] == 10
+
+
+def test_the_lists_hash_says_whether_it_is(scene):
+    hashes = set()
+    for given in ("[[0]] * 2", "[[0], [0]]", "[[0], [int('0')]]"):
+        script = program(scene, kernel("h += 1", parameters="h: ll.Update, x"), f"step(y[0], {given})")
+        hashes.add(scene.run("--sequential", script).report["list_hash"])
+    assert len(hashes) == 2
 
 
 def test_but_only_if_a_task_calls_it(scene):

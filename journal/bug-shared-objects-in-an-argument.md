@@ -1,0 +1,13 @@
+# An object that an argument held twice reached the kernel as two
+
+Found by a model testing the clients. A kernel routed flow down its copy of a list of reaches, each with `.down`, and got 3, 4, 2, 1 for 3, 4, 9, 10. A sequential run had the same, so `verify` passed it.
+With links both ways the argument was refused. 0.4.0 had both faults.
+
+**Cause.** One pickle was both the hash and the kernel's copy. It had no memo, so that the hash would not depend on which equal texts are one object.
+
+**Fix.** The copy is an ordinary pickle. The hash is as before, unless the script's containers and objects hold something twice that can change, or the argument has a cycle. Then it numbers such objects.
+So other saves of 0.4.0 resume, and those that may have split work are refused. What a library's object shares inside itself is left out of the hash, as that may follow from its caches.
+
+**Tests:** `test_an_object_that_an_argument_holds_twice_is_one_in_the_kernels_copy` and `test_the_lists_hash_says_whether_it_is`.
+
+**Cost.** A second pickle and a walk through containers: about 10 µs more for a small object. Numbers, text and flat tuples are not pickled at all.
