@@ -2,6 +2,8 @@
 //! between them and the engine. The driver has the sockets and the bytes.
 
 mod link;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 
