@@ -97,7 +97,7 @@ each node's conduct.
 
 A load is rarely damaged just after its restore (1 to 5 in 10,000 seeds), so a folder that has rotted once may now rot again there.
 
-Four are still missed. The reasons are my reading of the code, and not proofs.
+The simulator misses four.
 
 | planted fault | why it passes |
 | --- | --- |
@@ -105,3 +105,7 @@ Four are still missed. The reasons are my reading of the code, and not proofs.
 | Another epoch's commit is passed to the engine | Its number is below those of all this epoch's cuts |
 | A message is taken from a connection that the node has closed | Every message is safe to repeat. Only the counts that prove a deadlock go wrong |
 | No dial when a peer's address arrives | It needs messages queued for a peer with no address, and no later message, which would dial |
+
+The first two change nothing that the simulator can reach. I put an assertion in each place, that no pin is dropped and that the other epoch's number is below every open cut's, and
+it held in 80,000 seeds from 700,000,000: plain, and on the registry, layouts and shifts. That is evidence, and no proof. The last two are real lapses that no result shows, so each has a test of its own in
+`crates/node/src/links/tests.rs`, which fails with the fault planted.
