@@ -110,6 +110,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
     create_durably(&dir).map_err(about(&dir))?;
     let lock = disk::lock(&dir, Duration::from_secs(2)).await?;
     let _lock = lock.with_context(|| format!("another agent is using {}", dir.display()))?;
+    ledgerline_host::end_strays(&dir).await.map_err(about(&dir))?;
     folder::check_name(&dir, &config.name)?;
     // A disk that is too full for the mark has an older one, or no room for the store either.
     let _ = folder::mark(&dir, &config.name).inspect_err(|error| log(error));

@@ -11,6 +11,8 @@ use std::time::Duration;
 use support::{Family, List, MIB, Run, Scene, signal, size_of_tree, wait_for};
 
 const OPTIONS: &str = "--nodes 3 --save-every 0.1";
+/// One of the family clears its environment, so what it reads is not known.
+const RESUMING: &str = "--nodes 3 --save-every 0.1 --resume";
 const FREE: u64 = 300;
 
 #[test]
@@ -28,7 +30,7 @@ fn children_end_with_their_node_and_with_a_killed_launcher_whose_run_then_resume
     run.wait();
     family.wait_until_dead(&family.all());
     scene.release();
-    scene.start(OPTIONS, "./model").wait().right(&list);
+    scene.start(RESUMING, "./model").wait().right(&list);
     assert!(family.alive().is_empty());
 }
 
@@ -148,10 +150,8 @@ fn a_child_outside_the_programs_group_ends_even_if_the_supervisor_is_killed() {
     assert!(family.alive().is_empty());
 }
 
-/// Nothing of Ledgerline's is left to look for them.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_child_outside_the_programs_group_ends_even_if_supervisor_and_launcher_are_killed_together() {
+fn a_child_outside_the_programs_group_ends_even_if_supervisor_and_launcher_are_killed_together() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
     let family = Family::new(&scene, "model", &scene.braked(&list, FREE));
     let mut run = scene.start(OPTIONS, "./model");
@@ -161,6 +161,6 @@ fn known_issue_a_child_outside_the_programs_group_ends_even_if_supervisor_and_la
     [supervisor, run.pid()].into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
     run.wait();
     scene.release();
-    scene.start(OPTIONS, "./model").wait().right(&list);
-    assert!(family.alive().is_empty(), "known issue: children outlive the run");
+    scene.start(RESUMING, "./model").wait().right(&list);
+    assert!(family.alive().is_empty());
 }

@@ -36,6 +36,7 @@ pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
 pub use process::{Machine, raise_descriptor_limit};
 pub use reread::{Reread, reread};
+pub use strays::end_strays;
 pub use supervisor::{SUPERVISOR, Supervised, supervise};
 
 /// What all of a run's nodes on this machine have in common.

@@ -49,6 +49,7 @@ impl State {
             made.keep();
             bail!("another run is using {}: wait for it, or choose another --state", parent.display());
         };
+        ledgerline_host::end_strays(dir).await.map_err(about(dir))?;
         let state = Self { dir: dir.canonicalize().map_err(about(dir))?, lock, named, run: None, _made: made };
         fs::create_dir_all(state.scratch()).map_err(about(dir))?;
         Ok(state)
