@@ -57,6 +57,7 @@ fn main() -> ExitCode {
             ["sum"] => sum(flow)?,
             ["own-report"] => flow.report("process", std::process::id()),
             ["own-file"] => flow.write_file("process.txt", std::process::id().to_string()),
+            ["notes", ref names @ ..] => names.iter().for_each(|name| flow.write_file(name, "a note")),
             ["warnings"] => warnings(flow),
             ["noisy"] => noisy(flow),
             ["output-twice"] => {

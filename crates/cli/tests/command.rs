@@ -123,6 +123,18 @@ fn verify_takes_a_users_program_and_compares_its_files() {
 }
 
 #[test]
+fn a_result_that_a_sequential_run_lacks_is_a_difference() {
+    let scene = Scene::new();
+    scene.script("model", "exec ./program notes $(cat names)");
+    fs::write(scene.path("names"), "wet dry").unwrap();
+    scene.run("--nodes 2 --trace --dump", "./model").complete();
+    fs::write(scene.path("out/the user's"), "").unwrap();
+    scene.ledgerline("verify --recompute out ./model").says(0, &["verified"]);
+    fs::write(scene.path("names"), "wet").unwrap();
+    scene.ledgerline("verify --recompute out ./model").says(1, &["dry is among its results"]);
+}
+
+#[test]
 fn a_flood_on_nodes_has_the_sequential_bytes() {
     let scene = Scene::new();
     let scenario = "terrain = { seed = 1, rows = 200, cols = 300, cell_m = 30 }\nduration_s = 600\nmanning = 0.05\n\

@@ -11,7 +11,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_blobs::Blob;
-use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, published_files, read_tiles};
+use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, check_file_name, published_files, read_tiles};
 
 use crate::exit::bad_input;
 use crate::job::{self, Job};
@@ -152,7 +152,13 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     }
     if args.recompute {
         findings.fields(&found.report, &right.report);
-        published_files(reference)?.iter().try_for_each(|name| findings.files(name, dir, reference))?;
+        let files = BTreeSet::from_iter(published_files(reference)?);
+        files.iter().try_for_each(|name| findings.files(name, dir, reference))?;
+        // The runtime's own files depend on the run's options.
+        for extra in published_files(dir)?.iter().filter(|name| !files.contains(*name) && check_file_name(name).is_ok())
+        {
+            findings.add(|| format!("{extra} is among its results, and a sequential run gives no such file"));
+        }
     }
     Ok(findings)
 }
