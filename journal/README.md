@@ -265,6 +265,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
+- [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
+- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
+- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
@@ -319,6 +322,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
 - [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
 - [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
+- [`verify --recompute` passed over extra files](bug-verify-passed-over-extra-files.md)
 - [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
 - [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)

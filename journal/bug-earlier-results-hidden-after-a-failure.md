@@ -22,3 +22,10 @@ in place. A failed or killed command must leave none in place. Only for a file t
 | A process that outlives `run`, and sets the files aside | It doesn't outlive a power cut. A script run alone after a kill would then start cold with exit code 0, which is worse than old files beside no `tiles.jsonl` |
 | Links through the launcher's `/proc` entry, which die with it | The same, and a program in a container could not follow them even during the run |
 | Refuse a program that runs alone once, and put the files back | It refuses every script that is being debugged after a failure, though few read their results |
+
+Each known issue's own fix was then built. It made that test pass, and broke the other side:
+
+| tried | broke |
+| --- | --- |
+| Set a program's earlier files aside at its start, so that a kill leaves none | A program that opens its last result by name found none: `an_earlier_result_that_was_read_stops_no_resume`, and one more test |
+| Leave them all in place after a failure | They passed for the failed run's: `failed_and_killed_runs_set_the_earlier_results_aside_until_one_is_complete`, and three more |

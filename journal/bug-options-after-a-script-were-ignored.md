@@ -12,4 +12,5 @@ arguments would break every script with a `--nodes` of its own.
 name, or the same option before it, turns the check off. The test is `an_option_of_ours_after_any_other_program_...`.
 
 **Left open.** The library's own messages put `nodes`, `state`, `input`, `memory` and a few more into every Rust executable. An argument parser stores an option as just such a word, so
-refusing those would refuse programs that have a `--nodes` or `--input` of their own.
+refusing those would refuse programs that have a `--nodes` or `--input` of their own. That was tried, with no search at all. It closed the case, and both tests above failed on their programs
+that do take the option. Such a command worked under 0.4.0, and an option that is really ignored changes no bit of a result, so it was taken out again.

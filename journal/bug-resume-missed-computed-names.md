@@ -39,25 +39,16 @@ the C library, and tells AddressSanitizer to accept its place.
 
 **Cost.** Four system calls for each new path. More resumes need `--resume`, such as those of a script that hands `os.environ` on, from a terminal with variables of its own.
 
-**What stays.** A static executable or a child under `env -i` loads no library. An executable that walks `environ` itself, or a package that computes a name, is not heard to ask. A listing doesn't show its pattern, and C's `glob` is not heard. An empty
-file counts as none: nothing tells a sign that steers the result from one that asked for the stop. A cluster's `resume` has only the files that were shipped, and takes no notes.
+**What stays.** An executable that walks `environ` itself, or an installed package that computes a name, is not heard to ask. C's `glob` is not heard. A cluster's `resume` has only the
+files that were shipped, and takes no notes.
 
 ## Found after those fixes
 
-A model testing them found these. They are open, and no fix has been tried. The README names the tests, which cover `touch`, the hard link, `du` and the sanitizer.
+A model testing them found more, which have pages of their own: [inputs that were missed](bug-resume-missed-what-it-could-have-heard.md), [wrong refusals](bug-unread-files-refused-a-resume.md)
+and [disturbed tools](bug-preloaded-library-disturbed-tools.md).
 
-| how it shows | cause | left to try |
-| --- | --- | --- |
-| A changed input elsewhere is mixed in after `touch` or `ln` | The path counts as made by the program, so later reads are dropped | Take `O_WRONLY` without `O_TRUNC` on an existing file for an update, and a link for a read of its source |
-| A changed variable is mixed in behind a default `env=os.environ` of a `lambda`, an `async def` or a signature's later line | `is_plain_use` takes it for a child's environment | Parse the script |
-| A new, unread file refuses a resume after SQLite, `flock`, `du` or `find` | Any open of a folder counts as a listing | Hear `fdopendir` instead, which would leave `du` and `find` |
-| An edited, unread file refuses the resume of a script with `getsize` | One such word dates every file that is looked at | Date only files that are opened too |
-| A tool with its own `__asan_default_options` does not start | It hides the library's | Add to `ASAN_OPTIONS` |
-| A child under another account prints the loader's error | The state folder is private | Keep the library where all can read it |
-| With a space in the state's path and no home, `dict(os.environ)` can't resume | `LD_PRELOAD` holds the launcher's process id again | Leave it out of the comparison |
+Two were fixed at once. A file that a script awaited with `try: open()` refused a resume, since the open that succeeded was dropped as a repeat of those that failed.
+The library now remembers that the file was missing, and looks again at each try, which costs one system call. A file that comes between the library's look and the open itself is still taken for missing.
+The test, now `a_file_that_was_awaited_stops_no_resume`, failed before.
 
-One more is fixed. A file that a script awaited with `try: open()` refused a resume, since the open that succeeded was dropped as a repeat of those that failed.
-The library now forgets an open that missed, so each failed open costs its four system calls. A file that comes between the library's look and the open itself is still taken for missing.
-`a_file_that_was_opened_until_it_came_stops_no_resume` failed before.
-
-So is a default `env=os.environ` on the line of its `def`, which now makes every variable count. That case of `every_variable_counts_for_a_script_that_computes_a_name` failed before.
+And a default `env=os.environ` on the line of its `def` was taken for a child's environment. It now makes every variable count. That case of `every_variable_counts_for_a_script_that_computes_a_name` failed before.

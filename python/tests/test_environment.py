@@ -155,6 +155,31 @@ def test_a_resume_does_not_mix_two_versions_of_what_a_library_imports(scene, scr
     assert "has drag 1.1" in scene.command(*RUN, script, code=1)
 
 
+LISTINGS = {
+    "a pattern beside the script": ("import glob\nglob.glob('*.csv')", "1.csv", True),
+    "a plain listing": ("os.listdir()", "1.csv", True),
+    "a pattern elsewhere": ("import glob\nglob.glob('data/*.csv')", "1.csv", False),
+    "a search for packages": ("import importlib.metadata as m\nm.entry_points()", "1.csv", False),
+    "another raster": ("import rasterio\nrasterio.open('data/dem.asc').read()", "data/shade.asc", False),
+    "a raster's sidecar": ("import rasterio\nrasterio.open('data/dem.asc').read()", "data/dem.asc.aux.xml", True),
+}
+
+
+@pytest.mark.parametrize(("line", "new", "counts"), LISTINGS.values(), ids=LISTINGS)
+def test_a_new_file_counts_only_where_the_script_itself_has_looked(scene, script, line, new, counts):
+    (scene.folder / "data").mkdir()
+    (scene.folder / "data/dem.asc").write_text("ncols 1\nnrows 1\nxllcorner 0\nyllcorner 9\ncellsize 5\n1\n")
+    (scene.folder / "looks.py").write_text(f"import os\n{line}\n")
+    Path(script).write_text("import looks\n" + Path(script).read_text())
+    interrupt_locally(scene, script)
+    (scene.folder / new).write_text("1")
+    if counts:
+        assert f"{new} has" in scene.command(*RUN, script, code=2)
+    else:
+        assert "going on from the saves" in scene.command(*RUN, script)
+        assert ll.load("out")["y"].tolist() == [2000] * 2
+
+
 def test_a_resume_does_not_mix_two_builds_of_a_loaded_library(scene, script, tmp_path_factory, monkeypatch):
     library = tmp_path_factory.mktemp("build") / "librate.so"
     monkeypatch.setenv("LIBRARY", str(library))

@@ -6,12 +6,14 @@
 
 #![no_std]
 
+mod children;
+mod listings;
 mod protocol;
 
 use core::ffi::{CStr, c_char, c_int, c_void};
 use core::ptr::{null, null_mut};
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize};
 
 use protocol::*;
 
@@ -23,7 +25,6 @@ const O_RDWR: c_int = 2;
 const O_CREAT: c_int = 0o100;
 const O_EXCL: c_int = 0o200;
 const O_TRUNC: c_int = 0o1000;
-const O_APPEND: c_int = 0o2000;
 const O_CLOEXEC: c_int = 0o2000000;
 const O_PATH: c_int = 0o10000000;
 const EINTR: c_int = 4;
@@ -41,6 +42,7 @@ unsafe extern "C" {
     fn dlerror() -> *const c_char;
     fn dlsym(library: *mut c_void, name: *const c_char) -> *mut c_void;
     fn getcwd(to: *mut u8, bytes: usize) -> *mut u8;
+    fn geteuid() -> u32;
     fn readlink(link: *const u8, to: *mut u8, bytes: usize) -> isize;
     fn write(file: c_int, from: *const u8, bytes: usize) -> isize;
 }
@@ -56,6 +58,8 @@ struct Object {
 static mut PIPE: [u8; 48] = PIPE_PLACEHOLDER;
 /// Until the library has been initialised it only passes calls on.
 static IS_READY: AtomicBool = AtomicBool::new(false);
+/// The text of this library's path.
+static OWN_PATH: AtomicUsize = AtomicUsize::new(0);
 /// The hashes of recent records. One that has been pushed out is sent again.
 static SENT: [AtomicU64; 4096] = [const { AtomicU64::new(0) }; 4096];
 
@@ -82,17 +86,15 @@ impl Next {
 
     /// Whether it is a function of the user's own, which only shares the name. A sanitizer's is the C library's in effect.
     unsafe fn is_a_namesake(&self) -> bool {
-        let mut about = [0; 4];
-        dladdr(self.find(), &mut about);
-        let library = text(about[0]).rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let library = file_name(text(path_of_code(self.find())));
         let known = ["libc.", "libc-", "libpthread", "ld-musl", "libasan", "libtsan"];
         !library.is_empty() && !known.iter().any(|it| library.starts_with(it.as_bytes()))
     }
 
-    /// Every function here takes at most five numbers or pointers, which all travel in registers.
-    unsafe fn call(&self, [a, b, c, d, e]: [usize; 5]) -> isize {
+    /// Every function here takes at most six numbers or pointers, which all travel in registers.
+    unsafe fn call(&self, [a, b, c, d, e, f]: [usize; 6]) -> isize {
         match core::mem::transmute::<_, Option<unsafe extern "C" fn(usize, ...) -> isize>>(self.find()) {
-            Some(next) => next(a, b, c, d, e),
+            Some(next) => next(a, b, c, d, e, f),
             None => {
                 *__errno_location() = ENOSYS;
                 -1
@@ -110,6 +112,8 @@ macro_rules! stand_in {
             $($(if $name::NEXT.is_a_namesake() {
                 $name::ENTRY.store($name::NEXT.find(), Relaxed);
             })+)+
+            listings::initialise();
+            OWN_PATH.store(path_of_code(initialise as _), Relaxed);
             // No C library has them all.
             dlerror();
             IS_READY.store(!open::NEXT.is_a_namesake() && !faccessat::NEXT.is_a_namesake(), Relaxed);
@@ -124,8 +128,8 @@ macro_rules! stand_in {
             /// Where a call goes.
             pub static ENTRY: AtomicPtr<c_void> = AtomicPtr::new(stand_in as _);
 
-            unsafe extern "C" fn stand_in(a: usize, b: usize, c: usize, d: usize, e: usize) -> isize {
-                let $args = [a, b, c, d, e];
+            unsafe extern "C" fn stand_in(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
+                let $args = [a, b, c, d, e, f];
                 $before;
                 let result = NEXT.call($args);
                 $after;
@@ -143,8 +147,8 @@ macro_rules! stand_in {
 
         #[cfg(not(target_arch = "x86_64"))]
         #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize) -> isize {
-            Next("", $name::ENTRY.load(Relaxed).into()).call([a, b, c, d, e])
+        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
+            Next("", $name::ENTRY.load(Relaxed).into()).call([a, b, c, d, e, f])
         }
     )+};
 }
@@ -159,7 +163,8 @@ stand_in! {
     __xstat __xstat64 __lxstat __lxstat64: |it| tell(FINDS, HERE, it[1]);
     fstatat fstatat64 statx faccessat: |it| tell(FINDS, it[0], it[1]);
     __fxstatat __fxstatat64: |it| tell(FINDS, it[1], it[2]);
-    opendir scandir scandir64: |it| tell(LISTS, HERE, it[0]);
+    scandir scandir64: |it| tell(LISTS, HERE, it[0]);
+    fdopendir: |it| tell(LISTS, it[0], c".".as_ptr() as usize);
     creat creat64: |it| tell(MAKES, HERE, it[0]);
     mkdir: |it| tell(NAMES_IF_NEW, HERE, it[0]);
     mkdirat: |it| tell(NAMES_IF_NEW, it[0], it[1]);
@@ -167,11 +172,21 @@ stand_in! {
     unlinkat: |it| tell(NAMES, it[0], it[1]);
     rename: |it| (tell(NAMES, HERE, it[0]), tell(NAMES, HERE, it[1]));
     renameat renameat2: |it| (tell(NAMES, it[0], it[1]), tell(NAMES, it[2], it[3]));
-    link symlink: |it| tell(NAMES, HERE, it[1]);
-    linkat: |it| tell(NAMES, it[2], it[3]);
+    link: |it| (tell(LINKS, HERE, it[0]), tell(NAMES, HERE, it[1]));
+    linkat: |it| (tell(LINKS, it[0], it[1]), tell(NAMES, it[2], it[3]));
+    symlink: |it| tell(NAMES, HERE, it[1]);
     symlinkat: |it| tell(NAMES, it[1], it[2]);
     mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64 mkdtemp:
         |it| (), then tell(MAKES, HERE, it[0]);
+    execve: |it| children::starts(it[0], it[2]);
+    execv: |it| children::starts(it[0], environ as usize);
+    execvpe: |it| children::searches(it[0], it[2]);
+    execvp: |it| children::searches(it[0], environ as usize);
+    posix_spawn: |it| children::starts(it[1], it[5]);
+    posix_spawnp: |it| children::searches(it[1], it[5]);
+    setuid seteuid: |it| children::becomes(it[0]);
+    setreuid setresuid: |it| children::becomes(it[1]);
+    unshare: |it| children::enters(it[0]);
 }
 
 #[used]
@@ -182,7 +197,10 @@ static INITIALISE: unsafe extern "C" fn() = initialise;
 #[unsafe(no_mangle)]
 unsafe extern "C" fn getenv(name: *const c_char) -> *const c_char {
     tell(ASKS, HERE, name as usize);
-    let (name, mut entry) = (CStr::from_ptr(name).to_bytes(), environ);
+    value_in(environ, text(name as usize))
+}
+
+unsafe fn value_in(mut entry: *const *const c_char, name: &[u8]) -> *const c_char {
     while !name.is_empty() && !entry.is_null() && !(*entry).is_null() {
         if let Some([b'=', ..]) = CStr::from_ptr(*entry).to_bytes().strip_prefix(name) {
             return (*entry).add(name.len() + 1);
@@ -192,7 +210,7 @@ unsafe extern "C" fn getenv(name: *const c_char) -> *const c_char {
     null()
 }
 
-/// AddressSanitizer would otherwise refuse to start behind another library.
+/// AddressSanitizer would otherwise refuse to start behind another library, if a wrapper has replaced `ASAN_OPTIONS`.
 #[unsafe(no_mangle)]
 extern "C" fn __asan_default_options() -> *const c_char {
     c"verify_asan_link_order=0".as_ptr()
@@ -201,8 +219,8 @@ extern "C" fn __asan_default_options() -> *const c_char {
 fn of_flags(flags: c_int) -> u8 {
     match flags & O_ACCMODE {
         _ if flags & O_PATH != 0 => FINDS,
-        _ if flags & (O_TRUNC | O_EXCL | O_APPEND) != 0 => MAKES,
-        O_WRONLY => MAKES,
+        _ if flags & (O_TRUNC | O_EXCL) != 0 => MAKES,
+        O_WRONLY => WRITES,
         _ if flags & O_CREAT != 0 => UPDATES_OR_MAKES,
         O_RDWR => UPDATES,
         _ => READS,
@@ -218,6 +236,8 @@ unsafe fn of_mode(mode: usize) -> u8 {
     match text(mode) {
         [b'r', rest @ ..] if rest.contains(&b'+') => UPDATES,
         [b'r', ..] => READS,
+        [b'a', rest @ ..] if rest.contains(&b'+') => UPDATES_OR_MAKES,
+        [b'a', ..] => WRITES,
         _ => MAKES,
     }
 }
@@ -225,6 +245,17 @@ unsafe fn of_mode(mode: usize) -> u8 {
 /// Some programs pass no path, to see whether a function is there.
 unsafe fn text<'a>(pointer: usize) -> &'a [u8] {
     if pointer == 0 { &[] } else { CStr::from_ptr(pointer as _).to_bytes() }
+}
+
+fn file_name(path: &[u8]) -> &[u8] {
+    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+}
+
+/// The text of the path of the executable or library that has this address.
+unsafe fn path_of_code(address: *mut c_void) -> usize {
+    let mut about = [0; 4];
+    dladdr(address, &mut about);
+    about[0]
 }
 
 unsafe fn tell(kind: u8, folder: usize, path: usize) {
@@ -253,33 +284,36 @@ unsafe fn tell_loaded() {
 
 unsafe fn send(kind: u8, folder: c_int, path: usize) -> Option<()> {
     let (mut record, name) = ([0; PIPE_BUF], text(path));
-    let start = 1 + if kind == ASKS || name.starts_with(b"/") { 0 } else { put_folder(folder, &mut record[1..])? };
+    let is_whole = matches!(kind, ASKS | LEAVES) || name.starts_with(b"/");
+    let start = 1 + if is_whole { 0 } else { put_folder(folder, &mut record[1..])? };
     let record = record.get_mut(..start + name.len() + 1)?;
     record[start..][..name.len()].copy_from_slice(name);
     record[0] = kind;
     let hash = record.iter().fold(0xcbf29ce484222325_u64, |hash, &it| (hash ^ it as u64).wrapping_mul(0x100000001b3));
     let sent = &SENT[(hash >> 20) as usize % SENT.len()];
     // This also ends the calls that another preloaded library makes in answer to those below.
-    if sent.swap(hash, Relaxed) == hash {
+    let before = sent.swap(hash, Relaxed);
+    if before == hash {
         return None;
     }
-    let is_missing = || faccessat::NEXT.call([folder as usize, path, 0, 0, 0]) as c_int != 0;
+    let is_missing = || faccessat::NEXT.call([folder as usize, path, 0, 0, 0, 0]) as c_int != 0;
     record[0] = match kind {
         READS | UPDATES | FINDS | LISTS if is_missing() => MISSES,
-        UPDATES_OR_MAKES if is_missing() => MAKES,
+        UPDATES_OR_MAKES | WRITES if is_missing() => MAKES,
         UPDATES_OR_MAKES => UPDATES,
         NAMES_IF_NEW => is_missing().then_some(NAMES)?,
         _ => kind,
     };
+    // A program may try again until the file comes, and the call that succeeds is no repeat.
+    if record[0] == MISSES {
+        sent.store(!hash, Relaxed);
+        (before != !hash).then_some(())?;
+    }
     // The program may close or reuse any descriptor, so none is kept. A pipe with a reader raises no signal.
-    let pipe = open::NEXT.call([&raw const PIPE as usize, (O_RDWR | O_CLOEXEC) as usize, 0, 0, 0]) as c_int;
+    let pipe = open::NEXT.call([&raw const PIPE as usize, (O_RDWR | O_CLOEXEC) as usize, 0, 0, 0, 0]) as c_int;
     if pipe >= 0 {
         while write(pipe, record.as_ptr(), record.len()) < 0 && *__errno_location() == EINTR {}
         close(pipe);
-    }
-    // A program may try again until the file comes, and the open that succeeds is no repeat.
-    if matches!(kind, READS | UPDATES) && record[0] == MISSES {
-        sent.store(0, Relaxed);
     }
     Some(())
 }

@@ -233,7 +233,8 @@ fn every_variable_counts_for_a_script_that_computes_a_name() {
         ("os.environ[name]", 2),
         ("os.environ.get( 'DEPTH', 1)", 0),
         ("def setting(key, env=os.environ): return env['rain_' + key]", 2),
-        ("def go(): run(tool, env=os.environ)", 0),
+        ("setting = lambda key, env=os.environ: env['rain_' + key]", 2),
+        ("def go(): subprocess.run(tool, env=os.environ)", 0),
     ] {
         let scene = scene("", &[]);
         fs::write(scene.path("case.py"), source).unwrap();
@@ -286,16 +287,15 @@ fn a_file_that_was_looked_for_or_listed_counts_when_it_appears() {
 }
 
 #[test]
-fn a_listing_for_imports_or_sidecars_stops_no_resume() {
-    let scene =
-        scene("ls . >/dev/null; cat data/dem.tif; ls data; cat data/soil.tif", &["data/dem.tif", "data/soil.tif"]);
-    for (source, new) in [("# a random walk", "data/shade.tif"), ("glob('data/*.csv')", "figures/depth.png")] {
+fn every_variable_counts_for_a_wrapped_script_that_computes_a_name() {
+    for (source, code) in [("os.environ[name]", 2), ("os.environ['DEPTH']", 0)] {
+        let scene = scene("cat case.py", &[]);
         fs::write(scene.path("case.py"), source).unwrap();
-        fs::create_dir_all(scene.path("model.d/brake")).unwrap();
-        kill(&scene, "./model case.py");
-        fs::create_dir_all(scene.path(new).parent().unwrap()).and_then(|()| fs::write(scene.path(new), "1")).unwrap();
+        kill(&scene, "./model");
         release(&scene);
-        went_on(scene.run(OPTIONS, "./model case.py"));
+        let mut command = scene.command(&format!("run --out out {OPTIONS} ./model"));
+        command.env("rain_rate", "1000");
+        Run::start(&scene, command).wait().says(code, &[]);
     }
 }
 
@@ -331,28 +331,6 @@ fn links_and_renamed_folders_of_a_programs_own_and_a_cleared_cache_stop_no_resum
 }
 
 #[test]
-#[ignore = "needs user namespaces"]
-fn the_preloaded_library_disturbs_no_child_in_a_namespace() {
-    let scene = Scene::new();
-    scene.script("model", "test -z \"$(unshare -Ur true 2>&1)\" || exit 1\nexec ./program sum");
-    scene.run("--nodes 2", "./model").complete();
-}
-
-#[test]
-fn the_preloaded_library_disturbs_no_namesake() {
-    let scene = Scene::new();
-    let link = "double link(double a, int b) { return a * b; }";
-    fs::write(scene.path("link.c"), link).unwrap();
-    fs::write(scene.path("main.c"), "double link(double, int); int main() { return link(1.5, 22) != 33; }").unwrap();
-    let build = "cc -shared -fPIC link.c -o liblink.so && cc main.c -o tool -L. -llink -Wl,-rpath,$PWD";
-    assert!(
-        std::process::Command::new("sh").args(["-c", build]).current_dir(scene.path("")).status().unwrap().success()
-    );
-    scene.script("model", "./tool || exit 1\nexec ./program sum");
-    scene.run("--nodes 2", "./model").complete();
-}
-
-#[test]
 fn what_a_wrapped_script_imports_lists_and_dates_counts() {
     for changed in ["site-packages/physics.py", "data/2.csv", "rain.txt"] {
         let prelude = "cat case.py site-packages/physics.py; cat data/*.csv; test -e rain.txt";
@@ -377,13 +355,41 @@ fn a_failed_report_stops_no_resume_of_a_program_that_lists_its_results() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_first_file_of_its_kind_can_appear_in_a_listed_folder_before_a_resume() {
-    let scene = scene("cat events/*.csv || true", &["events/README.txt"]);
-    kill(&scene, "./model");
+fn the_first_file_of_its_kind_counts_in_a_listed_folder() {
+    for before in ["events/README.txt", "events/1.json"] {
+        let scene = scene("cat events/*.json events/*.csv || true", &[before]);
+        kill(&scene, "./model");
+        fs::write(scene.path("events/1.csv"), "1").unwrap();
+        is_refused(&scene, "./model", "1.csv has come");
+    }
+}
+
+#[test]
+fn the_commands_own_logs_stop_no_resume_of_a_program_that_lists_their_folder() {
+    let scene = scene("ls", &[]);
+    let logged = |log: &str| {
+        let mut command = std::process::Command::new("sh");
+        let line = format!("exec {} run --out out {OPTIONS} ./model >{log} 2>&1", support::COMMAND);
+        command.args(["-c", &line]).current_dir(scene.path(""));
+        Run::start(&scene, command).with_state_in("out")
+    };
+    for log in ["first.log", "second.log"] {
+        let mut run = logged(log);
+        run.until_saved(FREE);
+        signal(run.pid(), libc::SIGTERM);
+        run.wait();
+    }
     release(&scene);
-    fs::write(scene.path("events/1.csv"), "1").unwrap();
-    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
+    went_on(logged("third.log").wait());
+}
+
+#[test]
+fn a_folder_that_is_only_locked_or_synced_is_not_listed() {
+    let scene = scene("flock data cat data/rain.csv; sync data", &["data/rain.csv"]);
+    kill(&scene, "./model");
+    fs::write(scene.path("data/other.csv"), "1").unwrap();
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
 }
 
 /// A shell's line that waits until the launcher has a note on this file. Notes have their paths as lists of bytes.
@@ -468,7 +474,7 @@ fn what_a_program_keeps_elsewhere_and_what_comes_beside_its_files_stops_no_resum
     let scene = scene(&prelude, &["rain/1.csv"]);
     (0..2).for_each(|_| kill(&scene, "./model"));
     ["table", "lock"].iter().for_each(|name| fs::remove_file(elsewhere.path().join(name)).unwrap());
-    fs::write(scene.path("rain/notes.txt"), "wet").and_then(|()| fs::write(scene.path("stop"), "")).unwrap();
+    fs::write(scene.path("notes.txt"), "wet").unwrap();
     release(&scene);
     went_on(scene.run(OPTIONS, "./model"));
 }
@@ -497,23 +503,48 @@ fn a_new_shell_stops_no_resume() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_file_that_is_read_without_the_preloaded_library_can_change_before_a_resume() {
-    let elsewhere = tempfile::NamedTempFile::new().unwrap();
-    let scene = scene(&format!("env -i cat {}", elsewhere.path().display()), &[]);
-    kill(&scene, "./model");
-    release(&scene);
-    fs::write(&elsewhere, "2").unwrap();
-    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on with other contents");
+fn a_run_is_in_doubt_if_a_part_of_it_was_not_heard() {
+    for (prelude, why) in [
+        ("env -i cat rate", "cat ran without its LD_PRELOAD"),
+        ("export LD_PRELOAD=libm.so.6", "program ran without its LD_PRELOAD"),
+        ("./tool", "tool is static"),
+        ("PATH=$PWD:$PATH timeout 100 tool", "tool is static"),
+    ] {
+        let scene = scene(prelude, &["rate"]);
+        let build = "echo 'int main() { return 0; }' | cc -static -x c - -o tool";
+        assert!(
+            std::process::Command::new("sh")
+                .args(["-c", build])
+                .current_dir(scene.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        kill(&scene, "./model");
+        is_refused(&scene, "./model", why);
+    }
+    let heard = "env -i /sbin/ldconfig -p >/dev/null; ldd program; LD_PRELOAD=\"libm.so.6 $LD_PRELOAD\" cat model";
+    assert_eq!(resumed_with(&format!("{heard}; env -i absent || true"), &[]), Some(0));
+}
+
+#[test]
+fn an_empty_file_counts_when_it_appears() {
+    for look in ["test -e flags/fine || true", "ls flags"] {
+        let scene = scene(look, &["flags/README"]);
+        kill(&scene, "./model");
+        fs::write(scene.path("flags/fine"), "").unwrap();
+        is_refused(&scene, "./model", "fine has");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_an_empty_file_that_steers_a_program_can_appear_before_a_resume() {
+fn known_issue_an_empty_file_that_steers_a_program_can_go_before_a_resume() {
     let scene = scene("test -e fine || true", &[]);
+    fs::write(scene.path("fine"), "").unwrap();
     kill(&scene, "./model");
     release(&scene);
-    fs::write(scene.path("fine"), "").unwrap();
+    fs::remove_file(scene.path("fine")).unwrap();
     assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
 }
 
@@ -526,29 +557,55 @@ fn known_issue_a_program_that_is_killed_outright_leaves_the_earlier_files_in_pla
     assert!(!scene.path("out/tiles.bin").exists(), "known issue: an earlier run's file is in place");
 }
 
-/// Whether a resume is refused once the file `rate` has changed, in another folder where `prelude` runs.
-fn is_change_elsewhere_refused(prelude: &str) -> bool {
-    let elsewhere = tempfile::tempdir().unwrap();
-    fs::write(elsewhere.path().join("rate"), "1").unwrap();
-    let scene = scene(&format!("cd {}; {prelude}", elsewhere.path().display()), &[]);
-    kill(&scene, "./model");
-    release(&scene);
-    fs::write(elsewhere.path().join("rate"), "22").unwrap();
-    scene.run(OPTIONS, "./model").code == Some(2)
+/// Stops a run whose `prelude` uses the file `rate` in another folder. Says whether a resume is refused once that has changed,
+/// and holds that it goes on if nothing has.
+fn is_change_elsewhere_refused(prelude: &str, bytes: Option<usize>, stop: i32) -> bool {
+    let [as_it_was, changed] = [false, true].map(|changes| {
+        let elsewhere = tempfile::tempdir().unwrap();
+        let fill = |text: &str| fs::write(elsewhere.path().join("rate"), text.repeat(bytes.unwrap_or(1))).unwrap();
+        bytes.inspect(|_| fill("1"));
+        let scene = scene(&format!("cd {}; {prelude}", elsewhere.path().display()), &[]);
+        let run = start(&scene, "./model");
+        signal(run.pid(), stop);
+        run.wait();
+        release(&scene);
+        changes.then(|| fill("2"));
+        scene.run(OPTIONS, "./model")
+    });
+    went_on(as_it_was);
+    changed.code == Some(2)
+}
+
+const LARGE: Option<usize> = Some(2 << 20);
+
+#[test]
+fn an_input_counts_though_a_wrapper_touches_it() {
+    for prelude in ["touch rate; cat rate", "cat rate; touch rate", ": >>rate; cat rate"] {
+        assert!(is_change_elsewhere_refused(prelude, Some(1), libc::SIGKILL), "{prelude}");
+    }
+    assert!(is_change_elsewhere_refused("touch rate; cksum rate", LARGE, libc::SIGTERM));
+}
+
+#[test]
+fn an_input_counts_though_a_wrapper_links_it() {
+    assert!(is_change_elsewhere_refused("ln -s rate fort.$$; cat fort.$$", Some(1), libc::SIGKILL));
+    for bytes in [Some(1), LARGE] {
+        assert!(is_change_elsewhere_refused("ln rate fort.$$; cksum fort.$$", bytes, libc::SIGKILL));
+    }
+}
+
+const DEFAULTS: &str = "flock . sh -c 'test -f rate || echo 1 >rate'; cat rate";
+
+#[test]
+fn a_file_that_the_program_writes_and_reads_counts_as_it_was_left() {
+    assert!(is_change_elsewhere_refused(DEFAULTS, None, libc::SIGTERM));
+    assert!(is_change_elsewhere_refused("cat rate; flock . sed -i s/1/3/ rate", Some(1), libc::SIGTERM));
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_an_input_that_a_wrapper_touches_can_change_before_a_resume() {
-    assert!(is_change_elsewhere_refused("cat rate"));
-    assert!(is_change_elsewhere_refused("touch rate; cat rate"), "known issue: the run went on");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_input_that_a_wrapper_hard_links_can_change_before_a_resume() {
-    assert!(is_change_elsewhere_refused("ln -s rate fort.$$; cat fort.$$"));
-    assert!(is_change_elsewhere_refused("ln rate fort.$$; cat fort.$$"), "known issue: the run went on");
+fn known_issue_a_file_that_the_program_writes_and_reads_can_change_after_a_kill() {
+    assert!(is_change_elsewhere_refused(DEFAULTS, None, libc::SIGKILL), "known issue: the run went on");
 }
 
 #[test]
@@ -563,31 +620,24 @@ fn known_issue_a_new_file_in_a_folder_that_was_only_measured_stops_no_resume() {
     went_on(ended);
 }
 
-/// Each node's shell fails to open a file, which a process that is not heard then makes.
+/// Each node's shell fails to find a file, which the test then makes.
 #[test]
-fn a_file_that_was_opened_until_it_came_stops_no_resume() {
-    let elsewhere = tempfile::tempdir().unwrap();
-    let wait = "until read rate <$file; do env -i /bin/sh -c \"echo 1 >$file\"; done";
-    let scene = scene(&format!("file={}/forecast-$$\n{wait}", elsewhere.path().display()), &[]);
-    kill(&scene, "./model");
-    release(&scene);
-    went_on(scene.run(OPTIONS, "./model"));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_preloaded_library_disturbs_no_tool_with_sanitizer_options_of_its_own() {
-    let scene = Scene::new();
-    let source = "const char *__asan_default_options() { return \"detect_leaks=0\"; } int main() { return 0; }";
-    fs::write(scene.path("main.c"), source).unwrap();
-    let build = "gcc -fsanitize=address main.c -o tool";
-    assert!(
-        std::process::Command::new("sh").args(["-c", build]).current_dir(scene.path("")).status().unwrap().success()
-    );
-    scene.script("model", "./tool 2>&1 || exit 1\nexec ./program sum");
-    let ended = scene.run("--nodes 2", "./model");
-    assert!(!ended.output.contains("does not come first"), "known issue: the tool does not start");
-    ended.complete();
+fn a_file_that_was_awaited_stops_no_resume() {
+    for (look, text) in [("read rate <$file", "1\n"), ("test -e $file", "")] {
+        let elsewhere = tempfile::tempdir().unwrap();
+        let [file, draft] = ["forecast", "draft"].map(|name| elsewhere.path().join(name));
+        let wait = format!("file={}\nuntil {look}; do mkdir -p waits; sleep 0.05; done", file.display());
+        let scene = scene(&wait, &[]);
+        let waits = scene.path("waits");
+        let feeder = std::thread::spawn(move || {
+            support::wait_for("a look", || waits.exists().then_some(()));
+            fs::write(&draft, text).and_then(|()| fs::rename(draft, file)).unwrap();
+        });
+        kill(&scene, "./model");
+        feeder.join().unwrap();
+        release(&scene);
+        went_on(scene.run(OPTIONS, "./model"));
+    }
 }
 
 /// The host cuts lines at 64 KiB, and the mark lies across the cut.

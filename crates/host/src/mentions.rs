@@ -126,9 +126,7 @@ fn is_plain_use(before: &[u8], after: &[u8]) -> bool {
     if line.starts_with(b"#") || line.starts_with(b"from ") && !is_one_of(after, &["as "]) {
         return true;
     }
-    // A child that is handed the environment is heard itself. A parameter's default is no such thing.
-    let is_default = line.starts_with(b"def ") && memchr::memmem::find(line, b"):").is_none();
-    if !is_default && ["env=os.", "env={**os.", "env=dict(os."].iter().any(|it| line.ends_with(it.as_bytes())) {
+    if is_for_a_child(before) {
         return true;
     }
     let tested = line.strip_suffix(b"os.").unwrap_or(line).trim_ascii_end().strip_suffix(b" in");
@@ -138,6 +136,28 @@ fn is_plain_use(before: &[u8], after: &[u8]) -> bool {
     let argument = ["(", "[", ".get(", ".setdefault(", ".pop("].iter().find_map(|it| after.strip_prefix(it.as_bytes()));
     let Some([quote @ (b'"' | b'\''), rest @ ..]) = argument.map(<[u8]>::trim_ascii_start) else { return false };
     memchr::memchr(*quote, rest).is_some_and(|end| is_one_of(&rest[end + 1..], &[")", "]", ","]))
+}
+
+/// Whether what follows `before` is the environment in a call of `subprocess`. A child is heard itself.
+fn is_for_a_child(before: &[u8]) -> bool {
+    const STARTERS: [&str; 5] = ["Popen", "call", "check_call", "check_output", "run"];
+    let call = ["env=os.", "env={**os.", "env=dict(os."].iter().find_map(|it| before.strip_suffix(it.as_bytes()));
+    let Some(call) = call else { return false };
+    let mut depth = 0;
+    let opening = call.iter().rposition(|byte| {
+        depth += i32::from(b")]}".contains(byte)) - i32::from(b"([{".contains(byte));
+        depth < 0
+    });
+    let Some((head, [b'(', arguments @ ..])) = opening.map(|at| call.split_at(at)) else { return false };
+    let is_imported = |name: &str| {
+        let mut imports = head.split(|&byte| byte == b'\n').filter(|it| it.starts_with(b"from subprocess import "));
+        imports.any(|line| words(line, name).next().is_some())
+    };
+    let is_its = |name: &&str| {
+        let Some((owner, _)) = words(head, name).find(|(_, after)| after.is_empty()) else { return false };
+        owner.ends_with(b"subprocess.") || !owner.ends_with(b".") && is_imported(name)
+    };
+    STARTERS.iter().any(is_its) && words(arguments, "lambda").next().is_none()
 }
 
 /// Whether `text` goes on with one of `starts`, after any space.
@@ -181,6 +201,12 @@ mod tests {
         let computed =
             ["getenv(f'{a}')", "environ['A' + b]", "env = os.environ", "for a in os.environ:", "expandvars(a)"];
         assert!(computed.into_iter().chain(["os.environ.items()", "from os import getenv as get"]).all(python));
+        let handed =
+            ["subprocess.run(\n  [a(b)], env=os.environ)", "from subprocess import run\nrun(a, env={**os.environ})"];
+        assert!(!handed.into_iter().any(python));
+        let defaults =
+            ["lambda k, env=os.environ: 1", "async def f(env=os.environ):", "def run(\n  env=os.environ,\n):"];
+        assert!(defaults.into_iter().chain(["setting(k, env=os.environ)", "model.run(env=os.environ)"]).all(python));
         let script = |text: &str| Code { scripts: vec![text.into()], ..Code::default() }.computes_a_name();
         assert!(!script("#!/usr/bin/env bash\nenv A=$B ./model"));
         assert!(["echo ${!a}", "eval echo \\$$a", "env | grep RAIN", "os.getenv(a)"].into_iter().all(script));

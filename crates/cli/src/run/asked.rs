@@ -11,8 +11,9 @@ use std::{env, fs};
 use ledgerline_host::is_python;
 use ledgerline_results::{EARLIER_FOLDER, Folder, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
 
-use super::notes::{CODE_BYTES, Note, Notes, SMALL_BYTES, Stat, has_contents, hash_up_to, names_in, value_hash};
-use super::preload::protocol::{ASKS, FINDS, LISTS, LOADS, MAKES, MISSES, NAMES, READS, UPDATES};
+use super::notes::{CODE_BYTES, Found, Note, Notes, SMALL_BYTES, Stat, hash_up_to, is_installed, names_in, value_hash};
+use super::preload::is_deaf;
+use super::preload::protocol::*;
 use super::reads::{Known, source_of};
 use crate::environment;
 use crate::job::Job;
@@ -34,29 +35,14 @@ const SYSTEMS: [&str; 13] = [
     "/var/cache",
 ];
 
-/// Unless it calls one of these, a script lists a folder only to import from it, or to find a file's sidecars.
-const WORDS_OF_LISTING: [&str; 8] =
-    ["glob", "iglob", "iterdir", "listdir", "open_mfdataset", "rglob", "scandir", "walk"];
-
 /// The least time between two looks at the files that are open for update. Each save gives an occasion.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// With one of these, a script may be steered by a file that it never opens.
 const WORDS_OF_DATING: [&str; 5] = ["getmtime", "getsize", "st_mtime", "st_mtime_ns", "st_size"];
 
-/// What the program's own Python files show that it may do.
-#[derive(Default)]
-struct Habits {
-    lists: bool,
-    dates: bool,
-}
-
-impl Habits {
-    fn learn(&mut self, source: &str) {
-        let mut called = source.split('(').rev().skip(1).filter_map(|before| before.rsplit(is_apart).next());
-        self.lists |= called.any(|name| WORDS_OF_LISTING.contains(&name));
-        self.dates |= source.split(is_apart).any(|word| WORDS_OF_DATING.contains(&word));
-    }
+fn dates(source: &str) -> bool {
+    source.split(is_apart).any(|word| WORDS_OF_DATING.contains(&word))
 }
 
 fn is_apart(letter: char) -> bool {
@@ -67,7 +53,26 @@ fn is_apart(letter: char) -> bool {
 enum Use {
     Looked,
     Read,
+    /// It was there, and has been opened for writing alone, as by `touch` or to append.
+    Written,
     Made,
+}
+
+/// A file as it was when the program read it.
+struct Version {
+    stat: Option<Stat>,
+    hash: Option<String>,
+}
+
+impl Version {
+    /// `touch` moves a file's times, so those decide only for a large one that is open for update.
+    fn is_overwritten(&self, path: &Path, now: Option<Stat>, is_for_update: bool) -> bool {
+        now != self.stat
+            && match &self.hash {
+                Some(then) => hash_up_to(SMALL_BYTES, path).as_ref() != Some(then),
+                None => is_for_update || now.map(|it| it.bytes) != self.stat.map(|it| it.bytes),
+            }
+    }
 }
 
 pub(super) struct Asked {
@@ -78,26 +83,30 @@ pub(super) struct Asked {
     folder: Arc<Folder>,
     /// The words of the `import` statements in the program's Python files.
     words: HashSet<String>,
-    habits: Habits,
+    /// Whether those files have one of the [`WORDS_OF_DATING`].
+    dates: bool,
     /// Whether the coordinator compares the program's packages, which it can't behind a wrapper.
     are_packages_compared: bool,
     python_path: Vec<PathBuf>,
     seen: HashMap<PathBuf, Use>,
-    /// The files that were opened for update, as they were then.
-    updated: Vec<(PathBuf, Option<Stat>)>,
+    versions: HashMap<PathBuf, Version>,
+    /// The files that the program has read and may write, and whether they are open for update.
+    open: Vec<(PathBuf, bool)>,
+    /// All that it reads and also makes or writes.
+    own: HashSet<PathBuf>,
     next_look: Instant,
 }
 
 impl Asked {
     pub fn new(job: &Job, notes: Notes, watched: HashSet<PathBuf>, known: Known, folder: Arc<Folder>) -> Self {
         let sources = [&job.program].into_iter().chain(&job.inputs).filter(|file| is_python(file)).flat_map(fs::read);
-        let (mut words, mut habits) = (HashSet::new(), Habits::default());
+        let (mut words, mut any_dates) = (HashSet::new(), false);
         for source in sources {
             let source = String::from_utf8_lossy(&source);
             let statements = source.split(['\n', ';']).map(str::trim_start);
             let imports = statements.filter(|it| it.starts_with("import ") || it.starts_with("from "));
             words.extend(imports.flat_map(|it| it.split(is_apart)).map(String::from));
-            habits.learn(&source);
+            any_dates |= dates(&source);
         }
         let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
         let python_path = env::split_paths(&python_path).flat_map(fs::canonicalize).collect();
@@ -107,11 +116,13 @@ impl Asked {
             known,
             folder,
             words,
-            habits,
+            dates: any_dates,
             are_packages_compared: job.is_single_threaded(),
             python_path,
             seen: HashMap::new(),
-            updated: Vec::new(),
+            versions: HashMap::new(),
+            open: Vec::new(),
+            own: HashSet::new(),
             next_look: Instant::now(),
         }
     }
@@ -120,6 +131,9 @@ impl Asked {
         if kind == ASKS {
             let name = name.to_str().filter(|name| environment::may_be_a_setting(name));
             return name.into_iter().for_each(|name| self.notes.add(&Note::Asked(name.into(), value_hash(name))));
+        }
+        if matches!(kind, STARTS | HIDES | LEAVES) {
+            return self.note_start(kind, name.as_ref());
         }
         if Instant::now() >= self.next_look {
             self.note_written();
@@ -132,7 +146,7 @@ impl Asked {
         if kind == READS && is_python(named) && !is_of_pythons_library(named) {
             self.notes.add(&Note::Module(name.into()));
             if !is_installed(named) {
-                self.habits.learn(&String::from_utf8_lossy(&fs::read(named).unwrap_or_default()));
+                self.dates |= dates(&String::from_utf8_lossy(&fs::read(named).unwrap_or_default()));
             }
         }
         if is_installed(named) && (self.are_packages_compared || !matches!(kind, READS | LOADS)) {
@@ -149,47 +163,61 @@ impl Asked {
             return;
         }
         // There is nothing to read in a lock.
-        let kind = if kind == UPDATES && !has_contents(&path) { MAKES } else { kind };
+        let kind = if kind == UPDATES && Found::at(&path) != Found::Filled { MAKES } else { kind };
         match (kind, self.seen.get(&path).copied()) {
-            (LISTS | READS, _) if path.is_dir() => self.note_listing(&path),
+            (LISTS, _) => self.notes.add(&Note::Listed(path.clone().into(), names_in(&path))),
+            (SEEKS_SIDECARS, _) => self.notes.add(&Note::Sidecars(path.clone().into(), names_in(&path))),
+            (READS | UPDATES | LOADS, Some(Use::Made)) => _ = self.own.insert(path),
             (_, Some(Use::Made)) => {}
             (MAKES | NAMES, before) => {
                 // Libraries read their caches before they write them, and GDAL its outputs.
                 if before == Some(Use::Read) && !self.is_watched(&path) {
                     self.notes.add(&Note::Cache(path.clone().into()));
+                    self.own.insert(path.clone());
                 }
                 self.notes.add(&Note::Made(path.clone().into()));
                 self.seen.insert(path, Use::Made);
             }
+            (WRITES, before) => {
+                self.notes.add(&Note::Written(path.clone().into()));
+                if before == Some(Use::Read) {
+                    self.note_open(&path, false);
+                } else {
+                    self.seen.insert(path, Use::Written);
+                }
+            }
             (LOADS, _) if !path.is_file() || is_of_an_environment(&path) => {}
-            (READS | UPDATES | LOADS, before) if !path.exists() || path.is_file() => {
+            (READS | UPDATES | LOADS | LINKS, before) if !path.exists() || path.is_file() => {
                 if path != named {
                     self.notes.add(&Note::Link(named.into(), path.clone().into()));
                 }
-                if before != Some(Use::Read) && !self.is_watched(&path) {
-                    let stat = Stat::of(&path, self.folder.out());
-                    self.notes.add(&Note::Read(
-                        path.clone().into(),
-                        stat,
-                        hash_up_to(if kind == LOADS { CODE_BYTES } else { SMALL_BYTES }, &path),
-                    ));
-                    if kind == UPDATES {
-                        self.notes.add(&Note::Updated(path.clone().into()));
-                        self.updated.push((path.clone(), stat));
-                    }
+                if kind == LINKS {
+                    self.notes.add(&Note::Linked(path.clone().into()));
+                }
+                // The watch misses what is read under another name.
+                if before != Some(Use::Read) && !self.is_watched(&path) || kind == LINKS {
+                    self.note_read(&path, if kind == LOADS { CODE_BYTES } else { SMALL_BYTES });
+                }
+                if kind == UPDATES || before == Some(Use::Written) {
+                    self.note_open(&path, kind == UPDATES);
                 }
                 if before == Some(Use::Looked) {
-                    self.notes.add(&Note::Looked(path.clone().into(), has_contents(&path)));
+                    self.notes.add(&Note::Looked(path.clone().into(), Found::at(&path)));
                 }
                 self.folder.note_read(&path);
                 self.seen.insert(path, Use::Read);
             }
             (FINDS | MISSES, None) if kind == MISSES || path.is_file() => {
-                self.notes.add(&Note::Looked(path.clone().into(), kind == FINDS && has_contents(&path)));
-                if kind == FINDS && self.habits.dates && has_contents(&path) {
+                let found = if kind == FINDS { Found::at(&path) } else { Found::Missing };
+                self.notes.add(&Note::Looked(path.clone().into(), found));
+                if self.dates && found == Found::Filled {
                     self.notes.add(&Note::Opened(path.clone().into(), Stat::of(&path, self.folder.out())));
                 }
                 self.seen.insert(path, Use::Looked);
+            }
+            // A sign that it has waited for.
+            (FINDS, Some(Use::Looked)) if Found::at(&path) == Found::Empty => {
+                self.notes.add(&Note::Looked(path.into(), Found::Empty));
             }
             _ => {}
         }
@@ -199,25 +227,42 @@ impl Asked {
         path.ancestors().take(2).any(|it| self.watched.contains(it))
     }
 
-    /// A file that is opened for update is an input, unless it changes while the program runs, as a log does.
-    fn note_written(&mut self) {
-        let written = self.updated.extract_if(.., |(path, then)| Stat::of(path, self.folder.out()) != *then);
-        written.for_each(|(path, _)| self.notes.add(&Note::Cache(path.into())));
-        self.next_look = Instant::now() + LOOK_EVERY;
+    /// Nobody knows what a process reads if it can't be heard.
+    fn note_start(&mut self, kind: u8, name: &Path) {
+        // Python's `ctypes` runs `ldconfig`, and `ldd` the loader.
+        let is_the_systems =
+            name.ends_with("ldconfig") || name.file_name().is_some_and(|name| name.as_bytes().starts_with(b"ld-linux"));
+        let why = match kind {
+            LEAVES => format!("a part of it ran in {}", name.display()),
+            HIDES if name.is_file() && !is_the_systems => format!("{} ran without its LD_PRELOAD", name.display()),
+            STARTS if !is_the_systems && is_deaf(name) => {
+                format!("{} is static, or otherwise ignores LD_PRELOAD", name.display())
+            }
+            _ => return,
+        };
+        self.notes.add(&Note::Doubt(why));
     }
 
-    fn note_listing(&mut self, folder: &Path) {
-        let names = names_in(folder);
-        let is_for_imports = names.iter().any(|name| is_python(name.as_ref()));
-        if is_for_imports && !self.habits.lists || self.python_path.iter().any(|it| it == folder) {
-            return;
+    fn note_read(&mut self, path: &Path, hashed_bytes: u64) {
+        let (stat, hash) = (Stat::of(path, self.folder.out()), hash_up_to(hashed_bytes, path));
+        self.notes.add(&Note::Read(path.into(), stat, hash.clone()));
+        self.versions.insert(path.into(), Version { stat, hash });
+    }
+
+    fn note_open(&mut self, path: &Path, is_for_update: bool) {
+        if self.own.insert(path.into()) && self.versions.contains_key(path) {
+            self.notes.add(&Note::Updated(path.into()));
+            self.open.push((path.into(), is_for_update));
         }
-        // GDAL lists a folder once it has opened a file there.
-        let opened =
-            names.iter().filter(|name| !self.habits.lists && self.seen.get(&folder.join(name)) == Some(&Use::Read));
-        let unsought = opened.map(|name| Path::new(name).extension().map(Into::into));
-        let unsought = unsought.chain(is_for_imports.then_some(None)).collect();
-        self.notes.add(&Note::Listed(folder.into(), names, unsought));
+    }
+
+    /// A file that may be written is an input, unless it changes while the program runs, as a log does.
+    fn note_written(&mut self) {
+        let written = self.open.extract_if(.., |(path, is_for_update)| {
+            self.versions[&*path].is_overwritten(path, Stat::of(path, self.folder.out()), *is_for_update)
+        });
+        written.for_each(|(path, _)| self.notes.add(&Note::Cache(path.into())));
+        self.next_look = Instant::now() + LOOK_EVERY;
     }
 
     /// The system's files, Ledgerline's own, and the modules that the coordinator compares.
@@ -248,6 +293,9 @@ impl Asked {
 impl Drop for Asked {
     fn drop(&mut self) {
         self.note_written();
+        for path in self.own.iter().filter(|path| path.is_file()) {
+            self.notes.add(&Note::Left(path.into(), Stat::of(path, self.folder.out()), hash_up_to(SMALL_BYTES, path)));
+        }
     }
 }
 
@@ -266,10 +314,6 @@ fn is_of_pythons_library(path: &Path) -> bool {
             && it.parent().is_some_and(|folder| folder.ends_with("lib") || folder.ends_with("lib64"))
     };
     path.ancestors().any(is_its_top) && !is_installed(path)
-}
-
-fn is_installed(path: &Path) -> bool {
-    path.iter().any(|part| part == "site-packages" || part == "dist-packages")
 }
 
 /// Where `path` leads, as far as it exists.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-use ledgerline_host::{Code, is_python, set_variables};
+use ledgerline_host::{Code, set_variables};
 use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE};
 use serde::{Deserialize, Serialize};
 
@@ -33,16 +33,24 @@ pub(super) enum Note {
     Changed(OsString),
     /// A symbolic link, and where it leads in the end.
     Link(OsString, OsString),
-    /// The program itself has made, written or removed it.
+    /// The program has given it a second name, which moves one of its times.
+    Linked(OsString),
+    /// The program itself has made, emptied or removed it.
     Made(OsString),
-    /// The program has opened it for reading and writing, as Fortran does whichever it means.
+    /// It was there, and the program has opened it for writing.
+    Written(OsString),
+    /// The program has opened it for reading and for writing, as Fortran does whichever it means.
     Updated(OsString),
     /// It lies outside the watch, and the program both reads and writes it.
     Cache(OsString),
-    /// The program has looked for it, and whether it [`has_contents`].
-    Looked(OsString, bool),
-    /// The program has listed a folder with these names. It was not looking for those with these extensions, or none.
-    Listed(OsString, BTreeSet<OsString>, BTreeSet<Option<OsString>>),
+    /// The program has both read and written it, and the command left it so.
+    Left(OsString, Option<Stat>, Option<String>),
+    /// The program has looked for it.
+    Looked(OsString, Found),
+    /// The program has listed a folder with these entries.
+    Listed(OsString, Vec<(OsString, Found)>),
+    /// GDAL has, to find those that are named after a file that it opens.
+    Sidecars(OsString, Vec<(OsString, Found)>),
     /// The program has asked for a variable, whose value has this hash.
     Asked(String, Option<String>),
     /// Python has loaded it. It keeps a copy of the environment, so only the source shows what this asks for.
@@ -90,10 +98,13 @@ impl Setting {
         } else {
             let others = then.others.keys().chain(self.others.keys());
             let others = BTreeSet::from_iter(others.filter(|name| then.others.get(*name) != self.others.get(*name)));
-            let in_a_module = || {
-                let mut codes = modules.iter().filter(|_| !others.is_empty()).flat_map(|it| Code::source_of([it]));
-                codes.find_map(|code| others.iter().copied().find(|name| code.source_mentions(name)))
+            let asked_by = |module: &&OsString| {
+                let code = Code::source_of([module]).ok()?;
+                // Many packages compute a name somewhere, and then every terminal's variables would count.
+                let asks_for_any = !is_installed(module.as_ref()) && code.computes_a_name();
+                others.iter().copied().find(|name| asks_for_any || code.source_mentions(name))
             };
+            let in_a_module = || modules.iter().filter(|_| !others.is_empty()).find_map(asked_by);
             let name =
                 names.find(|name| then.variables.get(*name) != self.variables.get(*name)).or_else(in_a_module)?;
             Some(has_changed(format_args!("the environment variable {name}")))
@@ -104,7 +115,7 @@ impl Setting {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Stat {
     inode: u64,
-    bytes: u64,
+    pub bytes: u64,
     modified: (i64, i64),
     changed: (i64, i64),
 }
@@ -141,19 +152,28 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     }));
     let changed = |path: &OsString| has_changed(path.display());
     let hashes = BTreeMap::from_iter(notes.iter().filter_map(|note| match note {
-        Note::Read(path, Some(stat), Some(hash)) => Some(((path, stat), hash)),
+        Note::Read(path, Some(stat), Some(hash)) | Note::Left(path, Some(stat), Some(hash)) => {
+            Some(((path, stat), hash))
+        }
+        _ => None,
+    }));
+    let linked = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Linked(path) => Some(path),
         _ => None,
     }));
     let is_as_it_was = |path: &OsString, then: &Stat| {
-        Stat::of(path.as_ref(), out).as_ref() == Some(then)
+        let as_linked = |now| if linked.contains(path) { Stat { changed: then.changed, ..now } } else { now };
+        Stat::of(path.as_ref(), out).map(as_linked).as_ref() == Some(then)
             || hashes
                 .get(&(path, then))
                 .is_some_and(|hash| hash_up_to(then.bytes, path.as_ref()).as_ref() == Some(hash))
     };
-    let made = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
-        Note::Made(path) => Some(Path::new(path)),
+    let printed = Vec::from_iter(printed_to());
+    let made = notes.iter().filter_map(|note| match note {
+        Note::Made(path) | Note::Written(path) => Some(Path::new(path)),
         _ => None,
-    }));
+    });
+    let made = BTreeSet::from_iter(made.chain(printed.iter().map(PathBuf::as_path)));
     let caches = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Cache(path) => Some(path),
         _ => None,
@@ -178,6 +198,21 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             _ => {}
         }
     }
+    // The program's own writing outdates the notes that were taken before it.
+    let (mut left, mut last_reads) = (BTreeMap::new(), BTreeMap::new());
+    for note in &notes {
+        match note {
+            Note::Left(path, stat, _) if Path::new(path).exists() && !is_a_cache(path.as_ref()) => {
+                left.insert(path, stat);
+            }
+            Note::Made(path) | Note::Written(path) | Note::Updated(path) | Note::Cache(path) => _ = left.remove(path),
+            Note::Read(path, stat, _) => _ = last_reads.insert(path, stat),
+            _ => {}
+        }
+    }
+    let is_outdated = |path: &OsString, stat: &Option<Stat>| {
+        left.contains_key(path) || made.contains(Path::new(path)) && last_reads[path] != stat
+    };
     let is_rewritten = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Updated(path) if is_made_first[path] && made.contains(Path::new(path)) || is_a_cache(path.as_ref()) => {
             Some(path)
@@ -190,8 +225,17 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     };
     notes.iter().find_map(|note| match note {
         Note::Began(then) => now.difference(then, &modules),
-        Note::Read(path, ..) if caches.contains(path) || is_rewritten.contains(path) => None,
-        Note::Read(path, ..) | Note::Link(path, _) | Note::Looked(path, _) | Note::Listed(path, ..)
+        Note::Read(path, stat, _)
+            if caches.contains(path) || is_rewritten.contains(path) || is_outdated(path, stat) =>
+        {
+            None
+        }
+        Note::Left(path, stat, _) if left.get(path) != Some(&stat) => None,
+        Note::Read(path, ..)
+        | Note::Link(path, _)
+        | Note::Looked(path, _)
+        | Note::Listed(path, _)
+        | Note::Sidecars(path, _)
             if is_made_again(path) =>
         {
             None
@@ -200,24 +244,23 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         Note::Opened(path, _) if outputs.contains(path) || made.contains(Path::new(path)) || is_made_again(path) => {
             None
         }
-        Note::Opened(path, then) | Note::Read(path, then, _) => {
+        Note::Opened(path, then) | Note::Read(path, then, _) | Note::Left(path, then, _) => {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
-        Note::Output(_) | Note::Made(_) | Note::Updated(_) | Note::Cache(_) | Note::Module(_) => None,
+        Note::Output(_) | Note::Made(_) | Note::Written(_) | Note::Updated(_) | Note::Cache(_) => None,
+        Note::Linked(_) | Note::Module(_) => None,
         Note::Looked(path, then) => {
-            let how = if *then { "has gone" } else { "has appeared" };
-            (has_contents(path.as_ref()) != *then && !is_own(path.as_ref()))
+            let now = Found::at(path.as_ref());
+            let how = if now < *then { "has gone" } else { "has appeared" };
+            (now != *then && !then.may_go(now) && !is_own(path.as_ref()))
                 .then(|| format!("{} {how} since the program looked for it", path.display()))
         }
-        Note::Listed(folder, then, unsought) => {
-            // The program has shown which kinds of file it wants from the folder, unless that had none.
+        Note::Listed(folder, then) | Note::Sidecars(folder, then) => {
             let folder = Path::new(folder);
-            let used = within(&inputs, folder).filter(|input| !is_python(input));
-            let entries = used.filter_map(|input| input.strip_prefix(folder).ok()?.iter().next());
-            let kinds = entries.map(|name| Path::new(name).extension());
-            let kinds = BTreeSet::from_iter(kinds.filter(|kind| !unsought.contains(&kind.map(Into::into))));
-            let is_wanted = |path: &PathBuf| (then.is_empty() || kinds.contains(&path.extension())) && !is_own(path);
-            let path = names_in(folder).symmetric_difference(then).map(|name| folder.join(name)).find(is_wanted)?;
+            let read = within(&inputs, folder).filter_map(|input| input.strip_prefix(folder).ok()?.iter().next());
+            let stems = BTreeSet::from_iter(read.map(|name| Path::new(name).file_prefix()));
+            let is_sought = |path: &PathBuf| matches!(note, Note::Listed(..)) || stems.contains(&path.file_prefix());
+            let path = come_or_gone(folder, then).into_iter().find(|path| is_sought(path) && !is_own(path))?;
             Some(format!("{} has come or gone since the program listed its folder", path.display()))
         }
         Note::Asked(name, then) => {
@@ -244,17 +287,52 @@ fn within<'a>(paths: &'a BTreeSet<&'a Path>, top: &'a Path) -> impl Iterator<Ite
     paths.range(top..).copied().take_while(move |path| path.starts_with(top))
 }
 
-/// An empty file counts as none: it is a lock, or a sign to wait or stop, which comes and goes around an interruption.
-pub(super) fn has_contents(path: &Path) -> bool {
-    let has_entries = || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
-    fs::metadata(path).is_ok_and(|file| if file.is_dir() { has_entries() } else { file.len() > 0 })
+/// What is at a path.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(super) enum Found {
+    Missing,
+    Empty,
+    Filled,
 }
 
-/// The entries of a folder that have contents, but for hidden ones and Python's own.
-pub(super) fn names_in(folder: &Path) -> BTreeSet<OsString> {
+impl Found {
+    pub fn at(path: &Path) -> Self {
+        let has_entries = || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
+        match fs::metadata(path).map(|file| if file.is_dir() { has_entries() } else { file.len() > 0 }) {
+            Ok(true) => Self::Filled,
+            Ok(false) => Self::Empty,
+            Err(_) => Self::Missing,
+        }
+    }
+
+    /// An empty file is often a lock, or a sign to wait or stop, which must be removed before a run can go on.
+    fn may_go(self, now: Self) -> bool {
+        self == Self::Empty && now == Self::Missing
+    }
+}
+
+/// The entries of a folder, but for hidden ones and Python's own.
+pub(super) fn names_in(folder: &Path) -> Vec<(OsString, Found)> {
     let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
     let names = names.filter(|name| !name.as_encoded_bytes().starts_with(b".") && name != "__pycache__");
-    names.filter(|name| has_contents(&folder.join(name))).collect()
+    names.map(|name| (name.clone(), Found::at(&folder.join(name)))).collect()
+}
+
+/// The entries by which a folder differs from a listing of it.
+fn come_or_gone(folder: &Path, then: &[(OsString, Found)]) -> Vec<PathBuf> {
+    let mut now = BTreeMap::from_iter(names_in(folder));
+    let gone = then.iter().filter(|(name, found)| now.remove(name).is_none() && !found.may_go(Found::Missing));
+    let gone = Vec::from_iter(gone.map(|(name, _)| name));
+    gone.into_iter().chain(now.keys()).map(|name| folder.join(name)).collect()
+}
+
+/// Where this command's own output goes.
+pub(super) fn printed_to() -> impl Iterator<Item = PathBuf> {
+    ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::canonicalize)
+}
+
+pub(super) fn is_installed(path: &Path) -> bool {
+    path.iter().any(|part| part == "site-packages" || part == "dist-packages")
 }
 
 /// That of a variable that is set.

@@ -6,19 +6,22 @@ pub(super) mod protocol;
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use ledgerline_host::Exec;
+use object::elf::{FileHeader64, PT_INTERP};
+use object::read::elf::{FileHeader, ProgramHeader};
+use object::{Endianness, FileKind, ReadCache};
 use rustix::fs::{MemfdFlags, StatVfsMountFlags, memfd_create, statvfs};
 
 use self::protocol::PIPE_PLACEHOLDER;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so"));
-const PRELOAD_ENV: &str = "LD_PRELOAD";
 /// Bounds the memory for telling records that have been heard before, which most have: every node sends the same.
 const REMEMBERED_MAX: usize = 1 << 18;
 
@@ -51,9 +54,48 @@ impl Preload {
 
     /// Has `exec` load the library, after any that the user preloads.
     pub fn add_to(&self, exec: &mut Exec) {
-        let libraries = Vec::from_iter(std::env::var_os(PRELOAD_ENV).into_iter().chain([OsString::from(&self.path)]));
-        exec.env.push((PRELOAD_ENV.into(), libraries.join(" ".as_ref())));
+        let mut append = |variable: &str, between: &str, ours: &OsStr| {
+            let theirs = std::env::var_os(variable).filter(|it| !it.is_empty());
+            let values = Vec::from_iter(theirs.into_iter().chain([OsString::from(ours)]));
+            exec.env.push((variable.into(), values.join(between.as_ref())));
+        };
+        match self.path.parent().zip(self.path.file_name()).filter(|_| has_any(&self.path, b" ")) {
+            Some((folder, name)) => {
+                append("LD_PRELOAD", " ", name);
+                append("LD_LIBRARY_PATH", ":", folder.as_ref());
+            }
+            None => append("LD_PRELOAD", " ", self.path.as_ref()),
+        }
+        // AddressSanitizer would refuse to start behind another library.
+        append("ASAN_OPTIONS", ":", "verify_asan_link_order=0".as_ref());
     }
+}
+
+/// Whether an executable ignores `LD_PRELOAD`: it is static, of 32 bits or runs as another account, or its interpreter is.
+pub(super) fn is_deaf(executable: &Path) -> bool {
+    let mut head = Vec::new();
+    let _ = File::open(executable).and_then(|file| file.take(256).read_to_end(&mut head));
+    match head.strip_prefix(b"#!").and_then(|it| it.trim_ascii().split(u8::is_ascii_whitespace).next()) {
+        Some(interpreter) => is_a_deaf_binary(OsStr::from_bytes(interpreter).as_ref()),
+        None => is_a_deaf_binary(executable),
+    }
+}
+
+fn is_a_deaf_binary(path: &Path) -> bool {
+    let user = rustix::process::getuid().as_raw();
+    let sets_user = fs::metadata(path).is_ok_and(|file| file.mode() & 0o4000 != 0 && file.uid() != user);
+    let has_no_loader = |file: &ReadCache<File>| {
+        let has_one = FileHeader64::<Endianness>::parse(file).and_then(|header| {
+            let endian = header.endian()?;
+            Ok(header.program_headers(endian, file)?.iter().any(|it| it.p_type(endian) == PT_INTERP))
+        });
+        FileKind::parse(file).is_ok() && has_one != Ok(true)
+    };
+    sets_user || File::open(path).is_ok_and(|file| has_no_loader(&ReadCache::new(file)))
+}
+
+fn has_any(path: &Path, bytes: &[u8]) -> bool {
+    path.as_os_str().as_bytes().iter().any(|byte| bytes.contains(byte))
 }
 
 impl Drop for Preload {
@@ -71,10 +113,10 @@ impl Drop for Preload {
 fn lasting_name(library: &Path, bytes: &[u8], scratch: &Path) -> Option<PathBuf> {
     let scratch = scratch.canonicalize().ok()?;
     let name = format!(".ledgerline-preload-{}", &blake3::hash(scratch.as_os_str().as_bytes()).to_hex()[..16]);
-    // The loader splits the variable at these.
-    let can_be_named = |folder: &PathBuf| !folder.as_os_str().as_bytes().iter().any(|byte| b" :$".contains(byte));
-    let links = [scratch].into_iter().chain(std::env::home_dir()).filter(can_be_named).map(|folder| folder.join(&name));
-    links.into_iter().find(|link| {
+    // The loader splits `LD_PRELOAD` at these. Only `LD_LIBRARY_PATH`, which wrappers often replace, can hold a space.
+    let plain = [scratch.clone()].into_iter().chain(std::env::home_dir()).filter(|folder| !has_any(folder, b" :$"));
+    let searched = Some(scratch).filter(|folder| !has_any(folder, b";:$"));
+    plain.chain(searched).map(|folder| folder.join(&name)).find(|link| {
         let _ = fs::remove_file(link);
         // A child in a user namespace can't follow a link into this process, so a copy is better where it may run.
         let may_run =

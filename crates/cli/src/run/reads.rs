@@ -22,8 +22,9 @@ use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
 use super::asked::Asked;
-use super::notes::{Note, Notes, SMALL_BYTES, Setting, Stat, hash_up_to};
+use super::notes::{Note, Notes, SMALL_BYTES, Setting, Stat, hash_up_to, printed_to};
 use super::preload::Preload;
+use super::preload::protocol::STARTS;
 use super::watched::Watched;
 use crate::job::Job;
 
@@ -62,6 +63,7 @@ impl Watch {
         if let Some(notes) = &mut notes {
             watched.add_surroundings(job);
             watched.notes.drain(..).for_each(|note| notes.add(&note));
+            printed_to().for_each(|file| notes.add(&Note::Written(file.into())));
             let mut asked = Asked::new(
                 job,
                 notes.clone(),
@@ -69,6 +71,7 @@ impl Watch {
                 known.clone(),
                 folder.clone(),
             );
+            asked.hear(STARTS, job.command().get_program());
             preload = Preload::start(scratch, move |kind, name| asked.hear(kind, name))
                 .inspect_err(|error| notes.add(&Note::Doubt(format!("what it asked for could not be heard ({error})"))))
                 .ok();
@@ -98,7 +101,7 @@ pub(super) struct Known(HashSet<(u64, u64)>);
 
 impl Known {
     fn of(job: &Job) -> Self {
-        let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].map(PathBuf::from);
+        let printed = Vec::from_iter(printed_to());
         let files = job.inputs.iter().chain([&job.program]).chain(&printed).flat_map(fs::metadata);
         Self(files.map(|file| (file.dev(), file.ino())).collect())
     }
