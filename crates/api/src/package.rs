@@ -11,7 +11,7 @@ use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_files::{Pin, about, create_private, remove_tree};
-use ledgerline_host::{Code, Exec, Unready, set_variables};
+use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,12 @@ impl Package {
         self.files.iter().any(|file| file.shared)
     }
 
+    /// Whether it has a script or data, in which rot could change what a node sends without a trace. A task list does not
+    /// count: all that it says is in the walk's hash, which travels with each version.
+    pub fn has_inputs(&self) -> bool {
+        !self.is_built_in("tasks") && self.files.iter().enumerate().any(|(i, it)| i > 0 || is_python(&it.path))
+    }
+
     /// Refuses a package that could not be laid out inside a run's folder.
     pub fn check(&self) -> Result<(), String> {
         if !(1..=MAX_FILES).contains(&self.files.len()) {
@@ -113,7 +119,7 @@ impl Package {
         }
         if let Some(python) = &self.python {
             check_path(python)?;
-            if !ledgerline_host::is_python(&self.files[0].path) {
+            if !is_python(&self.files[0].path) {
                 return Err("--python is only for a program whose name ends in .py".into());
             }
         }
@@ -123,10 +129,14 @@ impl Package {
         Ok(())
     }
 
-    /// Whether it runs this one of the command's own programs, with the command of another release.
+    /// Whether it runs this one of the command's own programs.
+    fn is_built_in(&self, which: &str) -> bool {
+        self.args.starts_with(&["program", which, "--"].map(|word| Arg::Text(word.into())))
+    }
+
+    /// The same with the command of another release.
     fn is_other_releases(&self, built_in: &str) -> bool {
-        let words = ["program", built_in, "--"].map(|word| Arg::Text(word.into()));
-        self.provenance.release != RELEASE && self.args.starts_with(&words)
+        self.provenance.release != RELEASE && self.is_built_in(built_in)
     }
 
     /// Refuses a flood that was submitted before an upgrade. Its command can't talk to today's agents.
@@ -164,7 +174,7 @@ impl Package {
                 // runs it.
                 let agent = format!("/proc/{}/exe", std::process::id());
                 std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
-            } else if index == 0 && !ledgerline_host::is_python(&file.path) {
+            } else if index == 0 && !is_python(&file.path) {
                 // The kernel lets nobody write to a running executable, so runs can share it.
                 fs::hard_link(store.path(file.blob), &place).map_err(about(&place))?;
             } else {

@@ -57,7 +57,7 @@ impl Collection {
 
     pub fn poll(&mut self, run: &mut Run) {
         // A process beyond the layout may be restarting, and would miss the probe.
-        if self.collecting || !run.all_computed() || !run.nodes.all_running() || !run.leavers.is_empty() {
+        if self.collecting || !run.all_computed() || !run.nodes.all_running() {
             return;
         }
         // A node goes on sending after its own last task, so its counters are final only once all have finished.

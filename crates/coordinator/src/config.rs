@@ -50,6 +50,8 @@ pub struct Config {
     pub any_software: bool,
     /// Whether each machine has its own copies of the inputs, which it checks when a node ends.
     pub copies_inputs: bool,
+    /// Whether those include data that can change what a node sends, and not its walk. The loss of a machine is then a roll-back.
+    pub has_inputs: bool,
     /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
     pub seed: u64,
     /// [`Rules::ALL`], except in the simulator.
@@ -74,6 +76,7 @@ impl Config {
             restart_limit: 9,
             any_software: false,
             copies_inputs: false,
+            has_inputs: false,
             seed,
             rules: Rules::ALL,
         }

@@ -13,6 +13,7 @@ use crate::crowding::Crowding;
 use crate::deadlock::Deadlock;
 use crate::disk_search::DiskSearch;
 use crate::failures::Failures;
+use crate::leavers;
 use crate::lossy::LossyLinks;
 use crate::names::Names;
 use crate::nodes::Phase;
@@ -28,6 +29,7 @@ use crate::shifts::Shifts;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
 use crate::values::Comparison;
+use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, Time, View, view};
 
@@ -53,6 +55,7 @@ pub struct Coordinator {
     shifts: Shifts,
     values: Comparison,
     names: Names,
+    vouching: Vouching,
     collection: Collection,
 }
 
@@ -90,6 +93,7 @@ impl Coordinator {
             shifts: Shifts::default(),
             values: Comparison::default(),
             names: Names::default(),
+            vouching: Vouching::default(),
             collection,
             run,
         };
@@ -200,14 +204,10 @@ impl Coordinator {
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
             |this| this.deadlock.poll(&mut this.run),
-            |this| {
-                if this.run.leavers.is_overdue(&mut this.run.clock) {
-                    this.run.note(Change::MustRollBack);
-                }
-            },
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| this.relocation.poll(&mut this.run),
+            |this| leavers::poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
@@ -222,7 +222,12 @@ impl Coordinator {
                     this.saves.announce_if_due(&mut this.run);
                 }
             },
-            |this| this.collection.poll(&mut this.run),
+            |this| this.vouching.poll(&mut this.run),
+            |this| {
+                if this.vouching.allows_collection(&this.run) {
+                    this.collection.poll(&mut this.run);
+                }
+            },
         ];
         let refuse: &[fn(&mut Self)] = &[|this| Failures::end_for_finding(&mut this.run)];
         let steps = if self.run.record.finding.is_some() { refuse } else { compute };
@@ -234,6 +239,7 @@ impl Coordinator {
         }
         self.collection.record_time(&mut self.run);
         let run = &mut self.run;
+        leavers::record(run);
         if run.outcome().is_some() {
             run.outbox.close();
         }
@@ -308,6 +314,7 @@ impl Coordinator {
                     self.recovery.work_lost();
                     self.saves.await_replay(&self.run, node, prefix);
                 }
+                self.vouching.node_restarted(node);
                 self.collection.node_restarted();
                 self.saves.interrupt();
                 self.partition.forget(node);
@@ -420,6 +427,7 @@ impl Coordinator {
             self.shifts.repeat_orders();
             self.saves.interrupt();
             self.deadlock.disturb();
+            self.vouching.ask_again();
             self.collection.count_again();
         }
         for node in machine.folders.into_iter().filter(|&node| usize::from(node) < MAX_NODES) {
@@ -511,7 +519,7 @@ impl Coordinator {
         self.pass_on_changes();
         let (run, node) = (&mut self.run, instance.node);
         // What a replaced process has sent may still be in use.
-        if !run.is_current(instance) && !matches!(report, Report::Spoilt(_)) {
+        if !run.is_current(instance) && !matches!(report, Report::Spoilt(_) | Report::Unchecked) {
             if let (Report::Saved(ack), false) = (report, run.config.rules.on(Rule::Fencing)) {
                 self.saves.saved(run, ack);
             }
@@ -548,8 +556,9 @@ impl Coordinator {
             Report::Readout(readout) => run.readout.update(readout),
             Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
             Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
-            // The driver keeps the part, and answers the node.
-            Report::Exported(_) => {}
+            Report::Exported(part) => self.vouching.exported(run, node, part),
+            Report::Vouched(round) => self.vouching.vouched(node, round),
+            Report::Unchecked => run.leavers.unchecked(instance),
             // The node's own agent answers this.
             Report::Sealing(_) => {}
             Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),

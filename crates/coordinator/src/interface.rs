@@ -145,6 +145,8 @@ pub enum Action {
     Order(MachineId, Instance, Order),
     /// Pass an order to every process of this epoch.
     Broadcast(u64, Order),
+    /// Give this early part of a process its copies, and answer it with [`Order::Kept`]. It may be repeated meanwhile.
+    Keep(MachineId, Instance, u64),
     /// Every node has delivered its part. Gather them, and answer [`Event::Collected`] or [`Event::CollectFailed`].
     /// If a node is lost meanwhile, it is restarted and this comes again.
     Collect(Vec<(MachineId, Instance)>),

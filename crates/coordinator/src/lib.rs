@@ -57,6 +57,7 @@ mod trouble;
 mod values;
 mod view;
 mod vigil;
+mod vouching;
 mod walks;
 
 pub use config::{Config, SaveEvery};

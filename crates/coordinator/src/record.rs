@@ -74,6 +74,9 @@ pub struct Record {
     /// Whether all of the run's saves were made under 0.5.0 or later.
     #[serde(default)]
     pub(crate) began_since_0_5: bool,
+    /// Whether nodes may hold what a replaced process sent, whose machine has yet to vouch for its inputs.
+    #[serde(default)]
+    pub(crate) has_leavers: bool,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.

@@ -103,7 +103,7 @@ impl Run {
             outbox: Outbox::default(),
             hosts: Hosts::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
-            leavers: Leavers::default(),
+            leavers: Leavers::new(&record),
             walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
@@ -348,11 +348,12 @@ impl Run {
         if self.nodes[node].phase == Phase::Unplaced {
             return;
         }
+        let had_run = self.nodes[node].may_have_run() && self.is_in_layout(node) && !self.is_resharding();
         if let Some(machine) = self.machine_of(node) {
             self.outbox.push(Action::Kill(machine, self.instance(node)));
             let has_process = self.nodes[node].process.is_some() && self.hosts.is_connected(machine);
-            if self.config.copies_inputs && has_process && self.nodes[node].may_have_run() {
-                self.leavers.add(self.instance(node), machine, now);
+            if self.config.copies_inputs && had_run {
+                self.leavers.add(self.instance(node), has_process.then_some(machine), now);
             }
         }
         let dir = self.nodes[node].dir.clone();
@@ -363,11 +364,7 @@ impl Run {
         let assignment = self.assignment_mut(node);
         assignment.incarnation += 1;
         assignment.counters = Counters::default();
-        self.note(Change::Restarted {
-            node,
-            prefix: old.status.prefix,
-            had_run: old.may_have_run() && self.is_in_layout(node) && !self.is_resharding(),
-        });
+        self.note(Change::Restarted { node, prefix: old.status.prefix, had_run });
         self.clock.wake_at(now);
     }
 

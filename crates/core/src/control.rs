@@ -199,6 +199,8 @@ pub enum Order {
     Release(RunLayout),
     /// From the node's own agent, the answer to [`Report::Sealing`]: the run's inputs are unchanged.
     Seal(u64),
+    /// Answer with [`Report::Vouched`] and this number.
+    Vouch(u64),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.
@@ -415,4 +417,8 @@ pub enum Report {
     /// From the node's host: its machine's copy of an input is not as it should be. The run fails, and all work since its
     /// last save is in doubt, on any machine.
     Spoilt(String),
+    /// The answer to [`Order::Vouch`]. The node's host passes it on only once it has checked the inputs.
+    Vouched(u64),
+    /// From the host of a node that has ended: its machine's copies of the inputs could not be shown to be sound.
+    Unchecked,
 }

@@ -318,6 +318,23 @@ fn nothing_comes_of_a_version_from_another_walk_even_if_its_writer_and_first_rea
     }
 }
 
+/// The owner's machine checks its inputs for a save only once, so what it computes later may have rot in it.
+#[test]
+fn a_cut_has_no_task_whose_input_was_written_after_its_owners_cut() {
+    let mut cluster = Cluster::new(2, 8);
+    cluster.nodes[0].engine.cut(1);
+    cluster.task(1, &[], 0);
+    cluster.task(0, &[0], 1);
+    for Node { batch, engine, .. } in &mut cluster.nodes {
+        engine.apply(batch);
+    }
+    cluster.run_workers();
+    let reader = &mut cluster.nodes[1].engine;
+    reader.cut(1);
+    let Some(Action::Save { cut, .. }) = reader.poll_action() else { panic!("it has taken no cut") };
+    assert_eq!((cut.tasks, reader.counters().tasks_done), (0, 1));
+}
+
 #[test]
 fn versions_that_change_nodes_do_not_pile_up_behind_a_slow_reader() {
     const BYTES: usize = 64 << 10;

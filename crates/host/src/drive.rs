@@ -13,6 +13,8 @@ pub enum Step {
     ToAll(Command),
     /// Store the coordinator's record durably.
     Persist(Box<Record>),
+    /// Keep this early part of a process.
+    Keep(MachineId, Instance, u64),
     /// Gather these nodes' parts of the results.
     Collect(Vec<(MachineId, Instance)>),
     /// Add a line to the run's log.
@@ -32,6 +34,7 @@ impl From<Action> for Step {
             Action::Order(machine, instance, order) => Step::To(machine, Command::Order(instance, order)),
             Action::Broadcast(epoch, order) => Step::ToAll(Command::Broadcast(epoch, order)),
             Action::Persist(record) => Step::Persist(record),
+            Action::Keep(machine, instance, part) => Step::Keep(machine, instance, part),
             Action::Collect(parts) => Step::Collect(parts),
             Action::Log(line) => Step::Log(line),
             Action::End(outcome) => Step::End(outcome),

@@ -163,8 +163,8 @@ impl Node {
         if !said.is_empty() {
             how += &format!(". Its last output:\n{said}");
         }
-        if self.setup.reread.is_some() {
-            self.inputs_hold().await;
+        if self.setup.reread.is_some() && !self.inputs_hold().await {
+            (self.sink)(Event::Report(self.instance, Report::Unchecked));
         }
         self.exited(signalled, how);
         // These may be what has filled the disk, and the node may restart elsewhere or never.
@@ -316,7 +316,7 @@ impl Node {
 /// Whether a report lets something outlive the node's process. Nothing may, unless the inputs are still unchanged.
 fn vouches_for_inputs(report: &Report) -> bool {
     match report {
-        Report::Sealing(_) | Report::Exported(_) | Report::Computed | Report::Delivered => true,
+        Report::Sealing(_) | Report::Exported(_) | Report::Vouched(_) | Report::Computed | Report::Delivered => true,
         // Its save was vouched for before its seal.
         Report::Saved(_) | Report::Copied { .. } | Report::SaveFailed { .. } => false,
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
@@ -324,7 +324,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
-        Report::Spoilt(_) | Report::LateTiles(_) => false,
+        Report::Spoilt(_) | Report::Unchecked | Report::LateTiles(_) => false,
     }
 }
 

@@ -1,6 +1,7 @@
-//! The reports that a node repeats until they are answered, and that count only once its inputs have been checked.
+//! The reports of a working node that count only once its inputs have been checked.
 //!
-//! A check may take far longer than the pause between two repeats, so each question gets only one.
+//! It repeats some until they are answered. A check may take far longer than the pause between two repeats, so each
+//! question gets only one.
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -9,7 +10,7 @@ use tokio::sync::mpsc;
 
 /// Whether a report is such a question.
 pub(super) fn is_question(report: &Report) -> bool {
-    matches!(report, Report::Sealing(_) | Report::Exported(_))
+    matches!(report, Report::Sealing(_) | Report::Exported(_) | Report::Vouched(_))
 }
 
 /// Gives `pass` those of one node's questions whose `check` holds, until no more can come.

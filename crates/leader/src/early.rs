@@ -7,9 +7,9 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use ledgerline_api::{Reply, RunId};
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{Event, Instance, MachineId, Record};
+use ledgerline_coordinator::{Instance, MachineId, Record};
 use ledgerline_core::SaveId;
-use ledgerline_core::control::{Order, Report};
+use ledgerline_core::control::Order;
 use ledgerline_host::Command;
 use ledgerline_registry::session::{Ask, Down, Presence, Wanted};
 use ledgerline_registry::{Edit, Registry, Run};
@@ -59,9 +59,8 @@ impl EarlyParts {
         }
     }
 
-    /// If the event is a node's request to keep a part, sets about that.
-    pub fn note(&mut self, machine: MachineId, event: &Event) {
-        let &Event::Report(instance @ Instance { node, .. }, Report::Exported(part)) = event else { return };
+    /// Sets about keeping a node's part, unless that is under way.
+    pub fn keep(&mut self, machine: MachineId, instance @ Instance { node, .. }: Instance, part: u64) {
         while let Some(done) = self.tasks.try_join_next() {
             self.numbers.remove(&done.expect("the task neither panics nor is aborted"));
         }
@@ -210,9 +209,7 @@ impl Leader {
 
     pub(super) fn early_parts(&self, id: RunId) -> Result<Reply, String> {
         self.with_run(id, |live, _, run| {
-            let held = Vec::from_iter(
-                run.early_parts.iter().filter(|_| !run.has_spoilt_exports).map(|&part| (part, live.sources(part))),
-            );
+            let held = Vec::from_iter(run.early_parts.iter().map(|&part| (part, live.sources(part))));
             // A new leader learns who holds what only as the machines dial it.
             if held.iter().any(|(part, sources)| sources.is_empty() && live.out_of_reach(*part).is_none()) {
                 return Ok(Reply::Later("a machine that may hold some of the run's exports has yet to answer".into()));

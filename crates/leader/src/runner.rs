@@ -13,7 +13,6 @@ use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
-use ledgerline_core::control::Report;
 use ledgerline_core::{Incarnation, NodeId, TileId};
 use ledgerline_host::Command;
 use ledgerline_host::drive::{self, Step};
@@ -99,7 +98,7 @@ pub fn launch(
     config.patience = config.patience.max(leader.policy.silence);
     let repairs = !run.is_under_way();
     config.machines = machines_needed(registry, run.copies(), repairs);
-    config.copies_inputs = !repairs;
+    (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
     let mut coordinator = match record.cloned() {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
@@ -133,7 +132,6 @@ pub fn launch(
         persisting: None,
         collecting: None,
         has_met_gap: false,
-        is_spoilt: false,
         logging: None,
         parts: Vec::new(),
         superfluous: BTreeSet::new(),
@@ -186,8 +184,6 @@ struct Runner {
     collecting: Option<AbortOnDropHandle<Collected>>,
     /// Whether the run has gone back to its save for exports that no part has. If they still lack, that save has their tasks.
     has_met_gap: bool,
-    /// Whether a machine has found its copy of an input damaged. What came of that may be in any machine's early parts.
-    is_spoilt: bool,
     logging: Option<BoxFuture<'static, ()>>,
     collection: Arc<Collection>,
     early: EarlyParts,
@@ -268,11 +264,7 @@ impl Runner {
             Input::Events(machine, events) => {
                 for event in events {
                     match event.for_coordinator(machine) {
-                        Ok(event) => {
-                            self.is_spoilt |= matches!(event, Event::Report(_, Report::Spoilt(_)));
-                            self.early.note(machine, &event);
-                            self.gate.pass(event).into_iter().for_each(|event| self.handle(event));
-                        }
+                        Ok(event) => self.gate.pass(event).into_iter().for_each(|event| self.handle(event)),
                         Err((source, line)) => self.printed(source, &line),
                     }
                 }
@@ -362,6 +354,7 @@ impl Runner {
                     let persist = self.commit(Edit::Record(self.id, record));
                     self.persisting = Some(redone.then(|_| persist).boxed());
                 }
+                Step::Keep(machine, instance, part) => self.early.keep(machine, instance, part),
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
@@ -499,11 +492,6 @@ impl Runner {
             return self.leader.repair_ended(self.id, &outcome);
         }
         OptionFuture::from(self.logging.take()).await;
-        if self.is_spoilt && outcome != Outcome::Complete {
-            self.early.tasks.shutdown().await;
-            OptionFuture::from(self.persisting.take()).await;
-            self.leader.commit(Edit::Spoilt(self.id)).await;
-        }
         if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
             self.leader.commit(redone).await;
         }

@@ -129,7 +129,6 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
         last_view: None,
-        has_spoilt_exports: false,
     };
     sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
     Ok(run)

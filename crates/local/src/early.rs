@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ledgerline_api::options::RunOptions;
-use ledgerline_coordinator::{self as coordinator, Instance, MachineId, SaveEvery};
+use ledgerline_coordinator::{Instance, MachineId, SaveEvery};
 use ledgerline_core::SaveId;
-use ledgerline_core::control::{EARLY_FOLDER, Order, Report, early_part};
+use ledgerline_core::control::{EARLY_FOLDER, Order, early_part};
 use ledgerline_files::{about, create_durably, sync};
 use ledgerline_host::Command;
 use ledgerline_results::{self as results, Folder};
@@ -44,11 +44,8 @@ impl EarlyParts {
         Self { disks: disks.into(), folders, numbers, answers, mending, turn }
     }
 
-    /// If the event is a node's request to keep a part, sets about that.
-    pub fn note(&mut self, machine: MachineId, event: &coordinator::Event) {
-        let &coordinator::Event::Report(instance @ Instance { node, .. }, Report::Exported(part)) = event else {
-            return;
-        };
+    /// Sets about keeping a node's part, unless that is under way.
+    pub fn keep(&mut self, machine: MachineId, instance @ Instance { node, .. }: Instance, part: u64) {
         if !self.numbers.insert(part) {
             return;
         }

@@ -232,10 +232,7 @@ impl Launcher {
                 _ = self.events.recv_many(&mut batch, usize::MAX) => {
                     for (machine, event) in batch.drain(..) {
                         match event.for_coordinator(machine) {
-                            Ok(event) => {
-                                self.early.note(machine, &event);
-                                self.handle(event);
-                            }
+                            Ok(event) => self.handle(event),
                             Err((source, line)) => self.show(source, line),
                         }
                     }
@@ -279,6 +276,7 @@ impl Launcher {
                         self.persisting =
                             Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));
                     }
+                    Step::Keep(machine, instance, part) => self.early.keep(machine, instance, part),
                     Step::Collect(parts) => self.collect(&parts).await?,
                     Step::Log(line) => self.log(line),
                     Step::End(outcome) => return Err(Ended(outcome)),

@@ -186,6 +186,7 @@ impl<K: Named> Node<K> {
             }
             // The driver writes the early parts, and holds a seal back for them and for the agent's word.
             Order::Kept(..) | Order::Seal(_) => {}
+            Order::Vouch(round) => self.out.report(Report::Vouched(round)),
             Order::Probe(number) => self.answer_probe(number),
             Order::Hold => self.hold(),
             Order::Release(layout) => self.release(layout),

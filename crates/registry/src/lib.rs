@@ -158,8 +158,6 @@ pub enum Edit {
     RemoveUnknown(RunId),
     /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
     Swept(BTreeSet<Blob>),
-    /// A run's early parts so far may hold what was computed from a damaged input.
-    Spoilt(RunId),
 }
 
 impl Registry {
@@ -284,10 +282,6 @@ impl Registry {
             Edit::Redone(id, parts) => {
                 let mut early = early::EarlyParts::of(self.runs.get_mut(&id)?);
                 parts.iter().for_each(|part| early.forget(part));
-            }
-            Edit::Spoilt(id) => {
-                let run = self.runs.get_mut(&id)?;
-                run.has_spoilt_exports = !run.early_parts.is_empty();
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),

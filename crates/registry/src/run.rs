@@ -80,9 +80,6 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
-    /// Whether it has failed for a damaged input after it had made some. Nothing says which of their pieces are sound.
-    #[serde(default)]
-    pub has_spoilt_exports: bool,
     /// How it was shown when it last ended, from when it is resumed until it starts again.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
@@ -183,21 +180,9 @@ impl Run {
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }
 
-    /// Refuses a run that can't go on rightly.
-    pub fn check_resumable(&self) -> Result<(), String> {
-        if self.has_spoilt_exports {
-            return Err(
-                "its early exports may have been computed from a damaged input, and a result could keep some of \
-                        that. Its saves stay untouched until `rm`: submit the run again"
-                    .into(),
-            );
-        }
-        self.check_release()
-    }
-
-    /// The same after an upgrade. A script gets each machine's module, whose values may differ
+    /// Refuses a run that can't go on rightly after an upgrade. A script gets each machine's module, whose values may differ
     /// from those in the saves and exports of an earlier one.
-    fn check_release(&self) -> Result<(), String> {
+    pub fn check_resumable(&self) -> Result<(), String> {
         let package = &self.spec.package;
         package.check_release()?;
         let has_old_work = |it: &Record| it.began_before_0_5() && (it.may_have_saves() || !self.early_parts.is_empty());

@@ -202,6 +202,7 @@ impl World {
                 }
                 (0..self.machines.len()).for_each(|machine| self.tell_agent(machine, action.clone()));
             }
+            Action::Keep(..) => unreachable!("no simulated program exports early"),
             Action::Collect(parts) => {
                 self.moment(Moment::Collect);
                 self.registry.collecting.clone_from(&parts);

@@ -165,9 +165,8 @@ fn rot_in_a_laid_out_file_fails_the_run_which_resumes_from_a_sound_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rot_in_a_laid_out_file_is_missed_if_its_machine_is_lost_before_the_next_save() {
-    assert_eq!(sum_after_rot_and_loss("replay"), 1 + 2 + 3 + 4, "known issue");
+fn rot_on_a_machine_that_is_lost_before_the_next_save_is_not_replayed_from() {
+    assert_eq!(sum_after_rot_and_loss("replay"), 1 + 2 + 3 + 4);
 }
 
 #[test]
@@ -186,39 +185,41 @@ fn rot_on_a_machine_that_is_drained_fails_the_run() {
 }
 
 #[test]
-fn early_exports_that_may_have_rot_in_them_reach_no_result() {
+fn no_early_export_has_another_machines_rot_in_it_and_the_run_resumes() {
     let scene = Scene::new();
     fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
-    let (cluster, _) = run_on_rotten_rain(&scene, "replay");
-    let is_shown = || {
+    let (cluster, machine) = run_until_step_1(&scene, "replay");
+    wait_for("the sound export", || {
         cluster.ask("ana", "fetch 1 --out out");
-        scene.path("out/ledgerline-partial/sum-3.bin").exists()
-    };
-    wait_for("the export", || is_shown().then_some(()));
+        scene.path("out/ledgerline-partial/sum-1.bin").exists().then_some(())
+    });
+    spoil_rain_and_go_on(&scene, &cluster, machine);
+    cluster.ask("ana", "wait 1 --out out").says(1, &["rain has changed or been damaged"]);
+    let is_ready = |step| scene.path(&format!("out/ledgerline-partial/sum-{step}.bin")).exists();
+    assert_eq!([1, 2, 3].map(is_ready), [true, false, false]);
     fs::remove_dir(scene.path("signs/brake-3")).unwrap();
-    cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
-    assert!(!is_shown());
-    cluster.ask("ana", "resume 1").says(2, &["computed from a damaged input", "submit the run again"]);
-    assert_eq!(cluster.json("ana", "ps 1 --json")["resumable"], false);
-    assert_eq!(sum_of(&scene, &cluster, "submit --nodes 2 ./model rain"), 1 + 2 + 3 + 4);
-    assert_eq!(fs::read(scene.path("out/sum-3.bin")).unwrap(), 6_u64.to_le_bytes());
+    assert_all_sums(&scene, &cluster, "resume 1");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rot_that_nobody_finds_stays_in_an_early_export_through_a_roll_back() {
-    let scene = Scene::new();
-    fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
-    let (cluster, machine) = run_on_rotten_rain(&scene, "roll-back");
-    wait_for("the export", || {
-        cluster.ask("ana", "fetch 1 --out out");
-        scene.path("out/ledgerline-partial/sum-3.bin").exists().then_some(())
-    });
-    cluster.kill(&[machine]);
-    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
-    let ended = cluster.ask("ana", "wait 1 --out out");
-    assert!(!ended.output.contains("twice"), "known issue: the run can't be fetched");
-    assert_eq!(sum_of(&scene, &cluster, "fetch 1"), 1 + 2 + 3 + 4);
+fn rot_that_nobody_finds_reaches_no_early_export() {
+    for recovery in ["replay", "roll-back"] {
+        let scene = Scene::new();
+        fs::create_dir_all(scene.path("signs/early-sum")).unwrap();
+        let (cluster, machine) = run_until_step_1(&scene, recovery);
+        signal(cluster.machines[machine].pid, libc::SIGSTOP);
+        spoil_rain_and_go_on(&scene, &cluster, machine);
+        wait_for_step(&scene, 3);
+        cluster.kill(&[machine]);
+        fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+        assert_all_sums(&scene, &cluster, "wait 1");
+    }
+}
+
+fn assert_all_sums(scene: &Scene, cluster: &StandIn, command: &str) {
+    assert_eq!(sum_of(scene, cluster, command), 1 + 2 + 3 + 4);
+    let sums = [1, 2, 3, 4].map(|step| fs::read(scene.path(&format!("out/sum-{step}.bin"))).unwrap());
+    assert_eq!(sums, [1, 3, 6, 10].map(u64::to_le_bytes));
 }
 
 fn sum_after_rot_and_loss(recovery: &str) -> u64 {
@@ -236,26 +237,39 @@ fn sum_of(scene: &Scene, cluster: &StandIn, command: &str) -> u64 {
 
 /// A run that waits after step 3 of 4, and the machine on which node 1 has read rotten rain since step 2.
 fn run_on_rotten_rain<'a>(scene: &'a Scene, recovery: &str) -> (StandIn<'a>, usize) {
+    let (cluster, machine) = run_until_step_1(scene, recovery);
+    spoil_rain_and_go_on(scene, &cluster, machine);
+    wait_for_step(scene, 3);
+    (cluster, machine)
+}
+
+fn wait_for_step(scene: &Scene, step: u32) {
+    wait_for("a step", || scene.path(&format!("signs/reached-{step}")).exists().then_some(()));
+}
+
+/// A run that waits after step 1, and the machine of node 1, which reads the rain.
+fn run_until_step_1<'a>(scene: &'a Scene, recovery: &str) -> (StandIn<'a>, usize) {
     let cluster = StandIn::up(scene, "--machines 4 --cores 1");
     let (program, signs) = (example("rain_total"), scene.path("signs"));
     scene.script("model", &format!("exec '{}' 4 $1 '{}'", program.display(), signs.display()));
     ["brake-1", "brake-3"].iter().for_each(|sign| fs::create_dir_all(signs.join(sign)).unwrap());
     fs::write(scene.path("rain"), "1").unwrap();
     cluster.json("ana", &format!("submit --nodes 2 --save-every 1000 --audit 0 --recovery {recovery} ./model rain"));
-    let after = |step: u32| wait_for("a step", || signs.join(format!("reached-{step}")).exists().then_some(()));
-    after(1);
+    wait_for_step(scene, 1);
     let name =
         wait_for("its place", || cluster.json("ana", "ps 1 --json")["nodes"][1]["machine"].as_str().map(String::from));
     let machine = cluster.machines.iter().position(|it| name == it.name).unwrap();
+    (cluster, machine)
+}
+
+fn spoil_rain_and_go_on(scene: &Scene, cluster: &StandIn, machine: usize) {
     let mut files = walkdir::WalkDir::new(cluster.machines[machine].dir.join("runs/1/files")).into_iter().flatten();
     let rain = files.find(|file| file.file_name() == "rain").unwrap().into_path();
     fs::set_permissions(&rain, fs::Permissions::from_mode(0o755)).unwrap();
     let file = fs::File::options().write(true).open(&rain).unwrap();
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(b"9", 0).and_then(|()| file.set_modified(modified)).unwrap();
-    fs::remove_dir(signs.join("brake-1")).unwrap();
-    after(3);
-    (cluster, machine)
+    fs::remove_dir(scene.path("signs/brake-1")).unwrap();
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod copies;
 mod doubts;
 mod faults;
+mod inputs;
 mod machines;
 mod races;
 mod shares;

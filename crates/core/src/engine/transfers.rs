@@ -62,6 +62,8 @@ struct Link {
     /// The highest prefix that the peer has been sent.
     told: Position,
     progress_due: bool,
+    /// The newest cut that the peer has been told of since the link last broke.
+    cut_told: u64,
     /// Whether the peer is in the list of those with something to be sent.
     listed: bool,
     /// Whether anything has been asked of it or by it since the link last broke.
@@ -167,11 +169,18 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                 send(peer, Message::Want(Route::Owner, std::mem::take(&mut link.wants)), None);
             }
             if std::mem::take(&mut link.progress_due) {
-                link.told = prefix;
+                (link.told, link.cut_told) = (prefix, save);
                 send(peer, Message::Progress { prefix, save }, None);
             }
         }
-        self.transfers.outbox.drain(..).for_each(|(peer, message, pin)| send(peer, message, pin));
+        for (peer, message, pin) in self.transfers.outbox.drain(..) {
+            // A save vouches for this machine's inputs only up to its cut, so no later version may get into the peer's.
+            let link = &mut self.transfers.links[usize::from(peer)];
+            if matches!(message, Message::Have(..)) && std::mem::replace(&mut link.cut_told, save) < save {
+                send(peer, Message::Progress { prefix: link.told, save }, None);
+            }
+            send(peer, message, pin);
+        }
     }
 
     /// Takes a message from the newest known incarnation of `peer`.
@@ -217,6 +226,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let link = &mut self.transfers.links[usize::from(peer)];
         let active = std::mem::take(&mut link.active);
         link.wants.clear();
+        link.cut_told = 0;
         // Rule 4: a restarted owner hears nothing else from a reader that already has its copies.
         if link.told > 0 && self.config.rules.on(Rule::RepeatProgress) {
             self.transfers.list(peer).progress_due = true;

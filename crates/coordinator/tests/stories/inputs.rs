@@ -1,0 +1,151 @@
+//! Machines that each have their own copies of the inputs, and must vouch for them.
+
+use ledgerline_coordinator::*;
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Order, Report};
+
+use crate::stage::Stage;
+
+/// Three nodes that have saved, each on a machine of its own, and a spare machine.
+fn saved(has_inputs: bool) -> Stage {
+    let mut stage = Stage::new(3, 4, |config| (config.copies_inputs, config.has_inputs) = (true, has_inputs));
+    stage.save(5);
+    stage
+}
+
+fn lose(stage: &mut Stage, node: NodeId) {
+    stage.happen(Event::MachineLost(stage.nodes[&node].machine));
+}
+
+/// Moves a node, and returns the process that it leaves behind.
+fn move_away(stage: &mut Stage, node: NodeId) -> Instance {
+    let instance = stage.nodes[&node].process.instance;
+    stage.happen(Event::Move(node));
+    instance
+}
+
+fn end(stage: &mut Stage, instance: Instance) {
+    stage.happen(Event::Exited { instance, signalled: true, how: String::new(), crash: None });
+}
+
+fn elect(stage: &mut Stage) {
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    stage.connect(4);
+}
+
+fn rounds(stage: &Stage) -> Vec<u64> {
+    let number = |action: &Action| if let Action::Broadcast(_, Order::Vouch(it)) = action { Some(*it) } else { None };
+    stage.actions.iter().filter_map(number).collect()
+}
+
+/// These nodes answer the last round.
+fn vouch(stage: &mut Stage, nodes: &[NodeId]) {
+    let round = *rounds(stage).last().unwrap();
+    nodes.iter().for_each(|&node| stage.say(node, Report::Vouched(round)));
+}
+
+fn kept(stage: &Stage) -> Vec<u64> {
+    let part = |action: &Action| if let Action::Keep(.., part) = action { Some(*part) } else { None };
+    stage.actions.iter().filter_map(part).collect()
+}
+
+#[test]
+fn all_go_back_to_the_save_if_a_machine_with_inputs_gives_no_word() {
+    let roll_backs_after = |has_inputs, fault: fn(&mut Stage)| {
+        let mut stage = saved(has_inputs);
+        fault(&mut stage);
+        stage.save(9);
+        assert_eq!(stage.view().tasks_saved, 27);
+        stage.view().roll_backs
+    };
+    let silent: [fn(&mut Stage); 5] = [
+        |stage| lose(stage, 1),
+        |stage| {
+            stage.nodes.remove(&1);
+            stage.connect(4);
+        },
+        |stage| {
+            stage.nodes.remove(&1);
+            elect(stage);
+        },
+        |stage| {
+            move_away(stage, 1);
+            elect(stage);
+        },
+        |stage| {
+            let instance = move_away(stage, 1);
+            stage.happen(Event::Report(instance, Report::Unchecked));
+            end(stage, instance);
+        },
+    ];
+    assert_eq!(silent.map(|fault| roll_backs_after(true, fault)), [1; 5]);
+    assert_eq!(silent.map(|fault| roll_backs_after(false, fault)), [0; 5]);
+    let vouched_for: [fn(&mut Stage); 3] = [
+        |stage| stage.kill(1, None),
+        elect,
+        |stage| {
+            let instance = move_away(stage, 1);
+            end(stage, instance);
+            elect(stage);
+        },
+    ];
+    assert_eq!(vouched_for.map(|fault| roll_backs_after(true, fault)), [0; 3]);
+}
+
+#[test]
+fn an_early_part_is_kept_only_after_a_round_that_began_after_it() {
+    let mut stage = saved(true);
+    stage.say(0, Report::Exported(10));
+    vouch(&mut stage, &[0, 1]);
+    stage.say(1, Report::Exported(11));
+    stage.say(0, Report::Exported(10));
+    assert_eq!(kept(&stage), [0; 0]);
+    vouch(&mut stage, &[2]);
+    assert_eq!(kept(&stage), [10]);
+    stage.say(2, Report::Vouched(rounds(&stage)[0]));
+    vouch(&mut stage, &[0, 1]);
+    assert_eq!(kept(&stage), [10]);
+    vouch(&mut stage, &[2]);
+    stage.say(0, Report::Exported(10));
+    assert_eq!((kept(&stage), rounds(&stage).len()), (vec![10, 11, 10], 2));
+}
+
+#[test]
+fn an_early_part_waits_for_a_leaver_and_is_dropped_if_that_is_lost() {
+    for answers in [true, false] {
+        let mut stage = saved(true);
+        stage.say(0, Report::Exported(10));
+        let (machine, instance) = (stage.nodes[&1].machine, move_away(&mut stage, 1));
+        vouch(&mut stage, &[0, 1, 2]);
+        assert_eq!(kept(&stage), [0; 0]);
+        if answers {
+            end(&mut stage, instance);
+        } else {
+            stage.happen(Event::MachineLost(machine));
+        }
+        assert_eq!(kept(&stage), Vec::from_iter(answers.then_some(10)));
+    }
+}
+
+#[test]
+fn a_round_is_begun_again_for_a_machine_that_may_have_missed_it() {
+    let mut stage = saved(true);
+    stage.say(0, Report::Exported(10));
+    stage.connect(4);
+    assert_eq!(rounds(&stage).len(), 2);
+    vouch(&mut stage, &[0, 1, 2]);
+    assert_eq!(kept(&stage), [10]);
+}
+
+/// A node that has finished may still make a first value again for another.
+#[test]
+fn results_are_collected_only_after_a_round_that_began_after_the_last_task() {
+    let mut stage = saved(true);
+    for node in 0..3 {
+        [Report::Computed, Report::Delivered].into_iter().for_each(|report| stage.say(node, report));
+    }
+    let is_collected = |stage: &Stage| stage.actions.iter().any(|action| matches!(action, Action::Collect(_)));
+    assert!(!is_collected(&stage));
+    vouch(&mut stage, &[0, 1, 2]);
+    assert!(is_collected(&stage));
+}
