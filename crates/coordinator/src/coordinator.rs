@@ -213,6 +213,7 @@ impl Coordinator {
             Self::start_nodes,
             |this| startup::go(&mut this.run),
             |this| this.saves.confirm(&mut this.run),
+            |this| this.search.delete_leftovers(&mut this.run),
             |this| this.saves.watch_machines(&mut this.run),
             |this| {
                 if this.relocation.prepare_reshard(&mut this.run)

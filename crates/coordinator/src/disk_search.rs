@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use ledgerline_core::control::RunLayout;
+use ledgerline_core::control::{Order, RunLayout};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
@@ -56,6 +56,8 @@ pub(crate) struct DiskSearch {
     must_search: bool,
     /// Whether a search has seen all that it must, since the record last fell into doubt.
     has_seen_enough: bool,
+    /// The epoch whose nodes have been told which earlier saves they need.
+    settled_in: Option<u64>,
     pub vigil: Vigil,
 }
 
@@ -285,12 +287,30 @@ impl DiskSearch {
 
     /// Whether every folder within reach has been listed, and the record's save is surely the best of them.
     pub fn has_best_save(&self, run: &Run) -> bool {
-        let is_confirmed = run.record.tasks_in_save() == run.record.floor() && run.has_all_parts();
-        is_confirmed
+        run.record.tasks_in_save() == run.record.floor() && self.has_seen_all(run)
+    }
+
+    fn has_seen_all(&self, run: &Run) -> bool {
+        run.has_all_parts()
             && run.record.doubt.is_none()
             && self.unusable.is_empty()
             && self.unlisted.is_empty()
             && !self.unvisited.iter().any(|&(_, machine)| run.hosts.is_connected(machine))
+    }
+
+    /// Has the disks delete what earlier epochs left uncommitted, once the record's save has all its copies. Only a commit
+    /// would do so otherwise, and each start that is interrupted before one would add a save.
+    pub fn delete_leftovers(&mut self, run: &mut Run) {
+        let epoch = run.record.epoch;
+        if self.sure || self.settled_in == Some(epoch) || !run.copies_are_made() {
+            return;
+        }
+        let is_safe = self.has_seen_all(run) && run.parts_short() == 0 && !self.may_miss_a_part(run);
+        let Some(needed) = run.record.needed_saves().filter(|_| is_safe) else { return };
+        self.settled_in = Some(epoch);
+        if self.manifests.values().flatten().any(|ack| ack.save.epoch != epoch && !needed.contains(&ack.save)) {
+            run.broadcast(Order::Settled(needed));
+        }
     }
 
     /// Whether a manifest may be of a later save than the record knows of. Epochs are random, so saves of different

@@ -77,6 +77,9 @@ pub struct Record {
     /// Whether nodes may hold what a replaced process sent, whose machine has yet to vouch for its inputs.
     #[serde(default)]
     pub(crate) has_leavers: bool,
+    /// The last save before `save` that had just the tasks of [`Record::floor`].
+    #[serde(default)]
+    pub(crate) fallback: Option<SaveId>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -211,6 +214,13 @@ impl Record {
     /// No save with fewer tasks than this is ever used.
     pub fn floor(&self) -> u64 {
         self.tasks_saved.max(self.tasks_committed)
+    }
+
+    /// The saves that the run may yet go on from, if the record knows them. One that was only found on the disks may turn
+    /// out to be damaged, so until it is called saved the one before it counts too.
+    pub(crate) fn needed_saves(&self) -> Option<Vec<SaveId>> {
+        let has_fallback = self.floor() > 0 && self.tasks_in_save() > self.floor();
+        Some(self.save.into_iter().chain(if has_fallback { Some(self.fallback?) } else { None }).collect())
     }
 
     pub(crate) fn begin_epoch(&mut self, epoch: u64) {

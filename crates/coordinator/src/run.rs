@@ -376,6 +376,9 @@ impl Run {
 
     /// Makes `save`, with each node's acknowledgement in order, the one to restart from.
     pub fn use_save(&mut self, save: SaveId, layout: RunLayout, acks: &[&Ack]) {
+        if self.record.tasks_in_save() == self.record.floor() {
+            self.record.fallback = self.record.save;
+        }
         self.forget_save();
         (self.record.save, self.record.saved_layout) = (Some(save), layout);
         // Every node that uses this save gets a new probe number, by which a record from before the save is found to be

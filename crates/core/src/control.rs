@@ -201,6 +201,8 @@ pub enum Order {
     Seal(u64),
     /// Answer with [`Report::Vouched`] and this number.
     Vouch(u64),
+    /// Of earlier epochs' saves the run needs only these, so disks may delete the others.
+    Settled(Vec<SaveId>),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.

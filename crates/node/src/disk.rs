@@ -61,6 +61,8 @@ pub enum DiskJob {
     DeleteBefore(SaveId),
     /// Delete this epoch's saves that lie strictly between these numbers.
     DeleteBetween(u64, u64),
+    /// Delete other epochs' saves, but for these.
+    DeleteEarlierEpochs(Vec<SaveId>),
 }
 
 /// How a [`DiskJob`] ended.
@@ -77,7 +79,7 @@ pub enum DiskDone<K> {
     Written(Box<Writing>, Vec<Pin>),
     /// See [`DiskJob::Seal`].
     Sealed(SaveId, Result<Arc<Manifest>, StoreError>),
-    /// Either kind of deletion is done.
+    /// Any kind of deletion is done.
     Deleted,
 }
 
@@ -87,7 +89,9 @@ impl DiskJob {
         match self {
             Self::Spill(..) | Self::Unspill(..) | Self::Load { .. } => DiskLane::Spill,
             Self::Write { .. } => DiskLane::Write,
-            Self::Seal(..) | Self::DeleteBefore(_) | Self::DeleteBetween(..) => DiskLane::Sync,
+            Self::Seal(..) | Self::DeleteBefore(_) | Self::DeleteBetween(..) | Self::DeleteEarlierEpochs(_) => {
+                DiskLane::Sync
+            }
         }
     }
 
@@ -144,6 +148,10 @@ impl DiskJob {
             Self::Seal(writing, wanted) => DiskDone::Sealed(writing.save(), writing.seal(store, wanted)),
             Self::DeleteBefore(save) => {
                 store.committed(save);
+                DiskDone::Deleted
+            }
+            Self::DeleteEarlierEpochs(kept) => {
+                store.settled(kept);
                 DiskDone::Deleted
             }
             Self::DeleteBetween(after, before) => {

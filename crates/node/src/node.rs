@@ -179,6 +179,7 @@ impl<K: Named> Node<K> {
             Order::Save(number) if matches!(self.phase, Phase::Resharding(_)) => self.reshard_as(number),
             Order::Save(number) => self.engine.cut(number),
             Order::Abandoned { after, before } => self.saves.abandoned(after, before),
+            Order::Settled(needed) => self.saves.settled(needed),
             Order::Committed(save) => self.committed(save),
             Order::Name(tiles) => {
                 let names = tiles.into_iter().filter_map(|tile| Some((tile, self.name_of(tile)?.to_owned())));

@@ -122,6 +122,10 @@ impl Saves {
         self.delete(DiskJob::DeleteBetween(after, before));
     }
 
+    pub fn settled(&mut self, needed: Vec<SaveId>) {
+        self.delete(DiskJob::DeleteEarlierEpochs(needed));
+    }
+
     pub fn offered(&mut self, session: ChannelId, save: SaveId, out: &mut Outbox) {
         if let Some(owner) = self.channels.far_end(session) {
             self.wait_for_room(owner, save, Waiter::Session(session), out);

@@ -13,12 +13,14 @@ use crate::shelf::Shelf;
 use crate::{Caller, Draft, Fs, Key, StoreError};
 
 /// What the coordinator has said about this epoch's saves.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Verdicts {
     /// The newest committed save's number, or 0.
     committed: u64,
     /// The saves strictly between these numbers will never commit.
     abandoned: (u64, u64),
+    /// The saves of other epochs that the run still needs, once it has said which.
+    needed: Option<Vec<SaveId>>,
 }
 
 /// A node's own saves, and those of the nodes that it backs up. Threads may share it.
@@ -103,7 +105,7 @@ impl Store {
     }
 
     /// Deletes what came before a committed save. A save of an earlier epoch deletes nothing: until this epoch
-    /// commits its first, any of them may turn out to be the one to restart from.
+    /// commits its first, or is [settled](Self::settled), any of them may turn out to be the one to restart from.
     pub fn committed(&self, save: SaveId) {
         if save.epoch == self.me.epoch {
             self.judge(|verdicts| verdicts.committed = verdicts.committed.max(save.number));
@@ -114,6 +116,11 @@ impl Store {
     /// by itself: a save that it has acknowledged may have committed unheard.
     pub fn abandoned(&self, after: u64, before: u64) {
         self.judge(|verdicts| verdicts.abandoned = verdicts.abandoned.max((after, before)));
+    }
+
+    /// Deletes other epochs' saves but for those that are `needed`.
+    pub fn settled(&self, needed: Vec<SaveId>) {
+        self.judge(|verdicts| verdicts.needed = Some(needed));
     }
 
     pub(crate) fn shelf(&self, owner: NodeId) -> Arc<Shelf> {
@@ -162,9 +169,9 @@ impl Store {
     }
 
     fn is_obsolete(&self, save: SaveId) -> bool {
-        let Verdicts { committed, abandoned: (after, before) } = *self.verdicts.lock();
+        let Verdicts { committed, abandoned: (after, before), ref needed } = *self.verdicts.lock();
         if save.epoch != self.me.epoch {
-            return committed > 0;
+            return committed > 0 || needed.as_ref().is_some_and(|needed| !needed.contains(&save));
         }
         save.number < committed || (after < save.number && save.number < before && save.number != committed)
     }

@@ -246,3 +246,51 @@ fn a_trace_of_a_save_that_the_record_does_not_know_makes_it_wait_for_any_two_mac
     assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
     assert!(stage.view().error.unwrap().contains("Bring back m1, m4"));
 }
+
+#[test]
+fn an_interrupted_reshards_save_is_deleted_once_the_old_one_has_its_copies_unless_the_record_is_lost() {
+    let all: [(_, &[NodeId]); 2] = [(0, &[0]), (1, &[1])];
+    let settled = |stage: &Stage| {
+        let base =
+            |it: &Action| if let Action::Broadcast(_, Order::Settled(base)) = it { Some(base.clone()) } else { None };
+        Vec::from_iter(stage.actions.iter().filter_map(base))
+    };
+    for has_record in [true, false] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.save(5);
+        let save = stage.announced().unwrap();
+        (stage.on_disks, stage.slow_to_copy) = (whole(save, 5).into(), true);
+        for nodes in [3, 4] {
+            stage.config.nodes = nodes;
+            let record = stage.record.clone().filter(|_| has_record || nodes == 3);
+            elect(&mut stage, record, 2, &all);
+            let epoch = stage.nodes[&0].process.instance.epoch;
+            stage.on_disks.push(part(SaveId { epoch, number: 1 }, nodes, 0, 3));
+        }
+        stage.copy(0);
+        assert!(settled(&stage).is_empty());
+        stage.copy(1);
+        stage.wait(5);
+        assert_eq!(settled(&stage), Vec::from_iter(has_record.then_some([save])));
+    }
+}
+
+#[test]
+fn the_last_confirmed_save_outlasts_reshards_of_one_that_was_only_found() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let confirmed = stage.announced().unwrap();
+    stage.work(8);
+    stage.wait(1);
+    let found = stage.announced().unwrap();
+    stage.on_disks = [whole(confirmed, 5), whole(found, 8)].concat();
+    for nodes in [3, 4] {
+        stage.config.nodes = nodes;
+        let record = stage.record.clone();
+        elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+        let epoch = stage.nodes[&0].process.instance.epoch;
+        stage.on_disks.push(part(SaveId { epoch, number: 1 }, nodes, 0, 3));
+    }
+    let is_it = |it: &Action| matches!(it, Action::Broadcast(_, Order::Settled(kept)) if *kept == [found, confirmed]);
+    assert!(stage.actions.iter().any(is_it));
+}

@@ -349,16 +349,15 @@ fn bytes_that_a_save_reuses_are_checked_on_the_disk_and_not_in_the_page_cache() 
     }
 }
 
-/// Each resume or reshard is an epoch, and a disk can't tell whether an earlier one's save has committed.
+/// Each resume or reshard is an epoch.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_epochs_that_never_commit_leave_at_most_three_saves() {
+fn epochs_that_never_commit_leave_only_their_base_and_the_last_save() {
     let mut node = Pair::new().owner;
     node.write(id(1), &three()).unwrap();
     for epoch in EPOCH + 1..EPOCH + 8 {
         node = Node::on(node.fs.clone(), Caller { epoch, ..node.me }, node.rules);
-        node.store.committed(id(1));
         node.write(SaveId { epoch, number: 1 }, &[tile(epoch, 1000)]).unwrap();
+        node.store.settled(vec![id(1)]);
+        assert!(node.store.acks().iter().map(|ack| ack.save).eq([SaveId { epoch, number: 1 }, id(1)]));
     }
-    assert!(node.saves().len() <= 3, "known issue: all stay until one commits");
 }
