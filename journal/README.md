@@ -275,11 +275,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
 - [A copy that could not be made held up a move for ever](bug-rot-held-up-a-move-for-ever.md)
 - [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
+- [Rot on a machine that was then lost reached results and early exports](bug-rot-on-a-lost-machine.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
 - [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
 - [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
 - [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
+- [Interrupted reshards each left a save on the disks](bug-saves-piled-up.md)
 - [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)
 - [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
 - [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)

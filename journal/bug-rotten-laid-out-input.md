@@ -18,9 +18,4 @@ ask together share one pass. With that, a copy's time of change is not compared.
 
 **Cost.** Each machine reads all of a run's shipped files once or twice a save, also those parts that no node maps. Give very large inputs with `--shared`.
 
-**What stays.** A file that the program may write, named as in `--log=FILE`, is not checked. Nor is a machine that rots and is then lost outright before the next save: its peers keep what it sent,
-and the only evidence was on its disk. Hashing more often shortens that time and can't end it. Only forgetting all since the save is safe, which `--recovery roll-back` does. As the default it would
-end replay after the loss of any machine, since every run ships files. `sum_after_rot_and_loss` in crates/cli/tests/standing/own_folder.rs shows both.
-
-Even a roll-back keeps the early exports since the save, as a model testing this found. The redone pieces then have other bytes, and `fetch` refuses the run. What is left to try: give up the
-unsaved parts at every roll-back and resume, as is done when one is lost. A part of a new process that is given up by mistake is a loss on a common path, so that needs the simulator to know of early exports first.
+**What stays.** A file that the program may write, named as in `--log=FILE`, is not checked. A machine that rots and is then lost before the next save was [mended later](bug-rot-on-a-lost-machine.md).

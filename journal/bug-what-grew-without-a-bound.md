@@ -10,10 +10,7 @@ parts is found some saves later. Test: `lost_copies_are_made_at_once_and_the_oth
 kept them all. Removals now add none beyond 65,536. Machines that are up delete their copies at `rm` anyway, and one that returns deletes unlisted ones after
 `--keep-files`. Test: `removed_parts_that_are_never_swept_stay_within_a_bound`.
 
-**Interrupted reshards: open.** Seven of them, to different node counts, took a disk from 161 MB to 465 MB. Each is an epoch, and a disk deletes other epochs'
-saves only at a commit of its own. The coordinator could name the epochs that its record has left, but that record may be an old one, and the save that it
-disowns the only whole one. We wrote no fix, since the room comes back at the next commit and a mistake would lose a save.
-Test: `known_issue_epochs_that_never_commit_leave_at_most_three_saves`.
+**Interrupted reshards: [fixed later](bug-saves-piled-up.md).**
 
 **What `--memory` leaves out: open.** The walk's window narrows by what `malloc` has handed out, so 600 tasks that each capture a mapping of 1 MiB pass 200 MiB.
 Resident memory is no substitute: it includes the tiles, and most allocators keep what is freed, so waiting for the tasks would not show what they held.
