@@ -185,6 +185,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An ensemble's levels stood on the first member's ground](bug-ensemble-levels-on-the-first-members-ground.md)
 - [`submit` sent a password unasked](bug-executable-takes-a-password.md)
 - [An export that fell behind kept old versions in memory](bug-exports-fall-behind.md)
+- [A program that failed after its flow was complete](bug-failure-after-the-flow-passed.md)
 - [The restart's mark doubled a script's lines, and could be shown](bug-faults-of-the-restart-mark.md)
 - [`fetch` kept an early part that it had rejected](bug-fetch-kept-a-rejected-early-part.md)
 - [A run of fewer nodes than copies had too few copies](bug-fewer-nodes-than-copies.md)

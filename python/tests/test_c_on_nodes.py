@@ -51,6 +51,47 @@ def test_no_kernel_runs_after_the_flow_is_closed(scene, built):
     assert memoryview((folder / "sums.bin").read_bytes()).cast("i").tolist() == [150, 150]
 
 
+ENDS = r"""
+#include <sys/wait.h>
+
+static int add(const ll_view *views, size_t count, const void *arg) {
+    volatile char work[BYTES];
+    for (long at = BYTES - 1; at >= 0; at -= 2048) work[at] = 1;
+    *(int *)views[0].data += work[BYTES - 1];
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_declare_pure(flow, add);
+    ll_tile sum = ll_declare(flow, "sum", sizeof(int), 0, NULL, NULL, 0);
+    for (int step = 0; step < 3; step++) ll_task(flow, "add", add, &(ll_access){sum, LL_UPDATE}, 1, NULL, 0);
+    ll_export(flow, sum, "sum.bin", 0);
+    if (ll_close(flow)) return 1;
+    THEN;
+}
+"""
+ways = pytest.mark.parametrize("way", ["--sequential", "--nodes 2"])
+
+
+@ways
+def test_a_program_that_fails_after_its_flow_fails_the_run(scene, built, way):
+    error = scene.fail(*way.split(), program(built, f"#define BYTES 1\n#define THEN return 5\n{ENDS}"))
+    assert "5 after its flow had ended" in error and not Path("out/sum.bin").exists()
+
+
+@ways
+def test_its_child_may_fail(scene, built, way):
+    scene.run(*way.split(), program(built, f"#define BYTES 1\n#define THEN if (fork()) wait(0); else exit(5)\n{ENDS}"))
+    assert Path("out/sum.bin").read_bytes() == (3).to_bytes(4, "little")
+
+
+def test_a_pure_kernel_has_as_much_stack_as_the_limit_gives(built):
+    made = program(built, f"#define BYTES 100000000\n#define THEN\n{ENDS}")
+    subprocess.run(f"ulimit -s 200000 && '{COMMAND}' run --nodes 2 --out out '{made}'", shell=True, check=True)
+    assert Path("out/sum.bin").read_bytes() == (3).to_bytes(4, "little")
+
+
 ARRAY_FROM_ITS_ARGUMENT = r"""
 static int fill(void *data, const ll_block *block, const void *arg) {
     *(int *)data = block->row ? *(const int *)arg : 0;

@@ -55,6 +55,8 @@ pub use flow::Flow;
 pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use ledgerline_core::walk::Group;
 use ledgerline_node_io::kernel;
+#[doc(hidden)]
+pub use only_flow::unfinished_mark;
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use screen::Screen;

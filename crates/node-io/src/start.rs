@@ -65,7 +65,7 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
         process.spawn("touch-ahead", SMALL_STACK, ledgerline_core::pool::touch_ahead);
     }
     for index in 0..process.wake_workers.len() as u32 {
-        process.spawn("worker", worker::STACK, move || process.work(index));
+        process.spawn("worker", worker::stack_bytes(), move || process.work(index));
     }
     (walk, Program::new(process, walker), Courier(process))
 }

@@ -16,8 +16,18 @@ use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
 use crate::{crash, trace};
 
-/// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory.
-pub const STACK: usize = 64 << 20;
+const LEAST_STACK: u64 = 64 << 20;
+const MOST_STACK: u64 = 1 << 30;
+
+/// Fortran and C kernels expect a main thread's stack, or more. Only what is used takes memory, but where addresses are
+/// rationed, large stacks would starve the tiles.
+pub fn stack_bytes() -> usize {
+    use rustix::process::{Resource, getrlimit};
+    let is_rationed = [Resource::As, Resource::Data].into_iter().any(|limit| getrlimit(limit).current.is_some())
+        || std::fs::read("/proc/sys/vm/overcommit_memory").is_ok_and(|mode| mode.starts_with(b"2"));
+    let most = if is_rationed { LEAST_STACK } else { MOST_STACK };
+    getrlimit(Resource::Stack).current.unwrap_or(most).clamp(LEAST_STACK, most) as usize
+}
 
 /// An idle worker with a core of its own polls for as long as this many of its tasks take, and then sleeps. What it
 /// waits for is most often a task like them, and a late start delays all the nodes that wait for it in turn.

@@ -195,7 +195,7 @@ impl Launch {
         Start { held: Some(self.folder.out().into()), ..self.checked.start.clone() }.write(&start)?;
         let (out, options) = (&self.args.out, &self.args.options);
         let mut command = job.command();
-        command.env(ledgerline::OUT_ENV, std::path::absolute(out)?).env(START_ENV, start);
+        command.env(ledgerline::OUT_ENV, std::path::absolute(out)?).env(START_ENV, &start);
         command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
@@ -212,6 +212,9 @@ impl Launch {
         let status = child.wait().await?;
         if out.join(TILES_FILE).exists() {
             self.report = Report::read(out)?;
+            if signal.is_none() && !status.success() && ledgerline::unfinished_mark(&start).exists() {
+                bail!("{name} ended with {status} after its flow had ended");
+            }
             return Ok(());
         }
         match (signal, Report::read(out)) {
