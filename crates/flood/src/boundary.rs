@@ -194,6 +194,7 @@ impl Boundary {
             }
             let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
             let edge = judge.side(cell, facing)?;
+            let bite = judge.bite(cell, facing).filter(|_| ground::owns(block, row, col)).map(|bit| (row, col, bit));
             match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
                 Face::Open(law, gap) => {
                     let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
@@ -204,10 +205,12 @@ impl Boundary {
                         closed.push((row, Closed { col, bit: Reason::Sea.bit(edge) }));
                         self.gaps.extend(gap.map(|bit| (row, col, bit)));
                     }
+                    self.gaps.extend(bite.filter(|_| pool.is_none()));
                     openings.push((row, Opening { col, facing, edge, manning, law, pool, until_s, has_flanks }));
                 }
                 Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));
+                    self.gaps.extend(bite.filter(|_| reason == Reason::Hole));
                 }
                 Face::Gap(reason, bit) if ground::owns(block, row, col) => {
                     closed.push((row, Closed { col, bit: reason.bit(edge) }));

@@ -1,57 +1,81 @@
-//! Small bites of nodata out of the raster's border.
+//! Small bites of nodata out of the terrain's outline.
 //!
-//! One that water would run past, on its way to a lower part of the outline, is in that water's way, as a hole is. One
-//! that the ground drains into is a way out.
+//! One in the raster's border that water would run past, on its way to a lower part of the outline, is in that water's
+//! way, as a hole is. Any other may be a building or a ragged edge, so the run stops if water gathers on its flanks.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Edge, Scenario};
+use ledgerline_flood_io::{Cell, Edge, Edges, Scenario};
 use serde::{Deserialize, Serialize};
 
+use super::gaps::Gap;
+use super::outlets::Outlet;
 use super::outline::Outline;
-use super::profile::{border_cell, extents};
+use super::profile::{cell_at, inward};
 use super::ring::{Tracer, beyond};
 use super::walk::Walk;
-use super::{ALL, Area, LEVEL_M};
+use super::{ALL, Area, LEVEL_M, is_row};
 
 /// No building is longer or wider.
 const LONGEST_M: f64 = 200.0;
 
-/// A bite that is in the water's way.
+/// A bite that is in the water's way, or may be.
 #[derive(Serialize, Deserialize)]
 pub struct Building {
     /// The number of the edge that it is on.
     pub side: usize,
     /// Its cells.
     pub(super) area: Area,
+    /// Whether water would run past it.
+    pub is_sure: bool,
 }
 
-/// All of a terrain's.
+impl Building {
+    /// Its stretch of its side, if water may leave by it. In an outlet, it may even by one that is sure.
+    pub fn gap(&self, outlets: &[Outlet]) -> Option<Gap> {
+        let places = self.area.0[usize::from(is_row(ALL[self.side]))].clone();
+        let overlaps =
+            |it: &Outlet| it.edge == self.side && it.places.start < places.end && places.start < it.places.end;
+        (!self.is_sure || outlets.iter().any(overlaps)).then(|| Gap::of_bite(self.side, places))
+    }
+}
+
+/// All of a terrain's. Those that are not sure matter only in edges that are free.
 pub fn of(scenario: &Scenario, outline: &Outline<'_>) -> Result<Vec<Building>> {
-    let (grid, mut beds, mut buildings) = (scenario.terrain.grid(), Tracer::new(&scenario.terrain), Vec::new());
+    let (grid, mut beds) = (scenario.terrain.grid(), Tracer::new(&scenario.terrain));
+    let (most_cells, mut buildings) = ((LONGEST_M / grid.cell_m()) as usize, Vec::<Building>::new());
     for side in ALL {
-        let is_whole = |place: usize| outline.is_foot_of(side, border_cell(grid, side, place));
-        for place in (1..extents(grid, side).0).filter(|&place| is_whole(place - 1) && !is_whole(place)) {
-            if let Some((area, lowest)) = bite(scenario, &mut beds, side, border_cell(grid, side, place))?
-                && runs_on(outline, &mut beds, lowest)?
-            {
-                buildings.push(Building { side: side as usize, area });
+        let margins = outline.feet(side).iter().map(|foot| foot.map_or(usize::MAX, |it| inward(grid, side, it.cell)));
+        let margins = Vec::from_iter(margins);
+        let least = |margins: &mut dyn Iterator<Item = &usize>| margins.take(most_cells).copied().min();
+        for place in (1..margins.len()).filter(|&place| margins[place] > margins[place - 1]) {
+            // A line along the side cuts it off, if the terrain reaches that far both before it and after it.
+            let line = least(&mut margins[..place].iter().rev()).zip(least(&mut margins[place + 1..].iter()));
+            let line = line.map(|(before, after)| before.max(after));
+            let Some(line) = line.filter(|line| (margins[place - 1]..margins[place]).contains(line)) else { continue };
+            if let Some((area, lowest)) = bite(scenario, &mut beds, side, cell_at(grid, side, place, line))? {
+                let is_sure = line == 0 && runs_on(outline, &mut beds, lowest)?;
+                if is_sure || scenario.edges == Edges::Free {
+                    buildings.push(Building { side: side as usize, area, is_sure });
+                }
             }
         }
     }
     Ok(buildings)
 }
 
-/// The nodata that joins a cell of the border, and the lowest cell beside it, if it is small and on that side alone.
+/// The nodata that joins a cell and is no nearer to a side, and the lowest cell beside it, if it is small and meets no
+/// other side.
 fn bite(scenario: &Scenario, beds: &mut Tracer<'_>, side: Edge, first: Cell) -> Result<Option<(Area, Cell)>> {
-    let most_cells = LONGEST_M / scenario.terrain.grid().cell_m();
+    let grid = scenario.terrain.grid();
+    let (most_cells, line) = (LONGEST_M / grid.cell_m(), inward(grid, side, first));
     let (mut walk, mut area, mut rim) = (Walk::from(first, 0.0), Area::of(first), Walk::default());
     while let Some((cell, _)) = walk.take() {
         area.add(cell);
         for facing in ALL {
             match beyond(&scenario.terrain, cell, facing) {
                 _ if area.longest() as f64 > most_cells => return Ok(None),
-                None if facing != side => return Ok(None),
-                None => {}
+                _ if facing == side && inward(grid, side, cell) == line => {}
+                None => return Ok(None),
                 Some(next) if beds.bed(next)?.is_nan() => walk.offer(next, 0.0),
                 Some(next) => rim.offer(next, beds.bed(next)?),
             }

@@ -3,15 +3,16 @@
 use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Scenario};
 
+use super::buildings::Building;
 use super::nodata::{Search, Verdicts};
 use super::notes::Reason;
 use super::walk::Land;
-use super::{ALL, FLAT_SLOPE, LEVEL_M, fitted_slope, gaps, is_row, opposite, outward, place, ring, stated, sure_slope};
+use super::{
+    ALL, FLAT_SLOPE, SLOPE_CELLS, banks, fitted_slope, gaps, is_row, outward, place, ring, stated, sure_slope,
+};
 use crate::GRAVITY;
 use crate::kernel::{FILM_M, U, V};
 
-/// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
-const SLOPE_CELLS: usize = 16;
 /// Water that arrives more slowly than this is no current, and draws nothing after it.
 const STILL_M_S: f32 = 1e-3;
 /// The greatest Froude number of water that leaves with no current behind it. No step can then empty a corner's cell.
@@ -188,13 +189,6 @@ impl Opening {
     }
 }
 
-/// Some beds from a face inward, without those behind a ridge. Water on this side can't run back to them.
-fn up_to_a_ridge(beds: &[f64]) -> &[f64] {
-    let higher = beds.iter().enumerate().take_while(|(_, bed)| **bed >= beds[0]);
-    let ridge = higher.max_by(|a, b| a.1.total_cmp(b.1)).filter(|(_, top)| **top > beds[0] + LEVEL_M);
-    ridge.map_or(beds, |(at, _)| &beds[..=at])
-}
-
 /// Judges faces.
 pub struct Judge<'a> {
     scenario: &'a Scenario,
@@ -226,7 +220,7 @@ impl<'a> Judge<'a> {
         }
         // A river that is level on its way inward may run along the edge, and has nothing to leave by until it runs.
         let mut is_level = depth_m > 0.0;
-        for inner in self.inward(cell, facing)? {
+        for inner in self.land.beds.inward(cell, facing, SLOPE_CELLS)? {
             if self.land.depth_m(inner)? == 0.0 {
                 break;
             }
@@ -246,44 +240,50 @@ impl<'a> Judge<'a> {
         ring::side(&self.scenario.terrain, cell, facing, |cell| self.land.beds.bed(cell))
     }
 
-    /// The cells from a face inward.
-    fn inward(&mut self, cell: Cell, facing: Edge) -> Result<Vec<Cell>> {
-        let (mut cells, mut next) = (Vec::new(), Some(cell));
-        while let Some(cell) = next.filter(|_| cells.len() < SLOPE_CELLS) {
-            cells.push(cell);
-            next = self.land.beds.next(cell, opposite(facing))?;
-        }
-        Ok(cells)
+    /// The building that a face is on, and its cell beyond that face.
+    fn building(&self, cell: Cell, facing: Edge) -> Option<(&'a Building, Cell)> {
+        let beyond = ring::beyond(&self.scenario.terrain, cell, facing)?;
+        Some((self.edges.buildings.iter().find(|it| it.area.has(beyond))?, beyond))
+    }
+
+    /// The bit of the bite that has a face on its flank, if that bite is in doubt.
+    pub fn bite(&self, cell: Cell, facing: Edge) -> Option<u64> {
+        let (side, beyond) = self.building(cell, facing).map(|(it, beyond)| (ALL[it.side], beyond))?;
+        let is_in_doubt = is_row(facing) != is_row(side) && stated(self.scenario, side, beyond).is_none();
+        gaps::bit_at(&self.edges.gaps, Reason::Hole, side, beyond).filter(|_| is_in_doubt)
     }
 
     /// What a face on a side is. `is_fed` says that its cell has an inflow.
     pub fn face(&mut self, cell: Cell, facing: Edge, side: Edge, is_fed: bool) -> Result<Face> {
         let (scenario, edges, cell_m) = (self.scenario, self.edges, self.scenario.terrain.grid().cell_m());
-        let beds = self.inward(cell, facing)?.into_iter().map(|cell| self.land.beds.bed(cell));
-        let beds: Vec<f64> = beds.collect::<Result<_>>()?;
+        let beds = self.land.beds.beds_inward(cell, facing, SLOPE_CELLS)?;
         let slope = fitted_slope(&beds, cell_m);
         if is_fed {
             let inlet = Face::Open(Law::Inlet(-slope as f32), None);
             return Ok(if slope < -FLAT_SLOPE { inlet } else { Face::Wall(None) });
         }
         // All of a building's faces are stated with the edge that it stands on.
-        let beyond = ring::beyond(&scenario.terrain, cell, facing);
-        let building = beyond.and_then(|beyond| edges.buildings.iter().find(|it| it.area.has(beyond)));
-        let (own_side, abreast) = building.zip(beyond).map_or((side, cell), |(it, beyond)| (ALL[it.side], beyond));
+        let (beyond, building) = (ring::beyond(&scenario.terrain, cell, facing), self.building(cell, facing));
+        let (own_side, abreast) = building.map_or((side, cell), |(it, beyond)| (ALL[it.side], beyond));
+        let (given, is_sure) = (stated(scenario, own_side, abreast), building.is_some_and(|(it, _)| it.is_sure));
+        // Until then, one that is in doubt is like the rest of the outline.
+        let (own_side, abreast) = if is_sure || given.is_some() { (own_side, abreast) } else { (side, cell) };
         let given = stated(scenario, own_side, abreast);
         if given.unwrap_or(scenario.edges) == Edges::Closed || beds.len() < 2 {
             return Ok(Face::Wall(None));
         }
         let mut outlets = edges.outlets.iter().filter(|outlet| outlet.edge == own_side as usize);
         let outlet = outlets.find(|outlet| facing == own_side && outlet.places.contains(&place(own_side, cell)));
-        if building.is_some() && given.is_none() && outlet.is_none()
+        if is_sure && given.is_none() && outlet.is_none()
             || !beyond.map_or(Ok(true), |beyond| self.search.joins_border(beyond))?
         {
             return Ok(Face::Wall(Some(Reason::Hole)));
         }
-        let beds = if slope < -FLAT_SLOPE { up_to_a_ridge(&beds) } else { &beds };
-        let sure = sure_slope(beds, cell_m);
-        let slope = outlet.map_or(fitted_slope(beds, cell_m), |outlet| outlet.slope(sure));
+        let beds = if slope < -FLAT_SLOPE { banks::up_to_a_ridge(&beds) } else { &beds };
+        let is_banked = banks::falls_past_one(&mut self.land.beds, cell, facing)?;
+        let sure = sure_slope(beds, cell_m).filter(|_| !is_banked);
+        let fitted = if is_banked { f64::NEG_INFINITY } else { fitted_slope(beds, cell_m) };
+        let slope = outlet.map_or(fitted, |outlet| outlet.slope(sure));
         let falls = sure.is_some_and(|sure| sure > FLAT_SLOPE) || outlet.is_some_and(|it| it.brim_m.is_some());
         let gap = |reason| gaps::bit_at(&edges.gaps, reason, side, cell).filter(|_| falls);
         let law = match given.map_or_else(|| self.reason_to_close(cell, beds[0], side, slope), |_| None) {

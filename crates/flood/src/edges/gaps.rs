@@ -1,4 +1,4 @@
-//! Other valleys on the side where a river enters, and valleys that only a high tide gets to.
+//! Other valleys on the side where a river enters, valleys that only a high tide gets to, and bites of nodata.
 //!
 //! One that is high above the river is not the river's, and gets no wall. A low one may be an arm behind an island, by
 //! which the river would run back out, or a stream's outlet. It is walled, and the run stops if water gathers there.
@@ -49,20 +49,25 @@ pub fn valleys(ring: &[Post], bed_m: f64) -> Vec<Valley> {
     ring.iter().zip(banks_m).map(valley).collect()
 }
 
-/// A stretch of wall across a valley that is in doubt.
+/// A stretch of wall across a valley that is in doubt, or a bite that may be one.
 #[derive(Serialize, Deserialize)]
 pub struct Gap {
     /// The number of its side.
     side: usize,
     places: Range<usize>,
-    /// Whether the wall is a sea's, and not a river's.
-    is_sea: bool,
+    /// Whose wall it is: a river's, a sea's or a hole's.
+    reason: Reason,
 }
 
 impl Gap {
     /// Some places on a side, in a sea's wall.
     pub fn of_sea(side: usize, places: Range<usize>) -> Self {
-        Self { side, places, is_sea: true }
+        Self { side, places, reason: Reason::Sea }
+    }
+
+    /// Those of a bite of nodata.
+    pub fn of_bite(side: usize, places: Range<usize>) -> Self {
+        Self { side, places, reason: Reason::Hole }
     }
 
     /// Whether it is on a side, and abreast of a cell.
@@ -77,7 +82,7 @@ pub fn of(faces: &Walls) -> Vec<Gap> {
     places.sort_unstable();
     places.dedup();
     let runs = places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1);
-    runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1, is_sea: false }).collect()
+    runs.map(|run| Gap { side: run[0].0, places: run[0].1..run[run.len() - 1].1 + 1, reason: Reason::River }).collect()
 }
 
 /// The bit of a gap among a tally's walls. Very many gaps have to share them.
@@ -87,8 +92,7 @@ fn bit(gap: usize) -> u64 {
 
 /// That of the gap which a cell on a side is in, if any, given the reason for its wall.
 pub fn bit_at(gaps: &[Gap], reason: Reason, side: Edge, cell: Cell) -> Option<u64> {
-    let is_own = |gap: &Gap| reason == if gap.is_sea { Reason::Sea } else { Reason::River };
-    gaps.iter().position(|gap| is_own(gap) && gap.has(side, cell)).map(bit)
+    gaps.iter().position(|gap| gap.reason == reason && gap.has(side, cell)).map(bit)
 }
 
 /// Refuses a flood that has gathered in a gap by a time, with the lines that settle it.
@@ -100,17 +104,20 @@ pub fn check(model: &Model, tally: &Tally, time_s: f64) -> Result<()> {
     };
     let wet = model.edges.gaps.iter().enumerate().filter(|(gap, _)| tally.walls & bit(*gap) != 0);
     let Some((_, first)) = wet.clone().next() else { return Ok(()) };
-    let (there, or_else) = if first.is_sea {
-        ("the edge, in a valley that a [[level]] reaches only when it is high", "the level stands outside it too")
-    } else {
-        (
-            "the edge that an inflow enters by, in another valley than the inflow's",
+    let (there, or_else) = match first.reason {
+        Reason::River => (
+            "the edge that an inflow enters by, in another valley than the inflow's. The ground falls outward there",
             "it is an arm of the river that enters",
-        )
+        ),
+        Reason::Sea => (
+            "the edge, in a valley that a [[level]] reaches only when it is high. The ground falls outward there",
+            "the level stands outside it too",
+        ),
+        _ => ("a small bite of nodata in the terrain's edge", "it is a building"),
     };
     Err(bad_input(format!(
-        "by {time_s:.0} s, water stood {GATHERED_M} m deep against {there}. The ground falls outward there. If that is a \
-         way out, add these lines at the scenario's end. If {or_else}, add them with kind = \"closed\":{}",
-        String::from_iter(wet.filter(|(_, gap)| gap.is_sea == first.is_sea).map(lines))
+        "by {time_s:.0} s, water stood {GATHERED_M} m deep against {there}. If that is a way out, add these lines at the \
+         scenario's end. If {or_else}, add them with kind = \"closed\":{}",
+        String::from_iter(wet.filter(|(_, gap)| gap.reason == first.reason).map(lines))
     )))
 }

@@ -3,6 +3,7 @@
 //! [`Edges`] is what has to be known of the whole outline: it is found once, by one task. Each block then judges its
 //! own faces, in [`faces`].
 
+mod banks;
 mod buildings;
 pub mod faces;
 pub mod gaps;
@@ -34,6 +35,8 @@ use seas::Seas;
 
 /// The four edges, in the order of their numbers.
 pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
+/// How many cells inward the bed's slope is fitted over. Two would take a sill or noise for the slope.
+const SLOPE_CELLS: usize = 16;
 /// A bed that falls or rises by less than this is flat.
 const FLAT_SLOPE: f64 = 1e-5;
 /// At the terrain's outlet, a bed must fall by this many standard errors of its fit for its own slope to count.
@@ -116,6 +119,7 @@ impl Edges {
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
             edges.seas = Seas::of(scenario, &outline, &edges.levels)?;
             edges.gaps.extend(edges.seas.gaps(scenario, &edges.outlets));
+            edges.gaps.extend(edges.buildings.iter().filter_map(|building| building.gap(&edges.outlets)));
         }
         if edges.refusal.is_none() && starts_wet(scenario) {
             (edges.pools, edges.refusal) = pools::of(scenario, &edges, &outline)?;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ledgerline_flood_io::{Cell, Edge, Grid};
+use serde::{Deserialize, Serialize};
 
 use super::profile::extents;
 use super::{ALL, is_row, place};
@@ -17,7 +18,7 @@ const PARTS: usize = 256;
 const LISTED: usize = 4;
 
 /// Why a face is a wall, though the scenario has it free.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     /// An inflow enters there.
     River,

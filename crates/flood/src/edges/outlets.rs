@@ -6,6 +6,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Scenario};
 use serde::{Deserialize, Serialize};
 
+use super::banks::falls_past_one;
 use super::buildings::Building;
 use super::outline::{Outline, crest_m};
 use super::profile::Foot;
@@ -63,7 +64,8 @@ pub fn of(scenario: &Scenario, outline: &Outline<'_>, buildings: &[Building]) ->
     let valley_m = VALLEY_M[usize::from(!scenario.inflows.is_empty())];
     for edge in ALL {
         let is_clear = |foot: &&Foot| {
-            beyond(terrain, foot.cell, edge).is_none_or(|nodata| !buildings.iter().any(|it| it.area.has(nodata)))
+            beyond(terrain, foot.cell, edge)
+                .is_none_or(|nodata| !buildings.iter().any(|it| it.is_sure && it.area.has(nodata)))
         };
         let outlet = |foot: &Foot, within: Range<usize>, (head, head_m): (Cell, f64), brim_m| -> Result<Outlet> {
             let is_own = |it: &Foot| it.floor_m <= foot.floor_m + valley_m && within.contains(&place(edge, it.cell));
@@ -81,6 +83,7 @@ pub fn of(scenario: &Scenario, outline: &Outline<'_>, buildings: &[Building]) ->
         let lowest = lowest.filter(|(foot, far)| crest_m(foot) < (least_m + LEVEL_M).min(far.floor_m - FALL_M));
         for foot in feet().filter(|foot| lowest.is_none_or(|(lowest, _)| lowest.cell != foot.cell)) {
             if let Some((within, bank_m)) = banks(outline.feet(edge), place(edge, foot.cell))
+                && !falls_past_one(&mut beds, foot.cell, edge)?
                 && let Some(head) = head(outline, &mut beds, (edge, foot), &within, bank_m)?
             {
                 outlets.push(outlet(foot, within, head, Some(head.1))?);

@@ -34,16 +34,16 @@ fn from_edge(grid: &Grid, edge: Edge, index: usize) -> usize {
 }
 
 /// The cell at a place along an edge, and some cells inward.
-fn cell_at(grid: &Grid, edge: Edge, place: usize, inward: usize) -> Cell {
+pub fn cell_at(grid: &Grid, edge: Edge, place: usize, inward: usize) -> Cell {
     match from_edge(grid, edge, inward) {
         row if is_row(edge) => Cell { row, col: place },
         col => Cell { row: place, col },
     }
 }
 
-/// The raster's outermost cell at a place along an edge.
-pub fn border_cell(grid: &Grid, edge: Edge, place: usize) -> Cell {
-    cell_at(grid, edge, place, 0)
+/// How many cells lie between an edge and a cell.
+pub fn inward(grid: &Grid, edge: Edge, cell: Cell) -> usize {
+    from_edge(grid, edge, if is_row(edge) { cell.row } else { cell.col })
 }
 
 /// The foot at each of some places along an edge, unless all its row or column is nodata.

@@ -79,6 +79,21 @@ impl<'a> Tracer<'a> {
         Ok((!self.bed(next)?.is_nan()).then_some(next))
     }
 
+    /// At most so many cells from a face inward.
+    pub fn inward(&mut self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<Cell>> {
+        let (mut cells, mut next) = (Vec::new(), Some(cell));
+        while let Some(cell) = next.filter(|_| cells.len() < most) {
+            cells.push(cell);
+            next = self.next(cell, super::opposite(facing))?;
+        }
+        Ok(cells)
+    }
+
+    /// Their beds.
+    pub fn beds_inward(&mut self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<f64>> {
+        self.inward(cell, facing, most)?.into_iter().map(|cell| self.bed(cell)).collect()
+    }
+
     /// The faces of the outline that a face is on, clockwise from it.
     pub fn ring(&mut self, first: (Cell, Edge)) -> Result<Vec<Post>> {
         let (mut ring, (mut cell, mut facing)) = (Vec::new(), first);

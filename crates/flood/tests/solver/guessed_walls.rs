@@ -1,6 +1,6 @@
 //! A wall that the scenario never stated holds a river's own water, or a sea's. It dams no other valley.
 
-use ledgerline_flood::io::Weir;
+use ledgerline_flood::io::{Boundary, Edge, Weir, Window};
 
 use crate::turned::Turned;
 use crate::*;
@@ -39,9 +39,9 @@ fn a_pond_in_a_low_valley_beside_a_mouth_stops_the_run_until_its_edge_is_stated(
         let lines = format!("edge = \"{edge}\"\nkind = \"free\"\nfrom = {}.00\nto = {}.00", stretch[0], stretch[1]);
         assert!(refusal.contains("in another valley than the inflow's") && refusal.contains(&lines), "{refusal}");
 
-        let cells = ledgerline_flood::io::Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 285.0)]);
+        let cells = Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 285.0)]);
         for (kind, is_pond) in [(Edges::Free, false), (Edges::Closed, true)] {
-            scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.start, cells, kind }];
+            scenario.boundaries = vec![Boundary { edge: turned.start, cells, kind }];
             assert_eq!(turned.map(&Run::of(&scenario), "depth.tif")(5.0, 215.0) > 0.5, is_pond);
         }
         // It is in nobody's way while it stays dry.
@@ -61,8 +61,8 @@ fn a_pond_in_a_narrow_gully_beside_a_mouth_stops_the_run_too() {
     let mut scenario = turned.scenario(3600.0, 0.035, bed);
     (scenario.inflows, scenario.rain) = (vec![turned.point(0.0, 50.0, 20.0)], vec![rain(0.0, 100.0)]);
     assert!(refusal(&scenario).contains("kind = \"free\"\nfrom = 10.00\nto = 50.00"));
-    let cells = ledgerline_flood::io::Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 185.0)]);
-    scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.start, cells, kind: Edges::Free }];
+    let cells = Window::around([turned.cell(0.0, 155.0), turned.cell(0.0, 185.0)]);
+    scenario.boundaries = vec![Boundary { edge: turned.start, cells, kind: Edges::Free }];
     assert!(turned.map(&Run::of(&scenario), "depth.tif")(5.0, 165.0) < 0.2);
 }
 
@@ -114,50 +114,67 @@ fn a_building_that_is_cut_out_at_the_border_is_a_wall() {
     }
 }
 
-/// What a reach carries past its building, which is cut out or raised.
-fn past_a_building_m3_s(place: &str, building_m: f64) -> f64 {
-    let (turned, has_margin, is_flat) = (Turned::each(60, 14, 10.0)[0], place == "margin", place == "flat");
-    let [xs, ys] = if place == "outlet" { [560.0..600.0, 50.0..90.0] } else { [300.0..330.0, 0.0..50.0] };
+/// A reach with a building, which is cut out or raised.
+fn past_a_building(turned: Turned, place: &str, building_m: f64) -> Scenario {
+    let [has_margin, is_flat, is_aside] = ["margin", "flat", "side of the outlet"].map(|it| it == place);
+    let [xs, ys] = if place.ends_with("outlet") { [560.0..600.0, 50.0..90.0] } else { [300.0..330.0, 0.0..50.0] };
     let bed = move |x: f64, y: f64| match y {
         ..10.0 if has_margin => f64::NAN,
         _ if xs.contains(&x) && ys.contains(&y) => building_m,
         20.0..120.0 if is_flat => 0.0,
+        100.0..120.0 if is_aside => -0.2 - 0.001 * x,
         20.0..120.0 => -0.001 * x,
         _ => 5.0,
     };
     let mut scenario = turned.scenario(7200.0, 0.035, bed);
     scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
     scenario.sections = vec![Section { name: "end".into(), faces: turned.faces(&[[590.0, 0.0], [590.0, 140.0]]) }];
-    Run::of(&scenario).rows("sections.csv").pop().unwrap()[1].abs()
+    scenario
 }
 
-fn assert_known_wall(place: &str) {
-    let m3_s = past_a_building_m3_s(place, f64::NAN);
-    assert!((m3_s - 100.0).abs() < 1.0, "known issue: {m3_s} of 100 m³/s get past");
+fn last_m3_s(scenario: &Scenario) -> f64 {
+    Run::of(scenario).rows("sections.csv").pop().unwrap()[1].abs()
+}
+
+/// Adds the stretches that a flood's refusals print, until it runs.
+pub fn state(scenario: &mut Scenario, kind: Edges) -> Run {
+    loop {
+        let refusal = match Run::try_model(Model::new(scenario.clone()).unwrap()) {
+            Ok(run) => return run,
+            Err(error) => format!("{error:#}"),
+        };
+        assert!(refusal.contains("a small bite of nodata") && scenario.boundaries.len() < 999, "{refusal}");
+        for lines in refusal.split("[[boundary]]\n").skip(1) {
+            let values = Vec::from_iter(lines.lines().filter_map(|line| Some(line.split_once(" = ")?.1)));
+            let is_named = |edge: &Edge| values[0] == format!("\"{edge:?}\"").to_lowercase();
+            let edge = [Edge::North, Edge::South, Edge::West, Edge::East].into_iter().find(is_named).unwrap();
+            let ([from, to], grid) = ([2, 3].map(|at| values[at].parse::<f64>().unwrap()), scenario.terrain.grid());
+            let (ends, cell_m) = ([from + 0.1, to - 0.1], grid.cell_m());
+            let cell = |end: usize| Cell {
+                row: ((grid.north - ends[end]) / cell_m) as usize,
+                col: (ends[end] / cell_m) as usize,
+            };
+            scenario.boundaries.push(Boundary { edge, cells: Window::around([cell(0), cell(1)]), kind });
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_building_that_joins_a_margin_of_nodata_lets_water_out() {
-    assert_known_wall("margin");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_building_in_an_outlet_lets_water_out() {
-    assert_known_wall("outlet");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_building_on_flat_ground_lets_water_out() {
-    assert_known_wall("flat");
+fn a_bite_that_may_be_a_building_stops_the_run_until_it_is_stated() {
+    for turned in Turned::each(60, 14, 10.0) {
+        for place in ["margin", "outlet", "side of the outlet", "flat"] {
+            let mut scenario = past_a_building(turned, place, f64::NAN);
+            let run = state(&mut scenario, Edges::Closed);
+            assert_eq!(scenario.boundaries.len(), 1, "{place}");
+            assert_within(run.rows("sections.csv").pop().unwrap()[1].abs(), 100.0, 0.01);
+        }
+    }
 }
 
 #[test]
 fn a_building_that_has_a_height_is_a_wall_anywhere() {
     for place in ["margin", "outlet", "flat"] {
-        assert_within(past_a_building_m3_s(place, 8.0), 100.0, 0.01);
+        assert_within(last_m3_s(&past_a_building(Turned::each(60, 14, 10.0)[0], place, 8.0)), 100.0, 0.01);
     }
 }
 
@@ -165,8 +182,11 @@ fn a_building_that_has_a_height_is_a_wall_anywhere() {
 fn a_river_whose_last_cells_are_nodata_leaves_by_them() {
     let shapes: [fn(f64, f64) -> bool; 2] =
         [|x, y| x > 520.0 && (10.0..110.0).contains(&y), |x, y| x > 570.0 && y % 30.0 > 10.0 && y < 100.0];
-    for (turned, is_out) in Turned::each(60, 12, 10.0).into_iter().zip(shapes.into_iter().cycle()) {
-        assert_within(turned.map(&Run::of(&reach(turned, is_out)), "depth.tif")(495.0, 55.0), 1.063, 0.04);
+    for (turned, shape) in Turned::each(60, 12, 10.0).into_iter().zip([0, 1, 0, 1]) {
+        let mut scenario = reach(turned, shapes[shape]);
+        assert_within(turned.map(&state(&mut scenario, Edges::Free), "depth.tif")(495.0, 55.0), 1.063, 0.04);
+        // The second's bites have water on their flanks, as buildings in the outlet would.
+        assert_eq!(scenario.boundaries.is_empty(), shape == 0);
     }
 }
 
@@ -247,16 +267,27 @@ fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_bank_near_an_edge_opens_it() {
-    let turned = Turned::each(80, 21, 10.0)[1];
-    let mut scenario = banked_valley(turned, 100.0);
-    let run = Run::of(&scenario);
-    scenario.boundaries = vec![turned.boundary(turned.start, Edges::Closed)];
-    let [free_m, closed_m] = [&run, &Run::of(&scenario)].map(|run| turned.map(run, "depth.tif")(5.0, 105.0));
-    assert!(closed_m > 0.5, "{closed_m}");
-    let left_m3 = left_uphill_m3(turned, &run);
-    assert!(left_m3 == 0.0, "known issue: {left_m3} m³ left uphill, and the pond is {free_m} m deep for {closed_m}");
+fn a_bank_near_an_edge_does_not_open_it() {
+    for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([30.0, 100.0, 50.0, 140.0]) {
+        let run = Run::of(&banked_valley(turned, bank_x));
+        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 1.5, "{}", run.notes());
+        assert_eq!(left_uphill_m3(turned, &run), 0.0);
+    }
+}
+
+#[test]
+fn a_bank_near_an_outlet_does_not_shut_it() {
+    for (turned, bank_x) in Turned::each(60, 12, 10.0).into_iter().zip([460.0, 490.0, 520.0, 550.0]) {
+        let bed = move |x: f64, y: f64| match y {
+            10.0..110.0 if (bank_x..bank_x + 10.0).contains(&x) => 0.5,
+            10.0..110.0 => 0.02 * noise(Cell { row: x as usize, col: y as usize }) - 0.001 * x,
+            _ => 5.0,
+        };
+        let mut scenario = turned.scenario(3600.0, 0.035, bed);
+        scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
+        let depth_m = turned.map(&Run::of(&scenario), "depth.tif")(595.0, 55.0);
+        assert!(depth_m < 1.2, "{depth_m} m, where the normal depth is 1.06");
+    }
 }
 
 /// A coast, and behind a bank a valley under the highest tide that runs along it and out by the side.
@@ -292,8 +323,8 @@ fn rain_that_ponds_where_only_a_high_tide_gets_stops_the_run_until_the_edge_is_s
         let mut scenario = polder(turned, 2.0);
         let refusal = refusal(&scenario);
         assert!(refusal.contains("reaches only when it is high") && refusal.contains("[[boundary]]"), "{refusal}");
-        let cells = ledgerline_flood::io::Window::around([turned.cell(225.0, 0.0), turned.cell(335.0, 0.0)]);
-        scenario.boundaries = vec![ledgerline_flood::io::Boundary { edge: turned.side, cells, kind: Edges::Free }];
+        let cells = Window::around([turned.cell(225.0, 0.0), turned.cell(335.0, 0.0)]);
+        scenario.boundaries = vec![Boundary { edge: turned.side, cells, kind: Edges::Free }];
         assert!(turned.map(&Run::of(&scenario), "max_depth.tif")(275.0, 5.0) < 0.3);
         // With the sea's water alone, it is the sea's.
         (scenario.boundaries, scenario.rain, scenario.duration_s) = (Vec::new(), Vec::new(), 12_000.0);
