@@ -146,3 +146,75 @@ def test_a_continued_run_needs_no_value_of_its_past(key, missing):
     assert "other values before 3600 s" in attempt("mistimed", 7200, keys).stderr
     write(values, [6])
     assert "the cell is empty" in attempt("needed", 7200, keys).stderr
+
+
+def inflow_m3_s(name, keys, start=DATED):
+    """The mean of two hours, or the refusal."""
+    done = attempt(name, 7200, f'{start}{INFLOW}{{ file = "q.csv"{keys} }}')
+    return done.stderr if done.returncode else pytest.approx(volume(Path(name))["inflow_m3"] / 7200)
+
+
+@pytest.mark.parametrize(
+    ("zone", "spelt", "m3_s"),
+    [
+        (" AEST", " AEST", 11),
+        (" AEST", " %Z", 11),
+        ("Z", "Z", 1),
+        (" Uhr", " Uhr", 1),
+        (" IST", " IST", None),
+        (" (AEST)", " (AEST)", None),
+        ("+10:00", "+10:00", None),
+    ],
+)
+def test_a_zone_that_a_time_format_spells_out_is_not_dropped(zone, spelt, m3_s):
+    write_series("time,flow (m3/s)", [f"01/05/2024 {hour:02}:00{zone},{hour}" for hour in range(24)])
+    keys = f', time_format = "%d/%m/%Y %H:%M{spelt}"'
+    if m3_s is None:
+        assert "zone is not certain" in inflow_m3_s("unsaid", keys)
+        assert inflow_m3_s("said", keys + ', time_zone = "+10:00"') == 11
+    else:
+        assert inflow_m3_s("out", keys) == m3_s
+
+
+@pytest.mark.parametrize(
+    ("heading", "keys", "m3_s"),
+    [
+        ("time (hours since 2024-04-30 12:00)", "", 13),
+        ("time (hours since 2024-04-30 12:00)", ', time_unit = "h"', 13),
+        ("time (hours since 2024-04-30 12:00)", ', time_zone = "+02:00"', 15),
+        ("time (hours since 2024-4-30 12:0:0 +02:00)", "", 15),
+        ("Time since 2024-04-30T12:00Z", ', time_unit = "h"', 13),
+        ("# time: hours since 2024-04-30 12:00\ntime", ', time_unit = "h"', 13),
+        ("time (hours since 2024-05-01)", ', time_unit = "h"', 1),
+        ("# gauged since 1950\ntime since start (h)", ', time_unit = "h"', 1),
+        ("time (hours since 2024-04-30 12:00)", ', time_unit = "min"', "Give their unit"),
+        ("time (hours since 30/04/2024 12:00)", ', time_unit = "h"', "Write that as in"),
+    ],
+)
+def test_times_count_from_the_date_that_their_heading_gives(heading, keys, m3_s):
+    write_series(f"{heading},flow (m3/s)", [f"{hour},{hour}" for hour in range(24)])
+    got = inflow_m3_s("out", keys)
+    assert m3_s in got if isinstance(m3_s, str) else got == m3_s
+
+
+def test_all_of_the_first_of_uneven_totals_falls():
+    totals, keys = {5: 10, 15: 5, 30: 3, 60: 2, 120: 1}, DATED + 'rain_mm_h = { file = "q.csv", totals = "ending" }'
+    write_series("time (min),rain (mm)", [f"{minute},{mm}" for minute, mm in totals.items()])
+    assert volume(solve("elapsed", 7200, keys))["rain_m3"] == pytest.approx(21 * 160)
+    rows = [f"2024-05-01 {minute // 60:02}:{minute % 60:02},{mm}" for minute, mm in totals.items()]
+    write_series("time,rain (mm)", rows)
+    assert "Add a row above it" in attempt("dated", 7200, keys).stderr
+    write_series("time,rain (mm)", ["2024-05-01 00:00,0", *rows])
+    assert volume(solve("begun", 7200, keys))["rain_m3"] == pytest.approx(21 * 160)
+
+
+def test_a_steep_river_that_starts_from_its_own_depths_is_no_lake():
+    def bed(x, y):
+        across = abs(y - 295 + 50 * np.sin((x - 5) / 140 + 1.25))
+        return 50 - 0.01 * (x - 5) - 2 * np.exp(-((across / 35) ** 4)) + 0.025 * np.maximum(abs(y - 295) - 105, 0)
+
+    write_grid(60, 80, 10, bed)
+    keys = 'terrain = "dem.asc"\nmanning = 0.035\ninflow = [{ line = [[5, 180], [5, 420]], m3_s = 316 }]\n'
+    cold = volume(solve("cold", 1800, keys))
+    hot = volume(solve("hot", 600, keys + 'initial_depth = "cold/depth.tif"'))
+    assert hot["stored_m3"] == pytest.approx(cold["stored_m3"], rel=0.01)

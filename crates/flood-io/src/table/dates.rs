@@ -108,11 +108,26 @@ impl Written {
         Written::read_as(text, format)
     }
 
-    /// A whole date and time, in the notation of `strftime`.
+    /// A whole date and time, in the notation of `strftime`. That may end with `%Z` or a zone's abbreviation.
     pub fn read_as(text: &str, format: &str) -> Option<Written> {
-        let parts = BrokenDownTime::parse(format, text).ok()?;
-        Some(Written { clock: parts.to_datetime().ok()?, offset: parts.offset() })
+        let letters = format.trim_end_matches(|c: char| c.is_ascii_alphabetic());
+        let (stem, name) = format.split_at((letters.len() + usize::from(letters.ends_with('%'))).min(format.len()));
+        let stem = format.strip_suffix("%Z").or(offset(name).map(|_| stem));
+        let (parts, end) = BrokenDownTime::parse_prefix(stem.unwrap_or(format), text).ok()?;
+        let named = match (stem, text.get(end..)?.trim()) {
+            (Some(_), name) => Some(offset(name)?),
+            (None, rest) => rest.is_empty().then_some(None)?,
+        };
+        Some(Written { clock: parts.to_datetime().ok()?, offset: parts.offset().or(named) })
     }
+}
+
+/// What a format spells out, with a space for each of its fields.
+pub(super) fn spelt_in(format: &str) -> String {
+    let mut parts = format.split('%');
+    let first = parts.next().unwrap_or_default();
+    let rests = parts.map(|part| part.split_once(|c: char| c.is_ascii_alphabetic()).map_or("", |(_, rest)| rest));
+    Vec::from_iter([first].into_iter().chain(rests)).join(" ")
 }
 
 pub(super) fn is_date(text: &str) -> bool {

@@ -98,7 +98,9 @@ pub(super) fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> 
 }
 
 /// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
-pub(super) fn rates(points: &[Point], totals: Totals, run: &Run) -> Result<Vec<Point>, Fault> {
+///
+/// The period at an open end is as long as the one beside it. But elapsed times that begin after 0 tell of nothing before.
+pub(super) fn rates(points: &[Point], totals: Totals, is_dated: bool, run: &Run) -> Result<Vec<Point>, Fault> {
     let ([first, second, ..], [.., before, last]) = (points, points) else {
         return Err(Fault::new(points[0].line, "one total has no period. Add a row at the period's other end"));
     };
@@ -110,6 +112,18 @@ pub(super) fn rates(points: &[Point], totals: Totals, run: &Run) -> Result<Vec<P
         ));
     }
     let (earlier, later) = (2.0 * first.time_s - second.time_s, 2.0 * last.time_s - before.time_s);
+    let earlier = if !is_dated && first.time_s > 0.0 { earlier.max(0.0) } else { earlier };
+    let period_s = second.time_s - first.time_s;
+    let is_uneven =
+        points.get(2).is_some_and(|third| (third.time_s - second.time_s - period_s).abs() > 0.25 * period_s);
+    let may_be_cut = earlier < run.from_s && run.from_s < first.time_s && first.value > 0.0;
+    if matches!(totals, Totals::Ending) && is_uneven && may_be_cut {
+        let what = "the periods are uneven, so the first may have begun before the run";
+        return Err(Fault::new(
+            first.line,
+            format_args!("{what}. Add a row above it, with 0 at the time when it began"),
+        ));
+    }
     let bounds = match totals {
         Totals::Ending => [&[Point { time_s: earlier, ..*first }], points].concat(),
         Totals::Starting => [points, &[Point { time_s: later, ..*last }]].concat(),

@@ -136,7 +136,7 @@ impl Reading<'_> {
         self.check_gaps(&points, is_dated, values).map_err(|Fault { line, what, .. }| {
             Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
         })?;
-        let (points, unknown_s) = self.convert(points, column, unit)?;
+        let (points, unknown_s) = self.convert(points, column, unit, is_dated)?;
         Ok(Table { points, times: crate::Times { are_dated: is_dated, unknown_s }, datum })
     }
 
@@ -199,13 +199,14 @@ impl Reading<'_> {
         mut points: Vec<Point>,
         column: usize,
         unit: Unit,
+        is_dated: bool,
     ) -> Result<(Vec<Point>, Vec<Range<f64>>), Fault> {
         let Reading { sheet, request, quantity, run, .. } = *self;
         blank_markers(&mut points, quantity, unit);
         let is_totals = unit.dimension != quantity.unit.dimension;
         let is_running = Label::read(&sheet.headings[column]).has(headings::RUNNING);
         match request.totals.or(is_running.then_some(Totals::Running)) {
-            Some(totals) if is_totals => points = points::rates(&points, totals, run)?,
+            Some(totals) if is_totals => points = points::rates(&points, totals, is_dated, run)?,
             None if is_totals => {
                 let what = r#"these are totals: say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
                 return Err(Fault::doubt(sheet.line, what));

@@ -8,6 +8,7 @@ use super::headings::{self, DAY_WORDS, elapsed};
 use super::sheet::{Row, Sheet};
 use super::{Fault, Request, Run, gaps, time_columns};
 use crate::units::{self, Label};
+use crate::words::words;
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
@@ -36,6 +37,15 @@ fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
         (10_000.0..100_000.0).contains(days).then(|| Written { clock: Offset::UTC.to_datetime(moment), offset: None })
     };
     numbers.iter().map(date).collect()
+}
+
+/// The date or time of day that follows a word in some text, and the seconds in any unit of time before that word.
+fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str)> {
+    let at = text.to_ascii_lowercase().find(word)?;
+    let moment = text[at + word.len()..].split(['(', ')', '[', ']', '"', ';']).next()?.trim_matches([' ', '_']);
+    let has_year = moment.as_bytes().array_windows::<4>().any(|year| year.iter().all(u8::is_ascii_digit));
+    let has_numbers = moment.split(|c: char| !c.is_ascii_digit()).filter(|part| !part.is_empty()).count() > 1;
+    (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment))
 }
 
 /// A column of times, and what is known of it.
@@ -83,6 +93,9 @@ impl TimeColumn<'_> {
     /// Elapsed times, Unix times, or a spreadsheet's days. `is_steady` says that all the values are the same.
     pub fn of_numbers(&self, numbers: &[f64], is_steady: bool) -> Result<Times, Fault> {
         let unit_s = self.unit_s()?;
+        if let Some(times) = self.since_a_date(numbers, unit_s)? {
+            return Ok(times);
+        }
         let least = numbers.iter().copied().fold(f64::INFINITY, f64::min);
         if least >= UNIX_MIN_S && unit_s.is_none_or(|unit_s| unit_s == 1.0) {
             let start_s = self.start("Unix times")?.unix_s().map_err(|what| Fault::new(self.sheet.line, what))?;
@@ -126,6 +139,29 @@ impl TimeColumn<'_> {
         }
         let unit_s = unit_s.unwrap_or(1.0);
         Ok(Times { seconds: numbers.iter().map(|time| time * unit_s).collect(), unit_s: Some(unit_s) })
+    }
+
+    /// The times of numbers that the file says are `hours since 2024-05-01` or the like, if the run has a `start`.
+    fn since_a_date(&self, numbers: &[f64], unit_s: Option<f64>) -> Result<Option<Times>, Fault> {
+        let headed = ["since", "from", "after"].into_iter().find_map(|word| origin(self.heading(), word));
+        let remarked =
+            || self.remarks.iter().filter_map(|text| origin(text, "since")).find(|(unit_s, _)| unit_s.is_some());
+        let Some((start, (own_s, text))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
+        let fault = |what: &str| Fault::new(self.sheet.line, format_args!("the times count from `{text:.40}`{what}"));
+        let Some(unit_s) = own_s.or(unit_s).filter(|used_s| unit_s.is_none_or(|given_s| given_s == *used_s)) else {
+            return Err(
+                self.doubt(format_args!("the times count from `{text:.40}`. Give their unit, one of {TIME_UNITS}"))
+            );
+        };
+        let Some(mut date) = Written::read(text, DAY_FORMATS[0]) else {
+            return Err(fault(". Write that as in 2024-05-01 12:00 UTC, or delete it if it is the run's start"));
+        };
+        if date.offset.is_none() {
+            date.offset = self.offset_of_origin(start, date.clock)?;
+        }
+        let origin_s = start.seconds_to(&date).map_err(|what| fault(&format!(": {what}")))?;
+        let seconds = numbers.iter().map(|time| origin_s + time * unit_s).collect();
+        Ok(Some(Times { seconds, unit_s: (origin_s == 0.0).then_some(unit_s) }))
     }
 
     /// Whether times may count from midnight or from the first of a month, and would then be other times of the run.
@@ -177,7 +213,10 @@ impl TimeColumn<'_> {
                 return Err(self.doubt(format_args!("`{}` {what}", cells[0])));
             }
             let seconds = cells.iter().enumerate().map(|(row, cell)| dates::clock_s(cell).ok_or(self.not_a_date(row)));
-            return Ok(Times { seconds: seconds.collect::<Result<_, _>>()?, unit_s: Some(3600.0) });
+            let seconds: Vec<f64> = seconds.collect::<Result<_, _>>()?;
+            let hours = Vec::from_iter(seconds.iter().map(|time_s| time_s / 3600.0));
+            let shifted = self.since_a_date(&hours, Some(3600.0))?.filter(|times| times.unit_s.is_none());
+            return Ok(shifted.unwrap_or(Times { seconds, unit_s: Some(3600.0) }));
         }
         let dates = match &self.request.time_format {
             Some(format) => {

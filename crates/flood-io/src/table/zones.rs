@@ -138,6 +138,16 @@ impl TimeColumn<'_> {
         })
     }
 
+    /// The offset of a date with none that times count from, unless it is on the clock of the start.
+    pub(super) fn offset_of_origin(&self, start: Start, clock: DateTime) -> Result<Option<Offset>, Fault> {
+        let given = self.request.time_zone.as_deref().map(|name| offsets_at(&meanings(name, true, None), clock));
+        match (given.as_deref(), start.offset) {
+            (Some(&[AmbiguousOffset::Unambiguous { offset }]), _) => Ok(Some(offset)),
+            (None, None | Some(Offset::UTC)) => Ok(None),
+            _ => Err(self.doubt_of_zone(format_args!("its times count from {clock}, whose zone is not certain"))),
+        }
+    }
+
     fn doubt_of_zone(&self, what: impl std::fmt::Display) -> Fault {
         Fault::asking("time_zone", self.sheet.line, format_args!("{what}. {GIVE_A_ZONE}"))
     }
@@ -169,6 +179,11 @@ impl TimeColumn<'_> {
                 return Err(self.doubt_of_zone("its dates have no zone, and may be in UTC or in that of `start`"));
             }
         };
+        let spelt = self.request.time_format.as_deref().map(dates::spelt_in).unwrap_or_default();
+        let is_signed = |[sign, digit]: &[u8; 2]| b"+-".contains(sign) && digit.is_ascii_digit();
+        if may_name_another(&spelt, &zone) || spelt.as_bytes().array_windows().any(is_signed) {
+            return Err(says(&self.text(&sheet.rows[0])));
+        }
         let headings = sheet.columns_but(self.columns).map(|column| &*sheet.headings[column]);
         let other = headings.chain(self.remarks.iter().copied()).find(|text| may_name_another(text, &zone));
         other.map_or(Ok(()), |text| Err(says(text)))
