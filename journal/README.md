@@ -140,6 +140,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
+- [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
@@ -151,9 +152,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [ArcGIS's control points were passed over, or misapplied by our advice](bug-arcgis-control-points.md)
 - [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
+- [A bank let water out of a valley that enters the terrain](bug-banks-opened-valleys-that-enter.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
 - [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
 - [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
+- [Three kinds of cut-out building still let water out](bug-buildings-that-let-water-out.md)
 - [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
 - [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
@@ -332,4 +335,5 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
 - [Four things grew without a bound](bug-what-grew-without-a-bound.md)
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
+- [A zone, an origin and half of a first total were dropped](bug-zones-origins-and-first-totals.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)

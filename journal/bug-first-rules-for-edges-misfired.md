@@ -28,10 +28,7 @@ every far one. All cells at that height count now.
 
 The tests are `a_sill_dams_no_flat_valley_that_begins_at_a_hillside` and `test_rain_that_ponds_where_a_breach_lets_only_a_high_tide_stops_the_run`.
 
-## Still open: a bank near the edge
-
-A bank within 16 cells of the edge tilts the fit outward, and so opens those faces, as it did in 0.4.0. With one 10 cells in, the pond behind it is 0.15 m deep at
-the edge, and 1.85 m with a closed `[[boundary]]`. No fix was built: within the fit, it looks like a hillside above an outlet. The test is `known_issue_a_bank_near_an_edge_opens_it`.
+Banks across valleys that enter [misled the rules again](bug-banks-opened-valleys-that-enter.md).
 
 ## Still open: a drowned bank that goes at once
 

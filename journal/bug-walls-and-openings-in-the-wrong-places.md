@@ -25,8 +25,6 @@ rim is outside the square drains, and nothing inside shows that rim.
 | refusing a building | Its upstream face counts with the outlet's side, so no `[[boundary]]` could close the one and not the other |
 | outlets only where an inflow's water leaves | It does nothing for rain |
 
-**What stays as it was.** A building that joins a margin of nodata is part of that margin. One in an outlet lets water out as the edge behind it would, and one on
-wholly flat ground has no lower outline to run to. Of a river's 100 m³/s, 65, 49 and 36 get past in the three `known_issue_a_building_…` tests. With a height in
-the building's cells, all of it does. No further fix was built.
+Buildings that this rule misses [stop the run](bug-buildings-that-let-water-out.md).
 
 **The tests** are in `guessed_walls` and `slants`, in crates/flood/tests/solver. Three were known issues.

@@ -30,12 +30,14 @@ pub struct Building {
 }
 
 impl Building {
-    /// Its stretch of its side, if water may leave by it. In an outlet, it may even by one that is sure.
+    /// Its stretch of its side, if water may leave by it. In an outlet, it may even by one that is sure. But if that is a
+    /// single cell, the water only leaves one cell early.
     pub fn gap(&self, outlets: &[Outlet]) -> Option<Gap> {
         let places = self.area.0[usize::from(is_row(ALL[self.side]))].clone();
         let overlaps =
             |it: &Outlet| it.edge == self.side && it.places.start < places.end && places.start < it.places.end;
-        (!self.is_sure || outlets.iter().any(overlaps)).then(|| Gap::of_bite(self.side, places))
+        (!self.is_sure || self.area.longest() > 1 && outlets.iter().any(overlaps))
+            .then(|| Gap::of_bite(self.side, places))
     }
 }
 

@@ -13,7 +13,7 @@ use super::profile::Foot;
 use super::ring::{Tracer, beyond};
 use super::valley::{self, Course};
 use super::walk::{Walk, apart};
-use super::{ALL, LEVEL_M, opposite, place};
+use super::{ALL, LEVEL_M, REACH_M, opposite, place};
 
 /// An outlet is lower than its valley's head by more than this.
 const FALL_M: f64 = 0.02;
@@ -26,7 +26,8 @@ const DEEP_M: f64 = 3.0;
 /// The pool behind a sill takes at most this share of the way to the head. A longer one lies in a valley that runs
 /// inward, and its head is a bank across that.
 const MOST_POOL: f64 = 2.0 / 3.0;
-/// Unless the middle of its water is within this share of its length, so that its floor does not fall inward.
+/// Unless the middle of its water is within this share of its length, so that its floor does not fall inward, and no
+/// ground as low lies close behind it.
 const MOST_MIDDLE: f64 = 0.55;
 /// A valley is followed until its floor has risen this much, or fallen twice as much.
 const RISE_M: f64 = 1.0;
@@ -125,24 +126,35 @@ fn head(
     let (mut walk, mut level_m, mut head) = (Walk::from(foot.cell, foot.bed_m), crest_m(foot) + FALL_M, None);
     // The pool's length, the sum of its depths, and that of each times its distance.
     let (mut pool_cells, mut depths_m, mut moment) = (0.0_f64, 0.0, 0.0);
+    // A head at the end of a long pool may be on a bank, so the pond goes on rising to see what is behind it.
+    let (mut may_be_a_bank, mut is_found) = (false, false);
     while let Some((cell, bed_m)) = walk.take().filter(|(_, bed_m)| *bed_m < bank_m - LEVEL_M) {
         let cells = apart(cell, foot.cell);
         if bed_m < crest_m(foot) {
+            let is_behind = (MOST_POOL * pool_cells..pool_cells / MOST_POOL).contains(&cells);
+            if may_be_a_bank && is_behind && level_m > crest_m(foot) + LEVEL_M {
+                return Ok(None);
+            }
+            if is_found {
+                break;
+            }
             let depth_m = crest_m(foot) - bed_m;
             (pool_cells, depths_m, moment) = (pool_cells.max(cells), depths_m + depth_m, moment + depth_m * cells);
         }
-        if bed_m >= level_m {
+        if bed_m >= level_m && !is_found {
             level_m = bed_m;
             let is_far = cells >= LEAST_CELLS || bed_m > crest_m(foot) + DEEP_M;
-            let is_sill = pool_cells <= MOST_POOL * cells || moment <= MOST_MIDDLE * pool_cells * depths_m;
-            head = Some((cell, bed_m)).filter(|_| is_far && is_sill).or(head);
+            let is_long = pool_cells > MOST_POOL * cells;
+            if is_far && (!is_long || moment <= MOST_MIDDLE * pool_cells * depths_m) {
+                (head, may_be_a_bank, is_found) = (Some((cell, bed_m)), is_long, bed_m > crest_m(foot) + RISE_M);
+            }
         }
         let is_elsewhere = !is_own(cell) && outline.may_leave(cell);
         if bed_m < foot.floor_m - if is_elsewhere { 0.0 } else { 2.0 * RISE_M } {
             // A bump in a valley that runs the other way is no head.
             return Ok(head.filter(|(_, head_m)| *head_m > crest_m(foot) + LEVEL_M));
         }
-        if is_elsewhere || head.is_some_and(|(_, head_m)| head_m > crest_m(foot) + RISE_M) {
+        if is_elsewhere || is_found && (!may_be_a_bank || bed_m > crest_m(foot) + REACH_M) {
             break;
         }
         walk.offer_beds(beds, cell)?;

@@ -145,7 +145,8 @@ fn rest_m(soundings: &mut [Sounding], band_m: f64) -> Option<f64> {
         lower_m += it.depth_m;
         lower_m >= 0.5 * all_m
     });
-    let median_m = median?.rise_m;
+    // Rises past the band have been cut to one value, and are not level for that.
+    let median_m = median.map(|it| it.rise_m).filter(|rise_m| rise_m.abs() < band_m)?;
     let mean = |of: &dyn Fn(&Sounding) -> f64| soundings.iter().map(|it| it.depth_m * of(it)).sum::<f64>() / all_m;
     if mean(&|it| f64::from((it.rise_m - median_m).abs() <= f64::from(FILM_M))) >= 0.75 {
         return Some(median_m);

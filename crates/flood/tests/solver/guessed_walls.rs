@@ -267,6 +267,23 @@ fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
 }
 
 #[test]
+fn a_valley_that_enters_is_no_outlet_though_its_floor_is_flat_behind_a_bank() {
+    let floors: [fn(f64) -> f64; 2] = [|x| 0.8 * (-x / 80.0).exp(), |x| 0.004 * (100.0 - x).max(0.0)];
+    for (turned, floor) in Turned::each(80, 21, 10.0).into_iter().zip(floors.into_iter().cycle()) {
+        let bed = move |x: f64, y: f64| match x {
+            600.0..630.0 => 2.5,
+            630.0.. => -1.0,
+            _ => floor(x),
+        } + 0.1 * ((y - 105.0).abs() - 40.0).max(0.0) + 0.0002 * (y - 105.0).abs();
+        let mut scenario = turned.scenario(7200.0, 0.035, bed);
+        scenario.rain = vec![rain(0.0, 300.0)];
+        let run = Run::of(&scenario);
+        assert_eq!(left_uphill_m3(turned, &run), 0.0);
+        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 0.2, "{}", run.notes());
+    }
+}
+
+#[test]
 fn a_bank_near_an_edge_does_not_open_it() {
     for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([30.0, 100.0, 50.0, 140.0]) {
         let run = Run::of(&banked_valley(turned, bank_x));

@@ -1,0 +1,19 @@
+# Three kinds of cut-out building still let water out
+
+**Found by** a model that checked [the rule for buildings](bug-walls-and-openings-in-the-wrong-places.md).
+
+**How it showed.** Of a river's 100 m³/s, 65 got past a building that joined a margin of nodata, 49 past one in the outlet, and 36 past one on flat ground. The runs ended with code 0.
+
+**The cause.** Only a bite in the raster's own border, with lower outline to run to, was a wall. Every other was a way out.
+
+**The fix.** No rule can tell them apart: a building in an outlet and a ragged outlet can be the same raster. So there is no new guess. Bites are found in margins too, and
+stay open. Once water stands 0.5 m deep on a bite's flank, the run stops and prints a `[[boundary]]`, which closes or frees all of that bite's faces. A river that ends in
+nodata has its banks on the flanks, and is not asked about.
+
+**On the way.** I first watched only open faces. A building in an outlet that has lower ground beside it has walls for flanks, and went unseen. Watching those stopped a test
+whose terrain is speckled with nodata, so a single cell in an outlet is let be.
+
+**The cost.** Rain fell on 160 squares of real terrain that were clipped by a coast, a turned frame, or a smooth or ragged ring. One, a coast, is now refused. Two tests with ragged
+outlets under deep water now state their bites. Water under 0.5 m deep still leaves by a bite unasked, as it does by any free edge.
+
+**The test** is `a_bite_that_may_be_a_building_stops_the_run_until_it_is_stated`, which replaces three known issues.
