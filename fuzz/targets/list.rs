@@ -18,7 +18,9 @@ fn compare(text: &str, list: &List) {
     let (mut entries, mut tiles) = (list.entries(), Vec::<(String, u64)>::new());
     for line in text.trim_start_matches('\u{FEFF}').lines().filter(|line| !line.trim().is_empty()) {
         let line: Value = serde_json::from_str(line).unwrap();
-        let number = |key, default| line.get(key).map_or(default, |value: &Value| value.as_u64().unwrap());
+        // Plain JSON reads -0 as a float.
+        let whole = |value: &Value| if value.as_f64() == Some(0.0) { 0 } else { value.as_u64().unwrap() };
+        let number = |key, default| line.get(key).map_or(default, whole);
         match entries.next_entry().unwrap().unwrap() {
             Entry::Tile(tile) => {
                 let (name, index) = (line["tile"].as_str().unwrap(), tiles.len() as u64);
