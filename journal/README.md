@@ -146,6 +146,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)
 - [A line lay a cell from where PROJ puts it](bug-a-seas-shift-placed-lines.md)
+- [A reduction's second total was discarded as scratch](bug-a-total-was-discarded-as-scratch.md)
 - [An added block was missing from its neighbours' halos](bug-added-block-is-missing-from-halos.md)
 - [An agent deleted the user's own `runs/7`](bug-agent-deletes-the-users-folders.md)
 - [Another column stood in for the flow or the time](bug-another-column-stands-in.md)

@@ -122,7 +122,10 @@ These are the parsers that the project wrote. Each target ran on one core of a l
 Where something was found, the figures are from after the fix. The compiled list's decoder now returns an error. The best of 25 walks of a list then took 46.8 ns
 a task, against 44.7 before, in the development profile. The targets that open files or solve a flood are slow, so `geojson` and `kept_state` are tried only lightly.
 
-`message` first failed on a tile that was sent at two sizes, which no node does. That was the target's mistake.
+`message` first failed on a tile that was sent at two sizes, which no node does. That was the target's mistake. So was a later failure of `list` on `"group": -0`, which the list rightly reads as 0.
+
+After 0.5.0's readers and formats were rewritten, eleven targets ran for 240 s each at a1a620e, and found nothing: `frame` (12.5 million inputs), `request`, `stored`, `manifest`, `message`, `part`,
+`scenario`, `series`, `raster`, `geojson` and `kept_state` (12,819).
 
 A fuzzer sees panics, and not wrong numbers. So 100 single bits were flipped in a kept state, and the release 0.3.0 continued 14 of those to other results, with exit code 0. The run's
 report already had each file's checksum, so the command now compares them before it continues, which serves older states too. A state that was copied without its

@@ -90,11 +90,18 @@ type Closure = (TypeId, usize);
 pub(crate) struct Totals {
     /// For the root of each reduction's tree, the tile in which each way of combining puts its total.
     tiles: HashMap<TileId, HashMap<Way, TileId>>,
+    /// The root of each total that was declared after its reduction.
+    roots: HashMap<TileId, TileId>,
     /// By first part and fold, the newest version among the parts at its last call, and that call's turn.
     turns: HashMap<(TileId, &'static str, TypeId), (u64, usize)>,
 }
 
 impl Totals {
+    /// A tile that was declared with the reduction, if this one is a total that was declared later.
+    pub fn root_of(&self, tile: TileId) -> Option<TileId> {
+        self.roots.get(&tile).copied()
+    }
+
     /// How often this fold has already combined these very values. Captures can't be compared, but nobody folds the
     /// same values twice in the same way, so each turn counts as another way.
     fn turn(&mut self, fold: (TileId, &'static str, TypeId), newest: u64) -> usize {
@@ -245,6 +252,7 @@ impl Flow {
         let shape = Shape { bytes: self.walk.bytes(root), group, fingerprint: name.fold(2) };
         let total = self.declare_raw(shape, || (format!("{name} beside tile {root}"), None))?;
         self.totals.tiles.entry(root).or_default().insert(way, total);
+        self.totals.roots.insert(total, root);
         Ok(total)
     }
 }

@@ -21,3 +21,24 @@ fn folds_that_differ_only_in_their_captures_have_their_own_totals_in_every_round
     });
     assert_eq!(rounds[0], rounds[1]);
 }
+
+#[test]
+fn a_total_is_discarded_only_with_its_reduction() {
+    let mut flow = Flow::sequential(None);
+    let tiles = [0, 1, 2].map(|group| flow.tile::<u8>("x", 1, group));
+    let highest = flow.with_scratch_tiles(|flow| {
+        let parts = flow.reduction::<f64, _>("range", 1, tiles);
+        let rounds = [10.0, 20.0].map(|base| {
+            let totals = flow.with_scratch_tiles(|flow| {
+                for (index, part) in parts.parts().enumerate() {
+                    flow.task("set", part.fill(), move |part| part[0] = base + index as f64);
+                }
+                [parts.min(flow), parts.max(flow)]
+            });
+            assert_eq!(totals.map(|total| flow.read(total).unwrap()[0]), [base, base + 2.0]);
+            totals[1]
+        });
+        rounds[1]
+    });
+    assert!(format!("{:#}", flow.read(highest).unwrap_err()).contains("is used after the end"));
+}

@@ -26,16 +26,19 @@ impl Scratch {
 
 impl Flow {
     /// Discards the tiles that `work` declares, once its tasks have run: they leave memory and the saves, and may not
-    /// be used again. Their final value is one zero byte. Those that are exported at the list's end stay.
+    /// be used again. Their final value is one zero byte. Those that are exported at the list's end stay, and so do
+    /// the totals of a reduction from outside.
     pub fn with_scratch_tiles<V>(&mut self, work: impl FnOnce(&mut Self) -> V) -> V {
         let first = self.walk.tiles();
         let outcome = work(self);
-        self.attempt(|flow| (first..flow.walk.tiles()).try_for_each(|tile| flow.discard(tile)));
+        self.attempt(|flow| (first..flow.walk.tiles()).try_for_each(|tile| flow.discard(tile, first)));
         outcome
     }
 
-    fn discard(&mut self, tile: TileId) -> Result<()> {
-        let stays = self.snapshots.is_exported(tile) || self.early.is_receipt(tile, self.group_raw(tile)?);
+    fn discard(&mut self, tile: TileId, first: TileId) -> Result<()> {
+        let stays = self.totals.root_of(tile).is_some_and(|root| root < first)
+            || self.snapshots.is_exported(tile)
+            || self.early.is_receipt(tile, self.group_raw(tile)?);
         let (false, Err(place)) = (stays, self.scratch.0.binary_search(&tile)) else { return Ok(()) };
         self.walk.shrink(tile);
         self.task_raw(NAME, NAME.fold(0), &[Access { tile, mode: Mode::Write }], || Kernel::new(NAME, |_| Ok(())))?;
