@@ -48,6 +48,9 @@ The same model found that two cached closures of one factory had one name, so ea
 A node now notes each new result after the task that made it, for a cache's first 256 misses. Saves keep the notes, so a stale cache that is filled anew after a stop is refused.
 The results are read through the garbage collector, since asking a bounded cache would change what it drops next.
 
+A model testing the first fix found a correct script refused. Its cache held each day's forcing with a work array that only wet days used, and a dry day's task vouched for all days.
+Now a result that could be changed is compared by itself, and only if each node that ends with it has shown its own to be as it was made.
+
 A function that names a clock or a generator is called again at its first use, if it reaches only plain values, NumPy and Python's own arithmetic. If its results vary, and a kept task gives other tiles with a new one, the run fails.
 That is the end's verdict, made before a save can hide it. Any other function may have effects, and the attempt above shows what calling it does.
 

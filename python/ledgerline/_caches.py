@@ -9,6 +9,7 @@ import enum
 import functools
 import gc
 import itertools
+import types
 import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -45,10 +46,11 @@ class Caches:
         self._names: dict[int, tuple[weakref.ref[Any], str]] = {}
         # What stand-ins have made, and must not free: its clean-up may remove a folder that the script's own uses.
         self._kept: list[object] = []
-        # Each cache's misses at the last look, and what has been noted of it by its arguments' digests.
+        # Each cache's misses at the last look, and how many looks its function has had.
         self._misses: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
-        self._noted: dict[str, dict[int, int]] = collections.defaultdict(dict)
         self._looks: collections.Counter[str] = collections.Counter()
+        # The results of each cache that tasks may have changed, with their first digests. They are compared singly.
+        self._doubtful: dict[str, dict[str, int]] = collections.defaultdict(dict)
 
     def meet(self, caches: list[Any], outers: Iterable[Outer]) -> None:
         """A call has them in its reach."""
@@ -75,21 +77,27 @@ class Caches:
         return has_first
 
     def note_results(self, caches: list[Any]) -> None:
-        """Notes what each holds at the end. That counts only once a node has shown that it must be alike."""
+        """Notes what each holds. That counts only once a node has shown that it must be alike."""
         for cache in caches:
             self._note(cache, list(remembered(cache).items()))
 
     def _note(self, cache: Any, results: list[tuple[tuple[Any, ...], object]]) -> None:
-        info, noted, digests = cache.cache_info(), self._noted[_what(cache)], {}
+        info, doubtful = cache.cache_info(), self._doubtful[_what(cache)]
         for args, result in results[:_MOST_RESULTS]:
             with contextlib.suppress(Exception):
                 if key := self._key((cache, args)):
-                    digests[digest_of(key)] = digest_of(result)
-        # Tasks change work space. And one that has dropped a result may rightly have another for the same arguments.
-        may_differ = any(noted.setdefault(key, digest) != digest for key, digest in digests.items())
-        may_differ |= info.currsize == info.maxsize and info.misses > info.currsize
-        if digests or may_differ:
-            self._session.note_variable(_what(cache), digests=digests, cleared=ANY_READER if may_differ else None)
+                    what, digest = _what_result(cache, key, result), digest_of(result)
+                    is_changed = what != _what(cache) and doubtful.setdefault(what, digest) != digest
+                    cleared = ANY_READER if is_changed else None
+                    self._session.note_variable(what, digests={digest_of(key): digest}, cleared=cleared)
+        # One that has dropped a result may rightly have another for the same arguments.
+        if info.currsize == info.maxsize and info.misses > info.currsize:
+            self._clear([_what(cache), *doubtful])
+            doubtful.clear()
+
+    def _clear(self, whats: Iterable[str]) -> None:
+        for what in whats:
+            self._session.note_variable(what, cleared=ANY_READER)
 
     def try_stand_ins(self, subject: Subject, args: tuple[Any, ...], _: Gate) -> None:
         """Runs a kept task with an empty stand-in for each cache that may be stale, to see what its function gives."""
@@ -97,11 +105,26 @@ class Caches:
             if cache.cache_info().currsize and self._may_be_stale(subject, cache):
                 calls = self._calls_without(subject, cache, args)
                 with contextlib.suppress(Exception):
+                    results = [cache(*call.args, **call.keywords) for call in calls]
                     # A temporary folder is another each time, and tasks change work space. Those may differ.
-                    if any(digest_of(cache(*call.args, **call.keywords)) != call.digest for call in calls):
-                        self._session.note_variable(_what(cache), cleared=ANY_READER)
+                    if any(digest_of(result) != call.digest for result, call in zip(results, calls, strict=True)):
+                        self._clear([_what(cache)])
                     elif calls:
-                        self._session.note_variable(_what(cache), readers={ANY_READER: END})
+                        self._vouch(cache, {*map(id, results)})
+
+    def _vouch(self, cache: Any, fresh: set[int]) -> None:
+        """For its results that can't change, and those with these ids."""
+        whats = {_what(cache)}
+        for args, result in remembered(cache).items():
+            if id(result) in fresh and (key := self._key((cache, args))):
+                whats.add(_what_result(cache, key, result))
+        for what in whats:
+            self._doubtful[_what(cache)].pop(what, None)
+            self._session.note_variable(what, readers={ANY_READER: END})
+
+    def finish(self) -> None:
+        """A result may be work space, unless a stand-in has shown this node's to be as it was made."""
+        self._clear(what for doubtful in self._doubtful.values() for what in doubtful)
 
     def _calls_without(self, subject: Subject, cache: Any, args: tuple[Any, ...]) -> list[_Call]:
         calls: list[_Call] = []
@@ -192,6 +215,14 @@ def _calls_back(reference: object) -> bool:
 def _what(cache: Any) -> str:
     line = cache.__wrapped__.__code__.co_firstlineno
     return f"what `{cache.__name__}` (line {line}) has remembered for the same arguments"
+
+
+def _what_result(cache: Any, key: str, result: object) -> str:
+    return _what(cache) + ("" if _is_fixed(result) else f" (result {digest_of(key):x})")
+
+
+def _is_fixed(value: object) -> bool:
+    return all(map(_is_fixed, value)) if isinstance(value, tuple) else isinstance(value, (*SCALARS, types.NoneType))
 
 
 def digest_of(value: object) -> int:

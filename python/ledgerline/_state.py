@@ -177,6 +177,7 @@ class State:
             raise _for_the_script(outer.variable)
         for witness in (it for function in self.functions.values() for it in function.witnesses if _process.ON_NODE):
             witness.try_again(self.gate, self.caches.try_stand_ins)
+        self.caches.finish()
         for function in self.functions.values():
             for witness in function.witnesses:
                 witness.try_again(self.gate, _try_changes)
@@ -346,10 +347,17 @@ class Watcher:
         if due:
             for slot in Watch.after(due):
                 self._changed_by_a_task(self._outers[slot])
-        if self._caches and not self._pure and self._state.caches.note_news(self._caches):
-            for witness in function.witnesses[-1:]:
-                witness.try_again(self._state.gate, _draws.try_drawn_caches)
+        if self._caches and not self._pure:
+            self._look_at_caches(run)
         return returned
+
+    def _look_at_caches(self, run: int) -> None:
+        if self._state.caches.note_news(self._caches):
+            for witness in self._function.witnesses[-1:]:
+                witness.try_again(self._state.gate, _draws.try_drawn_caches)
+        # A save should also say which results tasks have changed.
+        if _is_power(run, bits=2):
+            self._state.caches.note_results(self._caches)
 
     def _run_watching_calls(self, args: tuple[Any, ...]) -> Any:
         uncalled, self._watched_runs = self._uncalled, self._watched_runs + 1

@@ -270,6 +270,21 @@ def test_a_stale_cache_is_found_however_it_is_called(scene, cache, given):
     assert "what `weights`" in scene.fail("--nodes", 2, program(scene, before, EACH_ONCE.format("dt")))
 
 
+@pytest.mark.parametrize("wet", ["day == 3", "day == 9 and h[0] > 0"])
+def test_a_cached_work_array_may_be_used_by_a_few_tasks_only(scene, wet):
+    before = "rain = {}\n@functools.cache\ndef forcing(day): return rain[day], np.zeros(1)"
+    body = f"rate, work = forcing(day)\nif {wet}:\n    h[:] = np.add(h, rate, out=work)"
+    block = "add(y[0])\nfor day in range(10):\n    rain[day] = 1\n    step(y[0], day)\n    step(y[5], day)"
+    script = program(scene, before + kernel(body, parameters="h: ll.Update, day"), block)
+    assert scene.run("--nodes", 2, script)["y"].tolist() == [2, 0, 0, 0, 0, int(wet == "day == 3")]
+
+
+@pytest.mark.parametrize("value", ["np.full(1, dt)", "[dt]"])
+def test_a_stale_result_that_could_be_work_space_is_found(scene, value):
+    before = f"@functools.cache\ndef weights(): return {value}" + kernel("h += weights()")
+    assert "what `weights`" in scene.fail("--nodes", 2, program(scene, before, EACH_ONCE.format("dt")))
+
+
 SOLVER = "from scipy.integrate import ode\nsolver = ode(lambda t, y: 1 + 0 * y).set_integrator({!r})\n"
 
 
