@@ -139,6 +139,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
 
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
+- [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
 - [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
@@ -248,6 +249,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
 - [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
 - [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
+- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
 - [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
@@ -271,8 +273,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
-- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
-- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
@@ -286,8 +286,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
 - [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
 - [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
-- [Interrupted reshards each left a save on the disks](bug-saves-piled-up.md)
 - [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)
+- [Interrupted reshards each left a save on the disks](bug-saves-piled-up.md)
 - [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
 - [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
 - [A second flow in a package was dropped](bug-second-flow-in-a-package.md)
@@ -322,6 +322,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Undeclared gaps became ground or water, even by our own advice](bug-undeclared-gaps-in-rasters.md)
 - [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
 - [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
+- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
 - [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
 - [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)

@@ -61,12 +61,15 @@ pub(crate) struct Label {
     pub words: Vec<String>,
     /// A unit goes on in a way that is not understood, as in `cfs-days` or `mm/h*32`.
     is_compound: bool,
+    /// One of [`FACTORS`] leads up to a unit, as in `Mio. m3`.
+    has_spelt_factor: bool,
 }
 
 impl Label {
     pub fn read(text: &str) -> Label {
         let words = words(text);
-        let mut label = Label::default();
+        let mut label =
+            Label { has_spelt_factor: text.split(['(', '[', ',']).any(spells_a_factor), ..Label::default() };
         let mut rest = &words[..];
         while let [word, ..] = rest {
             let longest = (1..=rest.len().min(UNIT_WORDS_MAX)).rev().find_map(|count| {
@@ -115,9 +118,20 @@ impl Label {
             let is_fraction = word(at).trim_start_matches('x').starts_with("0.");
             (is_round && !digits.starts_with("11") || is_power || is_fraction) && !is_a_name
         };
-        (0..self.words.len()).any(is_factor)
+        self.has_spelt_factor || (0..self.words.len()).any(is_factor)
             || self.has("k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
     }
+}
+
+/// Words for large numbers. Some are also names, as in `Mill Creek`, so they count only just before a unit.
+const FACTORS: &str = "mio mill mln mn mega millionen millones milhões milioni miljoen miljoner mrd bn billion billions \
+                       lakh lakhs lac crore crores tys tis тыс млн duizend tusen miles migliaia";
+
+fn spells_a_factor(text: &str) -> bool {
+    let words = Vec::from_iter(words(text).into_iter().filter(|word| !is_among(word, "of de di")));
+    let starts_a_unit =
+        |rest: &[String]| (1..=rest.len().min(UNIT_WORDS_MAX)).any(|n| unit(&rest[..n].concat()).is_some());
+    (0..words.len()).any(|at| is_among(&words[at], FACTORS) && starts_a_unit(&words[at + 1..]))
 }
 
 /// Whether a word that follows a unit multiplies or divides it.

@@ -100,6 +100,20 @@ fn totals_of_rain_become_rates_once_their_period_is_known() {
     assert_reads(RAIN, &csv.replace("Rain", "Cumulative rain"), "", &[0.0, 4.0, 900.0, 4.0, 1800.0, 0.0]);
 }
 
+#[test]
+fn a_factor_in_words_is_not_lost_when_the_column_is_named() {
+    let csv = |heading: &str| format!("time_s,{heading}\n0,1\n1800,2\n");
+    for factor in ["Mio.", "mln", "Mill.", "Millionen", "millones de", "lakh", "tys.", "duizend", "bn"] {
+        let csv = csv(&format!("Flow ({factor} m3/d)"));
+        assert_refused(read(FLOW, &csv, "column = 2"), "can't tell the unit");
+        assert_refused(read(FLOW, &csv, "column = 2, unit = 'm3/d'"), "has a factor");
+        assert_reads(FLOW, &csv, "column = 2, unit = '86400 m3/d'", &[0.0, 1.0, 1800.0, 2.0]);
+    }
+    for heading in ["Mill Creek (m3/s)", "Old Mill (m3/s)", "Flow at Mio (m3/s)", "Flow (hourly m3/s)"] {
+        assert_reads(FLOW, &csv(heading), "column = 2", &[0.0, 1.0, 1800.0, 2.0]);
+    }
+}
+
 /// Each file is refused as it is, and read with the keys.
 #[test]
 fn keys_settle_what_a_file_leaves_in_doubt() {
