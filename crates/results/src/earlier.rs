@@ -10,6 +10,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use ledgerline_core::Digest;
 use ledgerline_files::{if_present, in_parallel};
 
 use crate::error::At;
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
+const STAY_MARK: &str = ".ledgerline-stayed-";
 
 /// The files that the last run published in `out`, apart from the report and the tiles.
 pub fn published_files(out: &Path) -> Result<Vec<String>> {
@@ -112,23 +114,36 @@ impl Earlier {
         let (in_place, aside) = (self.out.join(name), self.aside.join(name));
         let (from, to) = if stays { (aside, in_place) } else { (in_place, aside) };
         let inode = |path: &Path| path.symlink_metadata().ok().map(|file| file.ino());
+        let unmark = || if_present(fs::remove_file(self.stay_mark(name))).at(&self.aside);
         match (inode(&from), inode(&to)) {
+            (Some(_), None) if stays && self.stay_mark(name).exists() => return Ok(false),
             (Some(_), None) => {
+                unmark()?;
                 make_parent(&to).and_then(|()| if_present(fs::rename(&from, &to)).map(drop).at(&from))?
             }
             // A file that stays keeps its second name: dropping that would look like a change to an input.
-            (Some(one), Some(same)) if one == same && !stays => fs::remove_file(&from).at(&from)?,
+            (Some(one), Some(same)) if one == same && !stays => {
+                unmark().and_then(|_| fs::remove_file(&from).at(&from))?
+            }
             (from, to) => return Ok(from.is_none_or(|from| Some(from) == to)),
         }
         Ok(true)
     }
 
+    /// Says that a file was left in its place under a second name. If it is gone from there, the user has removed it,
+    /// and it does not come back.
+    fn stay_mark(&self, name: &str) -> PathBuf {
+        self.aside.join(format!("{STAY_MARK}{}", Digest::of(name.as_bytes())))
+    }
+
     /// Gives the files that have stayed in place a second name, so that `verify` finds the earlier results whole.
     pub fn link_stayers(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
         for file in published_files(&self.aside)?.iter().filter(|file| stays(file)) {
-            // Not every file system has links, and the file is safe where it is.
-            let _ =
-                make_parent(&self.aside.join(file)).map(|()| fs::hard_link(self.out.join(file), self.aside.join(file)));
+            let (in_place, aside) = (self.out.join(file), self.aside.join(file));
+            // Not every file system has links or room, and the file is safe where it is.
+            if in_place.exists() && fs::write(self.stay_mark(file), "").is_ok() {
+                let _ = make_parent(&aside).map(|()| fs::hard_link(in_place, aside));
+            }
         }
         Ok(())
     }
@@ -184,11 +199,14 @@ impl Earlier {
     pub fn put_back(&self) -> Result<BTreeSet<String>> {
         let mut files = BTreeSet::from_iter(published_files(&self.aside)?);
         files.retain(|file| self.out.join(file).symlink_metadata().is_err() && self.aside.join(file).exists());
+        files.retain(|file| !self.stay_mark(file).exists());
         for file in &files {
             make_parent(&self.out.join(file))?;
             // Not every file system has links.
             if fs::hard_link(self.aside.join(file), self.out.join(file)).is_err() {
                 self.place(file, true)?;
+            } else if fs::write(self.stay_mark(file), "").is_err() {
+                fs::remove_file(self.aside.join(file)).at(&self.aside)?;
             }
         }
         Ok(files)

@@ -222,15 +222,16 @@ impl Folder {
         self.earlier.undo_publication(&self.staging)?;
         // A full disk may be why the run failed, and the report needs a little room.
         let _ = fs::remove_dir_all(&self.staging);
-        fs::create_dir_all(&self.staging).at(&self.staging)?;
         let begun = self.begun();
         let report = Report { status: Status::Failed, provenance: begun.start.provenance.clone(), ..report.clone() };
         self.earlier.set_aside()?;
-        self.publish_text(REPORT_FILE, &report.to_json())?;
-        self.set_others_partial_aside()?;
+        // Moving files takes no room, so that goes on whether or not the report can be written.
+        let staging = fs::create_dir_all(&self.staging).at(&self.staging);
+        let reported = staging.and_then(|()| self.publish_text(REPORT_FILE, &report.to_json()));
+        let others = self.set_others_partial_aside();
         let stays = |file: &str| begun.start.is_alone || begun.reads(file) || self.read.lock().contains(file);
         self.earlier.arrange(stays)?;
-        self.earlier.link_stayers(stays)
+        self.earlier.link_stayers(stays).and(reported).and(others)
     }
 
     fn join_trace(&self, shares: &[(&String, &Vec<Piece>)]) -> Result<Checksum> {
