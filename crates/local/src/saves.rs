@@ -22,6 +22,8 @@ const READS: &str = "reads";
 /// Followed by a hash of the run's identity, so that disks are never mistaken for another run's, even if every
 /// other file is lost.
 const DISKS_PREFIX: &str = "disks-";
+/// Goes before the name of disks that are being deleted.
+const DELETED_PREFIX: &str = "deleted-";
 const MACHINE_PREFIX: &str = "machine-";
 
 /// The saves in one folder, which may hold other things too.
@@ -33,8 +35,10 @@ impl Saves {
     /// have been written before the disks were searched.
     pub fn exist(&self) -> bool {
         let record = load_record(&self.record()).unwrap_or_default();
+        let has_nodes = || self.all_disks().any(|disks| !node_folders(&disks).is_empty());
         self.has_disks()
-            && (record.is_none_or(|record| record.save().is_some()) || self.all_disks().any(|it| has_manifest(&it)))
+            && (record.map_or_else(has_nodes, |record| record.save().is_some())
+                || self.all_disks().any(|it| has_manifest(&it)))
     }
 
     /// Whether a run has begun here, and is not complete.
@@ -91,17 +95,19 @@ impl Saves {
         entries(&self.0, DISKS_PREFIX)
     }
 
-    /// Deletes the saves. The record goes first: one that names a save that is gone would stall the next run.
+    /// Deletes the saves. The disks lose their name first, since a part of a save would stall the next run.
     pub(super) fn delete(&self) {
-        if fs::remove_file(self.record()).is_ok() {
-            let _ = sync(&self.0);
-        }
-        for disks in self.all_disks() {
-            let machines = machines(&disks).into_iter().map(|machine| machine_dir(&disks, machine));
-            let nodes: Vec<_> = machines.flat_map(|machine| entries(&machine, "")).collect();
-            let _ = ledgerline_files::in_parallel(&nodes, |node| fs::remove_dir_all(node));
+        let remove = |disks: PathBuf| {
+            let _ = ledgerline_files::in_parallel(&node_folders(&disks), |node| fs::remove_dir_all(node));
             let _ = fs::remove_dir_all(disks);
+        };
+        entries(&self.0, DELETED_PREFIX).for_each(remove);
+        for disks in Vec::from_iter(self.all_disks()) {
+            let name = disks.file_name().unwrap_or_default().display();
+            let _ = fs::rename(&disks, self.0.join(format!("{DELETED_PREFIX}{name}")));
         }
+        let _ = (fs::remove_file(self.record()), sync(&self.0));
+        entries(&self.0, DELETED_PREFIX).chain(self.all_disks()).for_each(remove);
         let _ = fs::remove_file(self.reads());
     }
 
@@ -110,6 +116,10 @@ impl Saves {
         self.delete();
         let _ = [IDENTITY, BEGUN_BY].map(|name| fs::remove_file(self.0.join(name)));
     }
+}
+
+fn node_folders(disks: &Path) -> Vec<PathBuf> {
+    machines(disks).into_iter().flat_map(|machine| entries(&machine_dir(disks, machine), "")).collect()
 }
 
 /// A folder that can't be listed may have one.
