@@ -273,6 +273,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
+- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
+- [An earlier result that the user had removed came back](bug-removed-result-came-back.md)
+- [A file that arrived during a run was never noted](bug-arriving-file-was-never-noted.md)
+- [The same command did not go on](bug-same-command-did-not-go-on.md)
+- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)

@@ -69,7 +69,10 @@ pub fn name(text: &str) -> Result<String, &'static str> {
 /// The variables that are set here and that a program mentions, other than those that every run gets.
 #[derive(Default)]
 struct Mentioned {
+    /// Those in a script.
     settings: Vec<String>,
+    /// Those in an executable, which may be there by chance.
+    held: Vec<String>,
     /// Those in an executable that describe a machine.
     machines_own: Vec<String>,
 }
@@ -83,7 +86,7 @@ impl Mentioned {
                 found.settings.push(name);
             } else if !name.starts_with("LEDGERLINE_") && code.executable_holds(&name) {
                 let is_own = MACHINES_OWN.contains(&name.as_str());
-                if is_own { &mut found.machines_own } else { &mut found.settings }.push(name);
+                if is_own { &mut found.machines_own } else { &mut found.held }.push(name);
             }
         }
         Ok(found)
@@ -92,14 +95,26 @@ impl Mentioned {
 
 /// The values that the saves of a user's program depend on.
 pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
-    let files = Vec::from_iter(job.inputs.iter().chain([&job.program]).cloned());
-    let Mentioned { mut settings, .. } = Mentioned::in_files(&files)?;
+    let files = files_of(job);
+    let Mentioned { mut settings, held, .. } = Mentioned::in_files(&files)?;
+    settings.extend(held.into_iter().filter(|name| may_be_a_setting(name)));
     if Code::source_of(&files).map_err(bad_input)?.computes_a_name() {
         settings.extend(set_variables().filter(|name| may_be_a_setting(name)));
     }
     let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
     let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
     Ok(settings.into_iter().chain(job.variables.clone()).filter_map(value).chain(settled).collect())
+}
+
+/// Whether a variable that the program was heard to ask for counts. A session's does if the program's own executable names it.
+pub fn counts_if_asked_for(name: &str, job: &Job) -> bool {
+    let is_ours_or_the_machines = name.starts_with("LEDGERLINE_") || MACHINES_OWN.contains(&name);
+    may_be_a_setting(name)
+        || !is_ours_or_the_machines && Code::of(files_of(job)).is_ok_and(|it| it.executable_holds(name))
+}
+
+fn files_of(job: &Job) -> Vec<PathBuf> {
+    job.inputs.iter().chain([&job.program]).cloned().collect()
 }
 
 impl Named {
@@ -113,8 +128,9 @@ impl Named {
         if let Some(name) = self.env.iter().find(|name| self.no_env.contains(name)) {
             return Err(bad_input(format!("{name} is given with both --env and --no-env")));
         }
-        let Mentioned { settings, machines_own } = Mentioned::in_files(files)?;
-        let [unsettled, kept] = [settings, machines_own].map(|mut names| {
+        let Mentioned { settings, held, machines_own } = Mentioned::in_files(files)?;
+        let [unsettled, kept] = [[settings, held].concat(), machines_own].map(|mut names| {
+            names.sort();
             names.retain(|name| !self.env.contains(name) && !self.no_env.contains(name));
             names
         });

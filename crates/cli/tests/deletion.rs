@@ -4,7 +4,7 @@ mod support;
 
 use std::fs;
 
-use support::{List, Run, Scene, example, signal, wait_for};
+use support::{List, MIB, Run, Scene, SmallDisks, example, signal, wait_for};
 
 const OPTIONS: &str = "--nodes 2 --save-every 0.1";
 const FREE: u64 = 100;
@@ -140,6 +140,75 @@ fn an_earlier_result_that_a_failed_program_has_read_stays_for_its_next_start() {
     scene.script("model", "ls -l out\nexec ./program bad-task error");
     scene.run(OPTIONS, "./model").failed(1, &[]);
     assert!(!scene.path("out/tiles.bin").exists());
+}
+
+#[test]
+fn an_earlier_result_that_stayed_and_that_the_user_has_removed_does_not_come_back() {
+    // The second run's file stays since it was read, and the third's since that is killed.
+    for is_killed in [false, true] {
+        let scene = Scene::new();
+        scene.run(OPTIONS, "./program random 7").complete();
+        scene.script(
+            "model",
+            &format!("{}\nexec ./program bad-task error", if is_killed { "" } else { "cksum out/tiles.bin" }),
+        );
+        scene.run(OPTIONS, "./model").failed(1, &[]);
+        is_killed.then(|| interrupt(&scene, &scene.braked(&ring(), FREE)));
+        fs::remove_file(scene.path("out/tiles.bin")).unwrap();
+        scene.script("model", "test -e out/tiles.bin && mkdir -p found\nexec ./program \"$@\"");
+        scene.run("--input absent", "./model sum").says(2, &[]);
+        scene.run("--fresh", "./model bad-task error").failed(1, &[]);
+        scene.ledgerline("verify out/ledgerline-previous ./program random 7").says(0, &[]);
+        scene.run("--sequential", "./model sum").complete();
+        assert!(!scene.path("found").exists() && !scene.path("out/tiles.bin").exists());
+    }
+}
+
+#[test]
+fn an_earlier_result_that_stayed_and_was_then_set_aside_comes_back() {
+    let scene = Scene::new();
+    scene.run(OPTIONS, "./program random 7").complete();
+    for _ in 0..2 {
+        scene.run(OPTIONS, "--input out/tiles.bin ./program bad-task error").failed(1, &[]);
+        scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
+        assert!(!scene.path("out/tiles.bin").exists());
+    }
+}
+
+#[test]
+#[ignore = "needs mount namespaces"]
+fn the_earlier_results_go_aside_though_the_disk_has_no_room_for_the_failed_report() {
+    let scene = Scene::new();
+    let disk = SmallDisks::new(&scene, &["disk"], 8 * MIB);
+    let run = |what: &str| disk.ledgerline(&format!("run --nodes 2 --state state --out disk/out ./program {what}"));
+    run("random 7").says(0, &[]);
+    fs::write(disk.path("disk/filler"), vec![1; 8 * MIB as usize]).unwrap_err();
+    run("bad-task error").says(1, &["could not write the report"]);
+    assert!(!disk.path("disk/out/tiles.bin").exists());
+    disk.ledgerline("verify disk/out/ledgerline-previous ./program random 7").says(0, &[]);
+}
+
+/// The launcher deletes everything but the manifests, as if it had been killed before it came to them.
+#[test]
+fn saves_that_were_half_deleted_stall_no_run() {
+    let scene = Scene::new();
+    let source = "#include <string.h>\n#include <sys/syscall.h>\nlong syscall(long, ...);\n\
+                  int unlinkat(int at, char *name, int flags) {\
+                  if (!strstr(name, \".manifest\")) syscall(SYS_unlinkat, at, name, flags); return 0; }";
+    fs::write(scene.path("spare.c"), source).unwrap();
+    let mut cc = std::process::Command::new("cc");
+    cc.args(["-shared", "-fPIC", "spare.c", "-o", "spare.so"]).current_dir(scene.path(""));
+    assert!(cc.status().unwrap().success());
+    let what = scene.braked(&ring(), FREE);
+    let mut command = scene.command(&format!("run --out out {OPTIONS} {what}"));
+    command.env("LD_PRELOAD", scene.path("spare.so"));
+    let mut run = Run::start(&scene, command).with_state_in("out");
+    run.until_saved(FREE);
+    scene.release();
+    run.wait().right(&ring());
+    assert!(scene.files("out").keys().any(|name| name.ends_with(".manifest")));
+    scene.ledgerline(&format!("run --out out {OPTIONS} --stall-timeout 2 --resume {what}")).right(&ring());
+    assert!(!scene.path("out/.ledgerline-state").exists());
 }
 
 #[test]

@@ -83,6 +83,19 @@ fn a_state_that_no_complete_report_lists_is_refused() {
 }
 
 #[test]
+fn a_flood_continues_in_place_after_another_command_has_failed_there() {
+    let (scene, right) = (first_day(), first_day());
+    let next = "duration_s = 200\ncontinue_from = 'out'";
+    day(&right, "out", next).says(0, &[]);
+    scene.run("", "./program bad-task error").failed(1, &[]);
+    let before = scene.files("out");
+    day(&scene, "out", "duration_s = 'soon'").says(2, &[]);
+    assert!(scene.files("out") == before);
+    day(&scene, "out", next).says(0, &[]);
+    assert!(fs::read(scene.path("out/depth.tif")).unwrap() == fs::read(right.path("out/depth.tif")).unwrap());
+}
+
+#[test]
 fn a_flood_that_was_stopped_while_it_continued_in_place_goes_on_under_another_build_of_its_solver() {
     let scene = first_day();
     fs::write(scene.path("day.toml"), format!("{BASIN}duration_s = 3e7\ncontinue_from = 'out'")).unwrap();

@@ -204,6 +204,95 @@ fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
 }
 
 #[test]
+fn a_file_that_somebody_else_writes_during_the_run_counts_once_the_program_reads_it() {
+    for changes in [false, true] {
+        let scene = scene("mkdir -p waits; until test -d ready; do sleep 0.05; done; cat rain", &[]);
+        let (waits, rain, ready) = (scene.path("waits"), scene.path("rain"), scene.path("ready"));
+        let feeder = std::thread::spawn(move || {
+            support::wait_for("the program", || waits.exists().then_some(()));
+            fs::write(rain, "1").and_then(|()| fs::create_dir(ready)).unwrap();
+        });
+        kill(&scene, "./model");
+        feeder.join().unwrap();
+        if changes {
+            fs::write(scene.path("rain"), "22").unwrap();
+            is_refused(&scene, "./model", "rain has changed");
+        } else {
+            release(&scene);
+            went_on(scene.run(OPTIONS, "./model"));
+        }
+    }
+}
+
+#[test]
+fn a_file_counts_among_another_runs_partial_or_earlier_results() {
+    for file in
+        ["spinup/ledgerline-partial/frame", "spinup/ledgerline-previous/frame", "out/ledgerline-partial-1/frame"]
+    {
+        let scene = scene(&format!("cat {file}"), &[file]);
+        kill(&scene, "./model");
+        fs::write(scene.path(file), "22").unwrap();
+        is_refused(&scene, "./model", "frame has changed");
+    }
+}
+
+#[test]
+fn a_log_that_a_plain_argument_names_stops_no_resume() {
+    for prelude in ["echo $$ >>$2", "echo $$ >$2"] {
+        let (scene, what) = (scene(prelude, &["rain"]), "./model --log run.log rain");
+        (0..2).for_each(|_| kill(&scene, what));
+        release(&scene);
+        let ended = went_on(scene.run(OPTIONS, what));
+        assert_eq!(ended.report["provenance"]["inputs"].as_array().unwrap().len(), 1);
+        scene.ledgerline(&format!("verify out {what}")).says(0, &[]);
+    }
+}
+
+#[test]
+fn a_plain_argument_that_the_program_made_counts_if_it_reads_it() {
+    let (scene, what) = (scene("flock . sh -c \"test -f $1 || echo 1 >$1\"; cat $1", &[]), "./model rates");
+    let run = start(&scene, what);
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
+    fs::write(scene.path("rates"), "22").unwrap();
+    is_refused(&scene, what, "rates has changed");
+}
+
+#[test]
+fn another_runs_report_counts_only_if_the_program_reads_it() {
+    for (prelude, code) in [("", 0), ("cat other/report.json", 2)] {
+        let scene = scene(prelude, &[]);
+        let fail = || scene.ledgerline("run --out other --nodes 2 ./program bad-task error").says(1, &[]);
+        fail();
+        let run = start(&scene, "./model");
+        fail();
+        signal(run.pid(), libc::SIGTERM);
+        run.wait();
+        release(&scene);
+        scene.run(OPTIONS, "./model").says(code, &[]);
+    }
+}
+
+#[test]
+fn a_sessions_variable_counts_for_an_executable_only_if_it_asks_for_it() {
+    for (asked, code) in [("RAIN", 0), ("WINDOW", 2)] {
+        let scene = scene("", &[]);
+        let source = format!(
+            "#include <stdlib.h>\n#include <unistd.h>\nchar *words = \"PS1 TMPDIR TEMPERATURE\";\n\
+             int main(int n, char **them) {{ char *it = getenv(\"{asked}\"); return execv(\"model\", them) + !it; }}"
+        );
+        fs::write(scene.path("tool.c"), source).unwrap();
+        let mut cc = std::process::Command::new("cc");
+        assert!(cc.args(["tool.c", "-o", "tool"]).current_dir(scene.path("")).status().unwrap().success());
+        kill(&scene, "./tool");
+        release(&scene);
+        let mut command = scene.command(&format!("run --out out {OPTIONS} ./tool"));
+        command.envs(["WINDOW", "PS1", "TMP", "TEMP"].map(|name| (name, "another")));
+        Run::start(&scene, command).wait().says(code, &[["going on", "", "WINDOW"][code as usize]]);
+    }
+}
+
+#[test]
 fn an_earlier_result_that_was_read_stops_no_resume() {
     let scene = scene("cat out/tiles.bin >/dev/null", &[]);
     scene.run("", "./program random 7").complete();

@@ -105,9 +105,8 @@ impl Code {
     /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an
     /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {
-        let holds =
-            |bytes: &Vec<u8>| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
-        self.compiled.iter().any(holds)
+        let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
+        self.compiled.iter().map(|file| loaded_part(file)).any(holds)
     }
 }
 

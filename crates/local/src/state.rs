@@ -65,6 +65,12 @@ impl State {
         self.runs().filter(|run| own.is_none_or(|own| own.0 != run.0) && run.exist()).count()
     }
 
+    /// The files that may have the [notes](Saves::reads) of stopped runs, in the state that [`State::open`] would take.
+    pub fn all_reads(parent: &Path, named: bool) -> Vec<PathBuf> {
+        let runs = if named { vec![parent.join(NAMED)] } else { entries(&parent.join(DEFAULT), RUN_PREFIX).collect() };
+        runs.into_iter().map(|run| Saves(run).reads()).collect()
+    }
+
     fn runs(&self) -> impl Iterator<Item = Saves> {
         entries(&self.dir, RUN_PREFIX).map(Saves)
     }

@@ -14,8 +14,7 @@ use ledgerline_results::{EARLIER_FOLDER, Folder, PARTIAL_FOLDER, REPORT_FILE, TI
 use super::notes::{CODE_BYTES, Found, Note, Notes, SMALL_BYTES, Stat, hash_up_to, is_installed, names_in, value_hash};
 use super::preload::is_deaf;
 use super::preload::protocol::*;
-use super::reads::{Known, source_of};
-use crate::environment;
+use super::reads::{Known, is_read_by_commands, source_of};
 use crate::job::Job;
 
 /// What is here changes with a reboot or an update of the system, and is nobody's input.
@@ -129,8 +128,10 @@ impl Asked {
 
     pub fn hear(&mut self, kind: u8, name: &OsStr) {
         if kind == ASKS {
-            let name = name.to_str().filter(|name| environment::may_be_a_setting(name));
-            return name.into_iter().for_each(|name| self.notes.add(&Note::Asked(name.into(), value_hash(name))));
+            return name
+                .to_str()
+                .into_iter()
+                .for_each(|name| self.notes.add(&Note::Asked(name.into(), value_hash(name))));
         }
         if matches!(kind, STARTS | HIDES | LEAVES) {
             return self.note_start(kind, name.as_ref());
@@ -173,8 +174,8 @@ impl Asked {
                 // Libraries read their caches before they write them, and GDAL its outputs.
                 if before == Some(Use::Read) && !self.is_watched(&path) {
                     self.notes.add(&Note::Cache(path.clone().into()));
-                    self.own.insert(path.clone());
                 }
+                self.own.extend((before == Some(Use::Read)).then(|| path.clone()));
                 self.notes.add(&Note::Made(path.clone().into()));
                 self.seen.insert(path, Use::Made);
             }
@@ -197,6 +198,9 @@ impl Asked {
                 // The watch misses what is read under another name.
                 if before != Some(Use::Read) && !self.is_watched(&path) || kind == LINKS {
                     self.note_read(&path, if kind == LOADS { CODE_BYTES } else { SMALL_BYTES });
+                } else if before != Some(Use::Read) && kind != UPDATES {
+                    // Hashing it would look like a read to the watch.
+                    self.notes.add(&Note::Heard(path.clone().into(), Stat::of(&path, self.folder.out())));
                 }
                 if kind == UPDATES || before == Some(Use::Written) {
                     self.note_open(&path, kind == UPDATES);
@@ -224,7 +228,7 @@ impl Asked {
     }
 
     fn is_watched(&self, path: &Path) -> bool {
-        path.ancestors().take(2).any(|it| self.watched.contains(it))
+        path.ancestors().take(2).any(|it| self.watched.contains(it)) && !is_read_by_commands(path)
     }
 
     /// Nobody knows what a process reads if it can't be heard.
@@ -270,9 +274,7 @@ impl Asked {
         let is_apart = |part: &[u8]| {
             [".git", "__pycache__"].iter().any(|it| part == it.as_bytes())
                 || [".dist-info", ".egg-info"].iter().any(|it| part.ends_with(it.as_bytes()))
-                || [".ledgerline-", "ledgerline-state", EARLIER_FOLDER, PARTIAL_FOLDER]
-                    .iter()
-                    .any(|it| part.starts_with(it.as_bytes()))
+                || [".ledgerline-", "ledgerline-state"].iter().any(|it| part.starts_with(it.as_bytes()))
         };
         let is_imported = |folder: &PathBuf| {
             let module =
@@ -286,7 +288,9 @@ impl Asked {
             || is_of_pythons_library(path)
             || self.are_packages_compared && self.python_path.iter().any(is_imported)
             || path.ancestors().any(|it| it.ends_with("site-packages/ledgerline"))
-            || [REPORT_FILE, TILES_FILE].iter().any(|name| path == self.folder.out().join(name))
+            || [REPORT_FILE, TILES_FILE, EARLIER_FOLDER, PARTIAL_FOLDER]
+                .iter()
+                .any(|name| path.starts_with(self.folder.out().join(name)))
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) enum Note {
     Read(OsString, Option<Stat>, Option<String>),
     /// It was written before it was read, as a log is.
     Output(OsString),
+    /// The program has read a watched file. It is then no output, if it was somebody else who wrote it.
+    Heard(OsString, Option<Stat>),
     /// It was read, and then written.
     Changed(OsString),
     /// A symbolic link, and where it leads in the end.
@@ -63,6 +65,7 @@ pub(super) enum Note {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Setting {
     folder: OsString,
+    args: Vec<OsString>,
     /// Where the program and its inputs are, as named and without links. It may read what lies beside them.
     places: Vec<OsString>,
     /// The hash of each value.
@@ -77,6 +80,7 @@ impl Setting {
         let places = files.flat_map(|file| [std::path::absolute(file), file.canonicalize()]);
         Ok(Self {
             folder: std::env::current_dir()?.into(),
+            args: job.args.clone(),
             places: places.map(|place| place.map(Into::into)).collect::<Result<_, _>>()?,
             variables: environment::of_a_run(job)?
                 .into_iter()
@@ -129,11 +133,30 @@ impl Stat {
     }
 }
 
-/// Says why saves with the notes at `path` may not be those that `job` would make today.
-pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
+fn read(path: &Path) -> Vec<Note> {
     let text = fs::read_to_string(path).unwrap_or_default();
     let notes = text.lines().filter(|line| !line.is_empty()).map(serde_json::from_str);
-    let notes: Vec<Note> = notes.collect::<Result<_, _>>().unwrap_or_default();
+    notes.collect::<Result<_, _>>().unwrap_or_default()
+}
+
+/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them.
+/// Taken for inputs, they would make it another command.
+pub(super) fn outputs_among_arguments(path: &Path, job: &Job) -> Vec<PathBuf> {
+    let notes = read(path);
+    let Some(Note::Began(then)) = notes.first() else { return Vec::new() };
+    if then.args != job.args || then.places.first().is_none_or(|program| *program != job.program) {
+        return Vec::new();
+    }
+    let is_output = |file: OsString| {
+        let is_written = |note: &Note| matches!(note, Note::Made(it) | Note::Written(it) if *it == file);
+        !then.places.contains(&file) && notes.iter().any(is_written)
+    };
+    job.args.iter().map(PathBuf::from).filter(|arg| arg.canonicalize().is_ok_and(|it| is_output(it.into()))).collect()
+}
+
+/// Says why saves with the notes at `path` may not be those that `job` would make today.
+pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
+    let notes = read(path);
     if !matches!(notes.first(), Some(Note::Began(_))) {
         return Some("the notes on what the program read are lost, damaged or of another release".into());
     }
@@ -147,7 +170,7 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     }));
     let inputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Opened(path, _) if outputs.contains(path) => None,
-        Note::Opened(path, _) | Note::Read(path, ..) => Some(Path::new(path)),
+        Note::Opened(path, _) | Note::Read(path, ..) | Note::Heard(path, _) => Some(Path::new(path)),
         _ => None,
     }));
     let changed = |path: &OsString| has_changed(path.display());
@@ -244,7 +267,8 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         Note::Opened(path, _) if outputs.contains(path) || made.contains(Path::new(path)) || is_made_again(path) => {
             None
         }
-        Note::Opened(path, then) | Note::Read(path, then, _) | Note::Left(path, then, _) => {
+        Note::Heard(path, _) if !outputs.contains(path) || made.contains(Path::new(path)) => None,
+        Note::Opened(path, then) | Note::Heard(path, then) | Note::Read(path, then, _) | Note::Left(path, then, _) => {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
         Note::Output(_) | Note::Made(_) | Note::Written(_) | Note::Updated(_) | Note::Cache(_) => None,
@@ -263,9 +287,8 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             let path = come_or_gone(folder, then).into_iter().find(|path| is_sought(path) && !is_own(path))?;
             Some(format!("{} has come or gone since the program listed its folder", path.display()))
         }
-        Note::Asked(name, then) => {
-            (value_hash(name) != *then).then(|| has_changed(format_args!("the environment variable {name}")))
-        }
+        Note::Asked(name, then) => (value_hash(name) != *then && environment::counts_if_asked_for(name, job))
+            .then(|| has_changed(format_args!("the environment variable {name}"))),
         Note::Changed(path) => Some(changed(path)),
         Note::Link(link, target) => {
             let is_used = within(&inputs, target.as_ref()).next().is_some();

@@ -17,7 +17,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_files::Pin;
-use ledgerline_results::Folder;
+use ledgerline_results::{Folder, REPORT_FILE, TILES_FILE};
 use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
@@ -186,6 +186,9 @@ impl Files {
         if path.file_name().is_some_and(|name| name.as_bytes().starts_with(b".ledgerline-")) {
             return;
         }
+        if is_read_by_commands(&path) && !self.options.iter().any(|(option, _)| *option == path) {
+            return;
+        }
         if path.parent().is_some_and(|folder| folder.ends_with("__pycache__")) {
             return source_of(&path)
                 .filter(|_| is_read)
@@ -226,6 +229,11 @@ impl Files {
     fn note(&mut self, note: Note) {
         self.notes.iter_mut().for_each(|notes| notes.add(&note));
     }
+}
+
+/// Another run's command reads these in its own folder, so they are left to the preloaded library, which knows who reads.
+pub(super) fn is_read_by_commands(path: &Path) -> bool {
+    path.ends_with(REPORT_FILE) || path.ends_with(TILES_FILE)
 }
 
 /// Python reads only the compiled form of a module that it has imported before.
