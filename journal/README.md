@@ -140,9 +140,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
 - [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
+- [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
 - [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
+- [A level poured in behind its dike, and missed a bay](bug-a-level-poured-in-behind-its-dike.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)

@@ -30,8 +30,4 @@ The tests are `a_sill_dams_no_flat_valley_that_begins_at_a_hillside` and `test_r
 
 Banks across valleys that enter [misled the rules again](bug-banks-opened-valleys-that-enter.md).
 
-## Still open: a drowned bank that goes at once
-
-Water keeps its depth as a breach lowers the ground, so the bank leaves a hollow, whose collapse splashes 1.6 m above a still lake. 0.4.0 had water in the notch
-from time 0. Neither of two fixes was built. Filling the hollow makes water that no ledger has. A least time for the fall would have to be minutes, and would
-change every sudden dam break. The test is `test_known_issue_a_drowned_bank_that_is_breached_at_once_splashes`.
+A drowned bank that goes at once [still splashes](bug-a-drowned-bank-splashes.md).

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, solve, write_grid
+from floods import CLOSED, attempt, known_issue, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -191,3 +191,50 @@ def test_a_burst_that_only_just_wets_soaking_ground_peaks_as_in_short_steps(slop
     runs = solve("usual", 100, keys), solve("short", 100, keys + "[solver]\nmax_dt_s = 0.1")
     usual_m3_s, short_m3_s = (max(map(abs, column(out / "sections.csv", "s"))) for out in runs)
     assert usual_m3_s == pytest.approx(short_m3_s, rel=0.02)
+
+
+@pytest.mark.parametrize(("slant", "dike_m"), [(0.05, 4), (0.2, 4), (0.2, -1)])
+def test_a_level_pours_no_sea_in_behind_its_dike(slant, dike_m):
+    def bed(x, y):
+        return np.where(600 - y < slant * (x - 400), -9999, np.where(x > 1010, -3, np.where(x > 980, dike_m, -1)))
+
+    write_grid(60, 120, 10, bed)
+    weir = "weir = [{ line = [[990, 0], [990, 600]], crest_m = 4 }]\n" * (dike_m < 0)
+    keys = f'terrain = "dem.asc"\n{weir}[[level]]\nlevel_m = 1\n'
+    why, inland, _, shore = attempt("out", 1800, keys + 'edge = "east"').stderr.split("\n\n")[:4]
+    assert "behind a bank" in why
+    deepest_m = cells(solve("inland", 1800, keys + inland) / "max_depth.tif")
+    assert deepest_m[45, 50] == 0
+    assert deepest_m[45, 110] > 4
+    both = solve("shore", 1800, f'edges = "closed"\n{keys}edge = "east"\n[[level]]\nlevel_m = 1\n{shore}')
+    assert cells(both / "depth.tif")[45, 50] > 1.5
+
+
+def test_a_level_holds_a_flank_that_no_bank_parts_from_its_shore():
+    write_grid(60, 120, 10, lambda x, y: np.where(600 - y < 0.2 * (x - 400), -9999, 3 - 0.005 * x))
+    out = solve("out", 600, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]\ninitial_level_m = 1')
+    assert cells(out / "depth.tif")[45, 60] == pytest.approx(1.025, abs=0.001)
+
+
+@pytest.mark.parametrize("is_island", [True, False])
+def test_a_tide_gets_behind_an_island_but_not_behind_a_strip(is_island):
+    def bed(x, y):
+        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
+        is_in_front = (abs(x - 1050) < 80) & (abs(y - 300) < (160 if is_island else 999))
+        return np.where(x < 800, land, np.where(is_in_front, 3, -9999))
+
+    write_grid(60, 120, 10, bed)
+    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
+    assert cells(out / "depth.tif")[30, 70] == pytest.approx(1.31 * is_island, abs=0.02)
+
+
+@known_issue
+def test_known_issue_a_bay_behind_a_spit_gets_no_tide_from_a_sea_of_nodata():
+    def bed(x, y):
+        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
+        is_spit = (y > 540) & (x < 1100) | (abs(x - 1050) < 50) & (y > 140)
+        return np.where(x < 800, land, np.where(is_spit, 3, -9999))
+
+    write_grid(60, 120, 10, bed)
+    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
+    assert cells(out / "depth.tif")[30, 70] == pytest.approx(1.31, abs=0.02)

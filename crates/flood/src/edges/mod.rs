@@ -17,6 +17,7 @@ mod pools;
 mod profile;
 mod ring;
 mod seas;
+mod shores;
 mod valley;
 mod walk;
 
@@ -101,16 +102,19 @@ impl Edges {
     fn of(scenario: &Scenario) -> Result<Self> {
         let inflows = scenario.inflows.iter().map(|inflow| inlets::of(scenario, inflow));
         let mut edges = Self { inflows: inflows.collect::<Result<_>>()?, ..Self::default() };
-        for (number, level) in (1..).zip(&scenario.levels) {
-            let feet = profile::feet(&scenario.terrain, level.edge, along(level.edge, level.cells))?;
-            let lowest_m = feet.iter().flatten().map(|foot| foot.bed_m).reduce(f64::min);
-            edges.refusal = edges.refusal.or_else(|| doubt_of_datum(number, &level.level_m, lowest_m?));
-            edges.levels.push(feet.iter().flatten().map(|foot| (foot.cell.row, foot.cell.col)).collect());
+        if scenario.levels.is_empty() && !has_free(scenario) {
+            return Ok(edges);
+        }
+        let outline = Outline::of(scenario)?;
+        for (index, level) in scenario.levels.iter().enumerate() {
+            let lowest_m = Some(outline.floor_m(index)).filter(|bed_m| bed_m.is_finite());
+            edges.refusal = edges.refusal.or_else(|| doubt_of_datum(index + 1, &level.level_m, lowest_m?));
+            edges.refusal = edges.refusal.or(shores::refusal(scenario, &outline, index)?);
+            edges.levels.push(outline.shore(index).iter().map(|post| (post.cell.row, post.cell.col)).collect());
         }
         if edges.refusal.is_some() || !has_free(scenario) {
             return Ok(edges);
         }
-        let outline = Outline::of(scenario)?;
         edges.buildings = buildings::of(scenario, &outline)?;
         edges.outlets = outlets::of(scenario, &outline, &edges.buildings)?;
         if scenario.edges == ledgerline_flood_io::Edges::Free {
@@ -147,7 +151,7 @@ impl Edges {
 
 /// The rows and columns that some cells span.
 #[derive(Serialize, Deserialize)]
-struct Area([Range<usize>; 2]);
+pub struct Area([Range<usize>; 2]);
 
 impl Area {
     fn of(cell: Cell) -> Self {

@@ -9,12 +9,14 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Initial, LevelBoundary, Scenario};
 use super::mouths::{Doubt, NEAR_CELLS, Walls};
 use super::profile::{self, Foot, extents};
 use super::ring::{Post, Tracer};
-use super::{ALL, LEVEL_M, REACH_M, along, is_held, notes, opposite, place, stated};
+use super::{ALL, LEVEL_M, REACH_M, is_held, notes, opposite, place, shores, stated};
 
 /// The terrain as it is seen from all four edges.
 pub struct Outline<'a> {
     scenario: &'a Scenario,
     feet: Vec<Vec<Option<Foot>>>,
+    /// The faces of the cells that each level holds.
+    shores: Vec<Vec<Post>>,
 }
 
 /// What water has to pass over at a foot.
@@ -26,7 +28,17 @@ impl<'a> Outline<'a> {
     /// Reads the terrain.
     pub fn of(scenario: &'a Scenario) -> Result<Self> {
         let feet = ALL.map(|edge| profile::feet(&scenario.terrain, edge, 0..extents(scenario.terrain.grid(), edge).0));
-        Ok(Self { scenario, feet: feet.into_iter().collect::<Result<_>>()? })
+        let mut outline = Self { scenario, feet: feet.into_iter().collect::<Result<_>>()?, shores: Vec::new() };
+        if !scenario.levels.is_empty() {
+            let rings = outline.rings(&mut Tracer::new(&scenario.terrain))?;
+            outline.shores = scenario.levels.iter().map(|level| shores::of(scenario, level, &rings)).collect();
+        }
+        Ok(outline)
+    }
+
+    /// The faces of the cells that a level holds, given its place in the scenario.
+    pub fn shore(&self, level: usize) -> &[Post] {
+        &self.shores[level]
     }
 
     /// What is seen from one edge, at each of its places.
@@ -45,22 +57,22 @@ impl<'a> Outline<'a> {
         ALL.into_iter().any(|edge| self.is_foot_of(edge, cell) && (is_free(edge) || is_held(self.scenario, edge, cell)))
     }
 
-    /// Every face of the outline, seen or not.
-    pub fn posts(&self, beds: &mut Tracer<'_>) -> Result<Vec<Post>> {
-        let (mut posts, mut traced) = (Vec::new(), HashSet::new());
+    /// Every face of the outline, seen or not, for each piece of terrain.
+    pub fn rings(&self, beds: &mut Tracer<'_>) -> Result<Vec<Vec<Post>>> {
+        let (mut rings, mut traced) = (Vec::new(), HashSet::new());
         for (edge, foot) in self.all() {
             if !traced.contains(&(foot.cell.row, foot.cell.col, edge as usize)) {
                 let ring = beds.ring((foot.cell, edge))?;
                 traced.extend(ring.iter().map(|post| (post.cell.row, post.cell.col, post.facing as usize)));
-                posts.extend(ring);
+                rings.push(ring);
             }
         }
-        Ok(posts)
+        Ok(rings)
     }
 
     /// Whether a level is a sea: the terrain rises from it, and none of the outline is lower.
-    pub fn is_sea(&self, level: &LevelBoundary) -> bool {
-        let far_m = self.lowest(opposite(level.edge)).map_or(f64::INFINITY, crest_m);
+    pub fn is_sea(&self, level: usize) -> bool {
+        let far_m = self.lowest(opposite(self.scenario.levels[level].edge)).map_or(f64::INFINITY, crest_m);
         let floor_m = self.floor_m(level);
         far_m > floor_m + LEVEL_M && self.all().all(|(_, foot)| foot.bed_m >= floor_m - LEVEL_M)
     }
@@ -72,7 +84,7 @@ impl<'a> Outline<'a> {
         let open = || unsaid().filter(|(edge, foot)| !walls.contains(&(foot.cell.row, foot.cell.col, *edge as usize)));
         let is_lake = |foot: &Foot| matches!(scenario.initial, Initial::Level(level_m) if foot.bed_m < level_m);
         let is_fed = scenario.inflows.iter().any(|inflow| inflow.m3_s.peak() > 0.0) || scenario.has_rain();
-        let floor_m = scenario.levels.iter().map(|level| self.floor_m(level)).reduce(f64::min);
+        let floor_m = (0..scenario.levels.len()).map(|level| self.floor_m(level)).reduce(f64::min);
         let is_river = |foot: &Foot| floor_m.is_some_and(|floor_m| foot.bed_m < floor_m - LEVEL_M);
         if open().any(|(_, foot)| is_lake(foot) && (is_fed && !self.has_way_out() || is_river(foot))) {
             return Some(format!(
@@ -97,7 +109,7 @@ impl<'a> Outline<'a> {
                     let top_m = level.level_m.peak();
                     open().any(|(edge, foot)| edge != level.edge && foot.bed_m < top_m && !is_lake(foot))
                 };
-                let index = scenario.levels.iter().position(|level| !self.is_sea(level) && covers(level))?;
+                let index = (0..scenario.levels.len()).find(|&at| !self.is_sea(at) && covers(&scenario.levels[at]))?;
                 let what = "stands above other parts of the edge, which may be the sides of a sea or a river's outlet";
                 (format!("[[level]] number {} {what}", index + 1), None)
             }
@@ -149,9 +161,8 @@ impl<'a> Outline<'a> {
     }
 
     /// The lowest bed that a level holds.
-    fn floor_m(&self, level: &LevelBoundary) -> f64 {
-        let held = self.feet[level.edge as usize][along(level.edge, level.cells)].iter().flatten();
-        held.map(|foot| foot.bed_m).fold(f64::INFINITY, f64::min)
+    pub fn floor_m(&self, level: usize) -> f64 {
+        self.shores[level].iter().map(|post| post.bed_m).fold(f64::INFINITY, f64::min)
     }
 
     /// Every foot, with the edge that it is seen from.

@@ -37,8 +37,8 @@ impl Seas {
     /// Given the rows and columns of the cells that each level holds.
     pub fn of(scenario: &Scenario, outline: &Outline<'_>, held: &[Vec<(usize, usize)>]) -> Result<Self> {
         let mut seas = Self::default();
-        for level in &scenario.levels {
-            let (is_sea, top_m) = (outline.is_sea(level), level.level_m.peak());
+        for (index, level) in scenario.levels.iter().enumerate() {
+            let (is_sea, top_m) = (outline.is_sea(index), level.level_m.peak());
             for side in ALL.into_iter().filter(|&side| is_sea || side == level.edge) {
                 let sea_m = &mut seas.tops_m[side as usize];
                 *sea_m = Some(sea_m.map_or(top_m, |other_m| other_m.max(top_m)));
@@ -112,11 +112,11 @@ impl Seas {
 }
 
 /// Rows and columns.
-type Cells = HashSet<(usize, usize)>;
+pub type Cells = HashSet<(usize, usize)>;
 
 /// The ground under a height that joins a cell, unless it joins the cells known to be `sea`, which it then adds to.
 /// The search heads for a cell that a level holds.
-fn inland(
+pub fn inland(
     works: &Works,
     beds: &mut Tracer<'_>,
     sea: &mut Cells,

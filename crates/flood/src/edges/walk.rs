@@ -156,6 +156,11 @@ impl Works {
         works
     }
 
+    /// With no way under a bank.
+    pub fn without_culverts(self) -> Self {
+        Self { ends: HashMap::new(), ..self }
+    }
+
     /// The cells that water can go to from one, each with the crest on the way.
     pub fn onward(&self, beds: &mut Tracer<'_>, cell: Cell) -> Result<Vec<(Cell, f64)>> {
         let piped = self.ends.get(&(cell.row, cell.col)).into_iter().flatten();
