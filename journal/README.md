@@ -215,6 +215,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
 - [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
+- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
 - [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
