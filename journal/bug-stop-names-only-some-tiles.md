@@ -15,5 +15,7 @@ nothing. If the walk is cut short all the same, the error says that more tiles m
 One large read before eight tiles still hid them all. So the record also keeps the names of the tiles that come after the bound, up to 16 KiB between the nodes,
 and adds them when a walk is cut short. They are filed under the node that declared them, and may include some of a save that never committed.
 
-Tests: `python/tests/test_lost_saves.py`. Its expected failure is 4,000 tiles after a large read. No bound would cover every
-program, short of computing the lost values again.
+Tests: `python/tests/test_lost_saves.py`. Its expected failure is 4,000 tiles after a large read.
+
+**Lifting the bound on the names** passes that test, and was not kept. A flood declares tiles for each snapshot, so with 100 snapshots of 2,048² cells its record reached 528 kB. At the 10,000 that a scenario may have, the registry would write
+50 MB three times for each save. No bound can cover every program: when all disks are lost only the record is left, and names that depend on a lost value can be any text, of any length.

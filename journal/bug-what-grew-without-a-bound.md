@@ -12,7 +12,17 @@ kept them all. Removals now add none beyond 65,536. Machines that are up delete 
 
 **Interrupted reshards: [fixed later](bug-saves-piled-up.md).**
 
-**What `--memory` leaves out: open.** The walk's window narrows by what `malloc` has handed out, so 600 tasks that each capture a mapping of 1 MiB pass 200 MiB.
-Resident memory is no substitute: it includes the tiles, and most allocators keep what is freed, so waiting for the tasks would not show what they held.
-A sender's packing history and a node's map chunks each take at most a quarter of `--memory` more. A receiver's history is chosen by its senders, so counting it could leave no room for a task
-that fits today. We wrote no fix. Test: `known_issue_values_from_a_programs_own_allocator_stay_within_memory`.
+**What `--memory` leaves out: open.** The walk's window narrows by what `malloc` has handed out, so it misses what tasks hold from another allocator. We tried adding the process's other resident memory to that measure.
+These are a node's peak MiB, with tasks that each capture 1 MiB:
+
+| allocator | 600 tasks, before | with the change | 2,400 tasks, with it |
+| --- | --- | --- | --- |
+| a mapping for each | 520 | 64 | |
+| jemalloc | 540 | 109 | 123 |
+| jemalloc, set to keep what is freed | | 185 | 390 |
+
+It helps, but gives no bound: if an allocator keeps its memory, waiting for the tasks does not show what they held. And tiles count too, so every program's walk waited for all its tasks as those grew, 56 times in the *river* on 12 nodes. It was not kept.
+Test: `known_issue_values_from_a_programs_own_allocator_stay_within_memory`.
+
+A sender's packing history and a node's map chunks each take at most a quarter of `--memory` more. We tried taking those quarters from the tiles' share. Correct programs were then refused, and `many_tasks_that_each_barely_fit_complete` failed.
+Nor would it cover a receiver's history, which its senders choose.

@@ -57,6 +57,10 @@ A second test makes that order certain: it queues 32 MiB, and then commits the p
 
 A flush that shows no progress for the whole limit still counts as a hang. The counters can't tell it from one, and none was seen.
 
+ZFS and NFS have no such counters, so there any flush that outlasts the limit counts. We tried the whole machine's count of written pages in their place. A probe that could never finish was then excused for all 60 s of
+`known_issue_a_slow_flush_on_a_busy_file_system_without_counters_is_no_hang`, while another disk took 1 MiB a second. So a dead mount would hold up its runs for ever, and it was not kept. Without a count of its own, a slow flush looks just like a
+hung one until it returns. NFS does count the bytes that it sends, but not while its server flushes them, and our kernel had neither file system to try that on.
+
 ### The founder that gave its vote away
 
 Another of the 22 runs failed with two leaders in its first second. A machine enrols in the registry a moment before the leader notes its session. If the voters were chosen in that moment, the founder
