@@ -291,13 +291,7 @@ class Watcher:
                     outer.slot.settle(False)
                     function.doubtful_runs = 1 if outer.variable.changer else function.doubtful_runs
                 refuse_overwritten(outer.variable)
-        self._uncalled = {}
-        for method in _seldom.methods(given, reach.attributes) if _process.ON_NODE else ():
-            wider = Reach(state.inside, made=made).explore({}, [*roots, (method.__name__, method)], given)
-            for key, place in wider.places.items():
-                if key not in reach.places and wider.reads(place.name) and not wider.passes_by(place):
-                    outer = state.outer(key[0], place, _is_librarys(place))
-                    self._uncalled.setdefault(method.__code__, []).append(outer)
+        self._watch_seldom_meant(reach, given, read)
         outers += dict.fromkeys(outer for some in self._uncalled.values() for outer in some if outer not in outers)
         self._outers = {outer.slot: outer for outer in outers}
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
@@ -313,6 +307,16 @@ class Watcher:
                 what = f"what `{name}` computes (by the machine's processor and packages)"
                 sample = _processor.sample(name)
                 state.session.compare_value(what, sample, sample)
+
+    def _watch_seldom_meant(self, reach: Reach, given: dict[Any, bool], read: list[Outer]) -> None:
+        state, self._uncalled = self._state, {}
+        for method in _seldom.methods(given, reach.attributes) if _process.ON_NODE else ():
+            roots = [(name_of(self._source), self._source), (method.__name__, method)]
+            wider = Reach(state.inside, made=state.made_by_tasks()).explore({}, roots, given)
+            for (label, _), place in wider.places.items():
+                reads = wider.reads(place.name) and not wider.passes_by(place)
+                if reads and (outer := state.outer(label, place, _is_librarys(place))) not in read:
+                    self._uncalled.setdefault(method.__code__, []).append(outer)
 
     def run(self, *args: Any) -> Any:
         """Runs one of this node's tasks."""

@@ -259,6 +259,13 @@ def test_what_an_arguments_text_form_reads_is_compared(scene, read):
     assert "`began`, which step reads" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Member())"))
 
 
+def test_so_is_an_attribute_that_only_it_takes_from_an_object(scene):
+    before = "timer = types.SimpleNamespace(start=time.time(), rate=1)\n"
+    before += "class Member:\n    def __str__(self): return str(timer.start)"
+    before += kernel("h += float(str(x)) * slice(2, 3).start * timer.rate", parameters="h: ll.Update, x")
+    assert "`timer.start`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Member())"))
+
+
 def test_so_is_its_class_attribute_with_an_arrays_name(scene):
     before = "class Soil: base = time.time()" + kernel("h += x.base", parameters="h: ll.Update, x")
     assert "`Soil.base`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y, Soil())"))
