@@ -5,7 +5,7 @@ Four ways, found by a model testing the command. 0.4.0 has them all, and each te
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | With `--log run.log`, the saves were called another command's | The log was a word at first, and a file, so an input, the second time | An argument that a stopped run of the same words has made is treated like `--log=run.log` | `a_log_that_a_plain_argument_names_stops_no_resume` |
-| No executable resumed if `WINDOW`, `PS1` or `TMP` differed | The library's symbols hold those names | Symbols are not searched, and a session's variable must also be asked for. Dropping those outright would miss a model's own `WINDOW` | `a_sessions_variable_counts_for_an_executable_only_if_it_asks_for_it` |
+| No executable resumed if `WINDOW`, `PS1` or `TMP` differed | The library's symbols hold those names | A session's variable must also be asked for. Dropping those outright would miss a model's own `WINDOW`, and searching only the loaded part missed a script that is appended to its interpreter | `a_sessions_variable_counts_for_an_executable_only_if_it_asks_for_it` |
 | Resuming another run in the same working folder refused this one | The watch saw that launcher read its `report.json` | Reports and tiles are left to the preloaded library, which knows who reads | `another_runs_report_counts_only_if_the_program_reads_it` |
 | After a kill while a complete run deleted its saves, each repeat stalled | Half a save with no record looks like a lost record | The disks are renamed before anything is deleted | `saves_that_were_half_deleted_stall_no_run` |
 

@@ -106,7 +106,7 @@ impl Code {
     /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {
         let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
-        self.compiled.iter().map(|file| loaded_part(file)).any(holds)
+        self.compiled.iter().map(Vec::as_slice).any(holds)
     }
 }
 
