@@ -3,13 +3,16 @@
 Found by a model testing the preloaded library, which had brought them in. `--resume` was the way out.
 
 **Fixed: a new file in a folder that SQLite synced or `flock` locked.** Any open of a folder had counted as a listing, for the sake of `find`. The library now hears `fdopendir` instead.
-`a_folder_that_is_only_locked_or_synced_is_not_listed` failed before.
+`a_folder_that_is_only_locked_synced_or_reported_on_is_not_listed` failed before.
+
+**Fixed: `du` and `git status`.** Once every entry of a listed folder counted, a script that records either was refused for any new file around it. Their listings are left out, by the tool's name. What they
+report was never an input: sizes, and the contents of `.git`. A program that finds its data with `git ls-files --others` is missed.
 
 The others can't be told from a real input by what the program is heard to do. Each way out that was tried turned a wrong refusal into a wrong result.
 
 | stays refused | tried | outcome |
 | --- | --- | --- |
-| A new file in a folder that `du` walked | Leave out listings by `fdopendir` | `du` resumed. A file that `find` would have found was missed, in `an_input_counts_though_it_is_linked_in_opened_for_update_or_found`. Both make the same calls |
+| A new file that the pattern of `find` or a glob does not match | Leave out listings by `fdopendir` | A file that `find` would have found was missed, in `an_input_counts_though_it_is_linked_in_opened_for_update_or_found`. The pattern is in no call |
 | An edited file that a script with `getsize` only looked at | Date only the files that are opened too | It resumed. A cache that is rebuilt by its source's time was mixed in, in `what_a_wrapped_script_imports_lists_and_dates_counts`. `is_file` and `getmtime` are the same `stat` |
 
 **A file that the program rewrites just before `run` is killed** is refused too, and must be. A write through a descriptor that is open for update makes no call that names the file. So the launcher learns of it

@@ -163,8 +163,8 @@ stand_in! {
     __xstat __xstat64 __lxstat __lxstat64: |it| tell(FINDS, HERE, it[1]);
     fstatat fstatat64 statx faccessat: |it| tell(FINDS, it[0], it[1]);
     __fxstatat __fxstatat64: |it| tell(FINDS, it[1], it[2]);
-    scandir scandir64: |it| tell(LISTS, HERE, it[0]);
-    fdopendir: |it| tell(LISTS, it[0], c".".as_ptr() as usize);
+    scandir scandir64: |it| listings::lists(HERE, it[0]);
+    fdopendir: |it| listings::lists(it[0], c".".as_ptr() as usize);
     creat creat64: |it| tell(MAKES, HERE, it[0]);
     mkdir: |it| tell(NAMES_IF_NEW, HERE, it[0]);
     mkdirat: |it| tell(NAMES_IF_NEW, it[0], it[1]);

@@ -1,4 +1,4 @@
-//! Tells a program's own listing of a folder from those that Python and GDAL make unasked, by who calls `opendir`.
+//! Tells a program's own listing of a folder from those that Python, GDAL and some tools make, by who asks for it.
 
 use super::*;
 
@@ -14,6 +14,20 @@ static PYTHON: [(&CStr, AtomicPtr<c_void>); 6] = [
 ];
 /// The starts of the names of the modules that list every folder of `sys.path`.
 const IMPORTERS: [&[u8]; 3] = [b"importlib", b"_frozen_importlib", b"pkg_resources"];
+
+/// These tools walk whole trees, to report what is no input: the files' sizes, and how they differ from `.git`.
+const REPORTERS: [&[u8]; 2] = [b"du", b"git"];
+
+unsafe extern "C" {
+    static program_invocation_short_name: usize;
+}
+
+/// Tells of a listing, unless it is one of theirs.
+pub unsafe fn lists(folder: usize, path: usize) {
+    if !REPORTERS.contains(&text(program_invocation_short_name)) {
+        tell(LISTS, folder, path);
+    }
+}
 
 pub unsafe fn initialise() {
     NEXT.find();
@@ -47,7 +61,7 @@ unsafe extern "C" fn opendir_for(path: usize, caller: *mut c_void) -> isize {
         if file_name(text(library)).starts_with(b"libgdal") {
             tell(SEEKS_SIDECARS, HERE, path);
         } else if !is_pythons_importer(library) {
-            tell(LISTS, HERE, path);
+            lists(HERE, path);
         }
         *__errno_location() = errno;
     }

@@ -473,8 +473,9 @@ fn the_commands_own_logs_stop_no_resume_of_a_program_that_lists_their_folder() {
 }
 
 #[test]
-fn a_folder_that_is_only_locked_or_synced_is_not_listed() {
-    let scene = scene("flock data cat data/rain.csv; sync data", &["data/rain.csv"]);
+fn a_folder_that_is_only_locked_synced_or_reported_on_is_not_listed() {
+    let scene = scene("flock data cat data/rain.csv; sync data; du -s .; git -C data status", &["data/rain.csv"]);
+    assert!(std::process::Command::new("git").args(["init", "-q"]).arg(scene.path("data")).status().unwrap().success());
     kill(&scene, "./model");
     fs::write(scene.path("data/other.csv"), "1").unwrap();
     release(&scene);
@@ -699,8 +700,8 @@ fn known_issue_a_file_that_the_program_writes_and_reads_can_change_after_a_kill(
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_new_file_in_a_folder_that_was_only_measured_stops_no_resume() {
-    let scene = scene("du -s data; cat data/rain.csv", &["data/rain.csv"]);
+fn known_issue_a_new_file_that_a_listings_pattern_does_not_match_stops_no_resume() {
+    let scene = scene("find data -name '*.tmp'; cat data/rain.csv", &["data/rain.csv"]);
     kill(&scene, "./model");
     release(&scene);
     fs::write(scene.path("data/other.csv"), "1").unwrap();
