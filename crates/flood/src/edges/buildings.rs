@@ -34,8 +34,7 @@ impl Building {
     /// single cell, the water only leaves one cell early.
     pub fn gap(&self, outlets: &[Outlet]) -> Option<Gap> {
         let places = self.area.0[usize::from(is_row(ALL[self.side]))].clone();
-        let overlaps =
-            |it: &Outlet| it.edge == self.side && it.places.start < places.end && places.start < it.places.end;
+        let overlaps = |outlet: &Outlet| outlet.overlaps(self.side, &places);
         (!self.is_sure || self.area.longest() > 1 && outlets.iter().any(overlaps))
             .then(|| Gap::of_bite(self.side, places))
     }

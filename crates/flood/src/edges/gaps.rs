@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mouths::{BANK_M, Walls};
 use super::notes::{self, Reason, coordinates};
+use super::outlets::Outlet;
 use super::ring::Post;
 use super::{ALL, LEVEL_M, place};
 use crate::Model;
@@ -18,6 +19,8 @@ use crate::tally::Tally;
 
 /// Another valley is not the river's if it is this far above the river's bed.
 const APART_M: f64 = 10.0;
+/// A narrower dip may be noise in the river's own floodplain. Nearly every terrain has some.
+const LEAST_CELLS: usize = 6;
 /// Water that is this deep against a gap's wall has gathered there.
 pub const GATHERED_M: f32 = 0.5;
 
@@ -68,6 +71,11 @@ impl Gap {
     /// Those of a bite of nodata.
     pub fn of_bite(side: usize, places: Range<usize>) -> Self {
         Self { side, places, reason: Reason::Hole }
+    }
+
+    /// Whether it is too wide to be a dip, or is the foot of a valley that drains there.
+    pub fn is_a_valley(&self, outlets: &[Outlet]) -> bool {
+        self.places.len() >= LEAST_CELLS || outlets.iter().any(|outlet| outlet.overlaps(self.side, &self.places))
     }
 
     /// Whether it is on a side, and abreast of a cell.

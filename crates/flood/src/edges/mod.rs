@@ -120,6 +120,7 @@ impl Edges {
         if scenario.edges == ledgerline_flood_io::Edges::Free {
             let (walls, doubts);
             (walls, edges.gaps, doubts) = mouths::walls(scenario)?;
+            edges.gaps.retain(|gap| gap.is_a_valley(&edges.outlets));
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
             edges.seas = Seas::of(scenario, &outline, &edges.levels)?;
             edges.gaps.extend(edges.seas.gaps(scenario, &edges.outlets));

@@ -48,6 +48,11 @@ pub struct Outlet {
 }
 
 impl Outlet {
+    /// Whether it has any of some places on the edge that has a number.
+    pub fn overlaps(&self, edge: usize, places: &Range<usize>) -> bool {
+        self.edge == edge && self.places.start < places.end && places.start < self.places.end
+    }
+
     /// The slope on which uniform flow has the speed that leaves one of its faces, given the bed's own there if that is sure.
     pub fn slope(&self, own: Option<f64>) -> f64 {
         match self.course {

@@ -67,6 +67,24 @@ fn a_pond_in_a_narrow_gully_beside_a_mouth_stops_the_run_too() {
 }
 
 #[test]
+fn a_dip_in_a_rivers_floodplain_stops_no_run() {
+    for turned in Turned::each(60, 20, 10.0) {
+        let bed = |x: f64, y: f64| match y {
+            10.0..60.0 => -0.002 * x,
+            70.0..100.0 if x < 160.0 => 1.0 + 0.002 * x,
+            60.0..70.0 if x >= 30.0 => 1.0,
+            60.0..190.0 => 2.2,
+            _ => 9.0,
+        };
+        let mut scenario = turned.scenario(1800.0, 0.035, bed);
+        scenario.inflows = vec![turned.point(0.0, 35.0, 300.0)];
+        let run = Run::of(&scenario);
+        assert!(turned.map(&run, "depth.tif")(5.0, 85.0) > 0.5);
+        assert_eq!(left_uphill_m3(turned, &run), 0.0);
+    }
+}
+
+#[test]
 fn a_second_outlet_on_the_side_of_the_mouth_is_not_dammed_unasked() {
     // An arm of the river turns back through a gap in the ridge.
     let turned = Turned::each(60, 20, 10.0)[0];
