@@ -139,8 +139,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
 
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
-- [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
 - [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
+- [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
 - [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
@@ -155,6 +155,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Another column stood in for the flow or the time](bug-another-column-stands-in.md)
 - [ArcGIS's control points were passed over, or misapplied by our advice](bug-arcgis-control-points.md)
 - [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
+- [A file that arrived during a run was never noted](bug-arriving-file-was-never-noted.md)
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
 - [A bank let water out of a valley that enters the terrain](bug-banks-opened-valleys-that-enter.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
@@ -210,15 +211,16 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [One full disk held up a repair, a drain or a resume](bug-full-disks-hold-a-run.md)
 - [A full port range failed the run](bug-full-port-range.md)
 - [A river's wall dammed other valleys](bug-guessed-walls-dam-other-valleys.md)
+- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
 - [Holes in a record passed](bug-holes-in-records.md)
 - [Horton's infiltration never reached its final rate](bug-horton-never-reaches-its-final-rate.md)
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
 - [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
-- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
 - [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
+- [Less than half of the work is saved during an early recovery](bug-less-than-half-is-saved-in-a-recovery.md)
 - [A converted line could differ between processors](bug-lines-differed-between-processors.md)
 - [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
 - [Loaded results gave a later run's arrays](bug-load-gave-a-later-runs-arrays.md)
@@ -262,6 +264,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)
 - [The registry stopped on disks without inodes, or that root had filled](bug-registry-stops-on-a-full-disk.md)
 - [A second continuation forgot when raised ground had been flooded](bug-regraded-cells-forget-their-arrival.md)
+- [An earlier result that the user had removed came back](bug-removed-result-came-back.md)
 - [Removed variables stayed on a former voter](bug-removed-variables-stay-on-a-former-voter.md)
 - [A repair made the registry forget early exports that a save had](bug-repair-forgets-saved-exports.md)
 - [A replay hid a node's different call](bug-replay-hides-a-different-call.md)
@@ -276,11 +279,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
-- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
-- [An earlier result that the user had removed came back](bug-removed-result-came-back.md)
-- [A file that arrived during a run was never noted](bug-arriving-file-was-never-noted.md)
-- [The same command did not go on](bug-same-command-did-not-go-on.md)
-- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
 - [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
@@ -292,6 +290,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
 - [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
+- [The same command did not go on](bug-same-command-did-not-go-on.md)
 - [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
 - [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
 - [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)

@@ -337,6 +337,27 @@ fn by_default_no_save_begins_until_a_lost_node_has_caught_up_or_is_overdue() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_half_of_the_work_stays_saved_during_an_early_recovery() {
+    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
+    let go_on = |stage: &mut Stage, seconds, save: fn(&mut Stage)| {
+        compute_and_save(stage, seconds, 0.1, |_| (1.0, 1.0), save);
+        let view = stage.view();
+        view.tasks_saved * 2 >= view.tasks_done
+    };
+    (0..12).for_each(|node| stage.set(node, |status| (status.walked, status.prefix) = (1000, 1000)));
+    assert!(go_on(&mut stage, 6, |stage| stage.acknowledge(stage.view().tasks_done / 12)));
+    stage.kill(3, None);
+    let is_half_saved = go_on(&mut stage, 10, |stage| {
+        // Its copy has to come over a slow link first.
+        if stage.now > Duration::from_secs(16) {
+            stage.acknowledge(stage.view().tasks_done / 12);
+        }
+    });
+    assert!(is_half_saved, "known issue: the other nodes go on, and nothing can be saved");
+}
+
 fn save_slowly(stage: &mut Stage, began: &Cell<Option<Time>>) {
     if stage.now >= began.get().unwrap_or(stage.now) + Duration::from_secs(10) {
         began.set(None);
